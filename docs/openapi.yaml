@@ -206,7 +206,9 @@ paths:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
                 cursor:
                   type: string
-                  description: How far the feed has been read. A later capture with one of the ids is skipped.
+                  description: >-
+                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, so is
+                    one that may have replaced the capture that was read.
             example: {ids: [tablet-1/photo-17]}
       responses:
         "200":

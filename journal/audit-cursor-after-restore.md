@@ -10,5 +10,9 @@ from a store in an earlier format still skipped the restore in silence.
 
 **Tests.** `an_audit_cursor_of_the_lost_history_is_refused` and `an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too`.
 
-**Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on. A restore with no lost store leaves the format as it is, and in an earlier one such a cursor is still taken.
-`such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format` is expected to fail.
+**In an earlier format.** A restore with no lost store leaves the format as it is, so reading the code showed that such a cursor was still taken. So was one that met a slot which the backup had taken before `restore` ran.
+A restore now logs the last slot of the audit that both histories have, and every later one needs a check. With no lost store, that is the last slot when the restoring process started.
+`such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format` failed before. Switching the format instead would have shut out the old nodes.
+
+**Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on, or after a restore. One more slot of the audit for each restore. With no lost store, in an earlier format, a cursor
+can still pass over entries that an earlier run of a node logged on the backup, though never over the restore or anything after it.

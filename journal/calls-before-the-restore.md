@@ -16,5 +16,6 @@ Logging edits that change nothing would have been shorter, but the audit would h
 
 **Cost.** A trailing field, which earlier releases ignore. Such a call takes a slot even without an `Idempotency-Key`. One that a node of an earlier release took is weighed as before.
 
-**Still open.** A revocation, or a new token that names no regions, still keeps the backup's regions against a lost reassignment.
-`a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing` is expected to fail.
+**A sibling, found by reading the code.** A revocation, or a new token that named no regions, kept the backup's regions against a lost reassignment, because the regions went with the token.
+An enrolment's entry now names the devices that it left where they were, and a restore takes the regions from whoever decided them. `a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing`
+failed before. An enrolment that an earlier release took still counts as naming its regions.

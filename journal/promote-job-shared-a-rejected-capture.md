@@ -7,10 +7,14 @@
 **Fix.** `promote` takes the cursor that the feed was read up to, and skips later captures. The manual's job passes it, and judges only the last
 capture of each id on a page.
 
-That left a job from the earlier manual, which passes no cursor, as wrong as before. Python's `Cloud` now makes it right unchanged: `captures` ends a
-page before an id's second capture, and `promote` passes the cursor of the page that the loop is at, if all its ids are on that page.
+That left every caller that passes no cursor as wrong as before. Python's `Cloud` then passed the cursor of the page that a loop was at. An independent tester of the clients
+showed that two threads mixed those pages up, and that state is gone. Its `captures` still ends a page before an id's second capture.
 
-**Why the cloud can't do it alone.** A page with a chosen capture and its rejected successor leads to the very same request as the reverse. These were weighed on paper.
+The node now decides (`region/replaced.rs`). With no cursor, it takes an id's newest capture only if no earlier one can be meant: the newest has been handed out and is not acknowledged, and each earlier one
+is acknowledged, or is named again in the request. Acknowledgements alone were not enough, as a caller may acknowledge a page and promote from it later. So the feed notes how far it has been read.
+A feed that nobody has ever read leaves no doubt. A capture that arrives during the call is never taken.
+
+**What the cloud can't know.** A page with a chosen capture and its rejected successor leads to the very same request as the reverse. These were weighed on paper.
 
 | Option | Verdict |
 | --- | --- |
@@ -19,7 +23,11 @@ page before an id's second capture, and `promote` passes the cursor of the page 
 | Refuse such an id | The job stops at that page for good, and so does the app guide's way to correct a promoted capture. |
 | End the feed's pages before a repeat, and skip an id whose earlier capture is not acknowledged | It is exact for that job. But readers that share a feed by `skip` count on full pages, and a caller who never acknowledges could promote no correction. |
 
-**Tests.** `a_promotion_skips_a_capture_that_has_replaced_the_one_read_from_the_feed`, and Python's `test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose`.
-Other callers that pass no cursor still get the newest capture: `a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read` is expected to fail.
+So that case is skipped, which can be put right with a cursor. Counting a promoted capture as dealt with was rejected too: a job that is run again would share its rejected successor.
+A caller that acknowledges first, reads the successor, and only then promotes the old capture with no cursor sends the very requests of a job that chose the successor.
 
-**Cost.** A new optional field, which nodes of earlier releases refuse. Python then asks again without it. It reads a page twice if that has an id twice.
+**Tests.** The last eight in `node/promotions.rs`, of which `a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read` was seen to fail before. Python's
+`test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose`.
+
+**Cost.** A new optional field, which nodes of earlier releases refuse. A job that never acknowledges needs a cursor to promote a correction. A page of the feed takes up to five more small calls of the store,
+beside its reads, and one that reaches new captures gets 503 while the store takes no writes. A promotion with no cursor searches the index twice. Python reads a page twice if that has an id twice.

@@ -14,7 +14,11 @@ covers any unknown token of that name and collection. Alone, that would be dange
 tablet's newer token is unknown too, and a wipe would erase captures that only it still has. So a token that is issued in store
 format 3, where no node forgets, ends in a mark, and an unknown token with the mark is only refused.
 
-**What remains.** After a restore without the lost store, a token that was issued after the backup can't be wiped.
+**That mark was not enough.** An independent tester of the operator's tools wiped a tablet in an upgraded store's first day, took a backup, and enrolled its replacement under the same name. That token had no mark, as the format was
+still 2, so after `restore --accept-loss` the replacement was wiped, with the only copies of 20 captures. A token now has the mark whenever no old node runs. Beside one it can't, as that would answer a repeat with the unmarked token.
+So `restore --accept-loss` of a backup in an earlier format also limits its wipes to known tokens. `a_backups_wipe_spares_the_tablet_that_has_got_its_name_since` tests both.
+
+**What remains.** An unmarked replacement that polls such a backup before `restore` has run is still wiped. After a restore without the lost store, a token that was issued after the backup can't be wiped.
 
 **Tests.** `a_wipe_reaches_every_earlier_token_and_the_status_speaks_of_the_last`, `a_wipe_reaches_a_token_that_an_older_release_forgot`
 and `a_restore_takes_over_every_token_and_region_of_a_device`.

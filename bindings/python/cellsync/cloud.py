@@ -86,7 +86,6 @@ class Cloud:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
         self._http = Connection(url, key, ca, timeout_s)
         # By region: the page that a loop over `captures` is dealing with.
-        self._open_pages: dict[str, Page] = {}
 
     @property
     def url(self) -> str:
@@ -194,13 +193,7 @@ class Cloud:
                 continue
             # Pages grow back slowly, or a feed full of corrections would be read many times over.
             after, size = str(page["next"]), min(limit, 2 * size)
-            opened = Page([_capture(capture) for capture in page["captures"]], after)
-            self._open_pages[region] = opened
-            try:
-                yield opened
-            finally:
-                if self._open_pages.get(region) is opened:
-                    self._open_pages.pop(region, None)
+            yield Page([_capture(capture) for capture in page["captures"]], after)
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -208,13 +201,10 @@ class Cloud:
         """Make records of up to 10,000 held captures, except those that were deleted meanwhile.
 
         Given the `cursor` that the feed was read up to, it skips captures that came after it.
-        For ids of the page that a loop over `captures` is at, that is the page's end by default.
+        Without one, it skips a capture that has replaced another, unless that one is acknowledged
+        and this one has been read and is not.
         """
-        ids, page = _strings(ids), self._open_pages.get(region)
-        if cursor is None and page and {capture.id for capture in page.captures}.issuperset(ids):
-            # Nodes of earlier releases refuse a cursor.
-            with suppress(InvalidError):
-                return self.promote(region, ids, cursor=page.next)
+        ids = _strings(ids)
         bound = {} if cursor is None else {"cursor": cursor}
         answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])

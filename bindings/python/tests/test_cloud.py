@@ -66,7 +66,8 @@ def test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose(
                 promoted += cloud.promote("north", faults).promoted
             cloud.ack("north", page.next)
     assert (promoted, len(read)) == (["t/raised", "t/stands"], 7)
-    assert cloud.promote("north", "t/late").promoted == ["t/late"]
+    assert cloud.promote("north", "t/late").skipped == ["t/late"]
+    assert cloud.promote("north", "t/late", cursor=page.next).promoted == ["t/late"]
 
 
 def test_the_promote_job_skips_a_deleted_capture(

@@ -63,7 +63,10 @@ impl Ack {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "A capture that was deleted, or is a record already, is skipped.")]
+#[command(
+    after_help = "A capture that was deleted, or is a record already, is skipped. So is one \
+                        that has replaced another, unless --cursor shows that it was read."
+)]
 pub struct Promote {
     /// The region
     #[arg(long, value_name = "R")]

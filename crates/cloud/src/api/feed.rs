@@ -57,7 +57,8 @@ pub struct Promote {
     /// Their ids, as the feed gives them.
     #[serde(deserialize_with = "cellsync_server::counted")]
     pub ids: Vec<String>,
-    /// How far the feed has been read. A later capture with one of the ids is skipped.
+    /// How far the feed has been read. A later capture with one of the ids is skipped. Without
+    /// it, so is a capture that may have replaced the one that was read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
 }
@@ -69,7 +70,8 @@ pub struct Promoted {
     pub version: u64,
     /// The ids that became records.
     pub promoted: Vec<String>,
-    /// Those that are no live held capture: deleted, expired, unknown or a record already.
+    /// Those that are no live held capture: deleted, expired, unknown or a record already. Or
+    /// else another capture with the id may have been meant.
     pub skipped: Vec<String>,
 }
 

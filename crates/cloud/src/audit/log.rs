@@ -1,7 +1,7 @@
 //! The audit's own log, `audit/`, and the notes that wait to be copied into it.
 
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
@@ -51,6 +51,9 @@ pub(crate) struct Copied {
     pub region_slots: OrdMap<String, u64>,
     /// Oldest first.
     notes: Vector<Digest>,
+    /// The least of the rounds'.
+    #[serde(deserialize_with = "stored::appended")]
+    common_slot: Option<u64>,
 }
 
 /// One slot: events by time, and how far they bring the sources that they came from.
@@ -60,6 +63,9 @@ pub(crate) struct Round {
     pub region_slots: Vec<(String, u64)>,
     pub notes: Vec<Digest>,
     pub events: Vec<Event>,
+    /// If a restore wrote it: a lost history may have had other slots after this one.
+    #[serde(deserialize_with = "stored::appended")]
+    pub common_slot: Option<u64>,
 }
 
 impl State for Copied {
@@ -68,6 +74,7 @@ impl State for Copied {
     fn apply(&mut self, _slot: u64, round: &Round) {
         self.control_slot = round.control_slot;
         self.region_slots.extend(round.region_slots.iter().cloned());
+        self.common_slot = self.common_slot.into_iter().chain(round.common_slot).min();
         self.notes.extend(round.notes.iter().copied());
         // All of this slot's stay, as their objects may not have been removed yet.
         let kept = RECENT_NOTES.max(round.notes.len());
@@ -117,6 +124,8 @@ pub(crate) struct AuditLog {
     pub log: Log<Copied>,
     /// Callers that arrive together share one round of copying.
     pub copying: Coalesced<Result<()>>,
+    /// The last slot when this node started.
+    pub slot_at_start: OnceLock<u64>,
 }
 
 impl AuditLog {
@@ -125,6 +134,7 @@ impl AuditLog {
             log: Log::new(context.clone(), FOLDER.into()),
             context,
             copying: Default::default(),
+            slot_at_start: OnceLock::new(),
         }
     }
 
@@ -189,6 +199,7 @@ impl AuditLog {
     /// Up to `limit` of the events that have been copied, and the cursor after them.
     pub async fn page(&self, after: Cursor, limit: usize) -> Result<(Vec<Event>, Cursor)> {
         let (last, floor) = tokio::try_join!(biased; self.log.refresh(), self.log.floor())?;
+        let common_slot = last.state.common_slot.unwrap_or(u64::MAX);
         let (last, mut next, mut events) = (last.slot, after, Vec::new());
         let lost =
             || Error::Gone("the cursor is not from this history; read from the start".into());
@@ -202,9 +213,9 @@ impl AuditLog {
             for slot in slots {
                 let first = if slot.number == after.slot { after.event } else { 0 };
                 let check = check_of(slot.digest);
-                let gives_check = self.context.store.format() >= Format::Third;
-                // This history has given no cursor without a check for a slot in that format.
-                let needs_check = slot.format >= Some(Format::Third);
+                // A cursor without a check for such a slot may be of another history.
+                let needs_check = slot.format >= Some(Format::Third) || slot.number > common_slot;
+                let gives_check = needs_check || self.context.store.format() >= Format::Third;
                 let is_foreign = slot.number == after.slot
                     && after.check.map_or(needs_check, |own| own != check);
                 if is_foreign || first > slot.entry.events.len() {

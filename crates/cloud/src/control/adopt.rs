@@ -1,10 +1,11 @@
 //! Taking over the devices, keys and settings of a lost history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Control, Edit, Entry};
+use crate::api::Action;
 
 /// What a request decides, whether or not that changes anything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub(crate) enum Subject {
         wipe: bool,
     },
     DefaultCaptures,
+    /// Only the tokens of these devices, as their enrolments named no regions.
+    Tokens(BTreeSet<String>),
 }
 
 /// What operators have decided about one device in a restored store.
@@ -37,7 +40,7 @@ pub(crate) struct Edited {
 impl Edited {
     /// All that `control` has, for when its log no longer says.
     pub fn all_of(control: &Control) -> Edited {
-        let decided = Decided { token: true, ..Decided::default() };
+        let decided = Decided { token: true, regions: true, wipe: false };
         let devices = control.devices.keys().map(|name| (name.clone(), decided)).collect();
         Edited { devices, embedding: true, default_captures: control.default_captures.is_some() }
     }
@@ -50,10 +53,18 @@ impl Edited {
                 (decided.token, decided.wipe) = (true, decided.wipe || *wipe);
             }
             Some(Subject::DefaultCaptures) => self.default_captures = true,
-            None => {}
+            Some(Subject::Tokens(_)) | None => {}
         }
+        // Earlier releases name no subject, and 0.1.0 no author either.
+        let is_reassignment = entry.author.is_some_and(|by| by.action == Action::Reassign);
         for edit in &entry.edits {
-            edit.device().into_iter().for_each(|name| self.device(name).token = true);
+            if let Edit::Device(name, device) = edit {
+                let names_no_regions =
+                    matches!(&entry.subject, Some(Subject::Tokens(names)) if names.contains(name));
+                let decided = self.device(name);
+                decided.token |= !is_reassignment;
+                decided.regions |= is_reassignment || !(device.is_revoked() || names_no_regions);
+            }
             self.embedding |= matches!(edit, Edit::Embedding(_));
             self.default_captures |= matches!(edit, Edit::DefaultCaptures(_));
         }
@@ -81,7 +92,10 @@ impl Control {
         for (name, theirs) in &lost.devices {
             let mut decided = edited.devices.get(name).copied().unwrap_or_default();
             // Whatever the logs' dates say, a token that was ended here is the older one.
-            decided.token |= theirs.secret.is_some_and(|secret| self.has_retired(name, secret));
+            if !decided.token && theirs.secret.is_some_and(|secret| self.has_retired(name, secret))
+            {
+                (decided.token, decided.regions) = (true, true);
+            }
             edits.extend(self.adopt_device(lost, name, decided));
         }
         edits

@@ -10,7 +10,7 @@ use crate::{Error, Result};
 
 /// The most regions that one device searches.
 const MAX_DEVICE_REGIONS: usize = 64;
-/// Ends the secret of a token that every node will remember once it is retired.
+/// Ends the secret of a token that was issued while no node ran that forgets retired ones.
 const REMEMBERED: &[u8; 4] = b"kept";
 /// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
 const FORGOTTEN: Digest = Digest([0; 16]);
@@ -99,17 +99,28 @@ impl Control {
         retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
     }
 
+    /// The edits after which a wipe reaches only known tokens. In a backup that an earlier release
+    /// could still serve, an unknown one may be that of a healthy tablet which was enrolled since.
+    pub fn spare_unknown_tokens(&self) -> Vec<Edit> {
+        let spare = |(name, tokens): (&String, &Vec<RetiredToken>)| {
+            let known =
+                Vec::from_iter(tokens.iter().copied().filter(|old| old.secret != FORGOTTEN));
+            (known.len() < tokens.len()).then(|| Edit::RetiredTokens(name.clone(), known))
+        };
+        self.retired_tokens.iter().filter_map(spare).collect()
+    }
+
     /// The hash of the secret that a revoked device had last, if that is known.
     pub fn last_secret(&self, name: &str) -> Option<Digest> {
         self.retired(name).last().map(|last| last.secret).filter(|&secret| secret != FORGOTTEN)
     }
 
-    /// The secret of a new token, made of one that was `derived` from its request. It is marked if
-    /// no node `may_forget` it, unless an earlier copy of the request has issued it as it is.
-    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32], may_forget: bool) -> [u8; 32] {
+    /// The secret of a new token, made of one that was `derived` from its request. It is marked,
+    /// unless it `is_plain` or an earlier copy of the request has issued it as it is.
+    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32], is_plain: bool) -> [u8; 32] {
         let plain = Digest::of(&derived);
         let is_issued = self.devices.get(name).is_some_and(|device| device.secret == Some(plain));
-        if !may_forget && !is_issued && !self.has_retired(name, plain) {
+        if !is_plain && !is_issued && !self.has_retired(name, plain) {
             *derived.last_chunk_mut().expect("it is longer") = *REMEMBERED;
         }
         derived
@@ -182,9 +193,7 @@ impl Control {
             |own: &Device| own.secret.is_some_and(|secret| lost.has_retired(name, secret));
         let kept = own.filter(|own| decided.token && !is_ended(own));
         let mut device = kept.unwrap_or(theirs).clone();
-        if let Some(own) = own.filter(|_| decided.regions) {
-            device.regions.clone_from(&own.regions);
-        }
+        device.regions.clone_from(&own.filter(|_| decided.regions).unwrap_or(theirs).regions);
         if device.issued_by == theirs.issued_by && theirs.is_revoked() {
             device.secret = None;
         }

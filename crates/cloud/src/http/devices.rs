@@ -44,22 +44,27 @@ pub(super) async fn enroll(
     }
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
-    let may_forget = !cloud.has_format(Format::Third);
-    let secret = |control: &Control, device: &Enrolment, may_forget| {
+    // An earlier release would answer a repeat with the unmarked token.
+    let is_plain =
+        !cloud.has_format(Format::Third) && cloud.cluster.shared_format() < Format::Third;
+    let secret = |control: &Control, device: &Enrolment, is_plain| {
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-        control.secret_to_issue(&device.name, derived, may_forget)
+        control.secret_to_issue(&device.name, derived, is_plain)
     };
     let enroll = async |attempt| {
         let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
         let draft = cloud.proposed_collection(access.control(), None);
         let draft = draft.ok_or_else(|| Error::Conflict(no_dim.into()))?;
         let edits = |control: &Control| {
-            let enrolled = devices.iter().map(|device| {
-                control.enroll(device, &secret(control, device, may_forget), request)
-            });
+            let enrolled = devices
+                .iter()
+                .map(|device| control.enroll(device, &secret(control, device, is_plain), request));
             enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
         };
-        let control = assign(&cloud, access.control(), attempt, None, edits).await?;
+        let unmoved = devices.iter().filter(|device| device.regions.is_empty());
+        let unmoved = BTreeSet::from_iter(unmoved.map(|device| device.name.clone()));
+        let subject = (!unmoved.is_empty()).then_some(Subject::Tokens(unmoved));
+        let control = assign(&cloud, access.control(), attempt, subject, edits).await?;
         // A repeat is refused if its tokens have been replaced since.
         match edits(&control)?.is_empty() {
             true => Ok(control),

@@ -30,7 +30,9 @@ impl Cloud {
     /// that 0.1.0 has logged would mean reading every slot.
     pub async fn begin_audit(&self) -> Result<()> {
         let log = &self.audit.log;
-        if skipping_damage(log.refresh().await)?.is_none_or(|tip| tip.slot > 0) {
+        let Some(tip) = skipping_damage(log.refresh().await)? else { return Ok(()) };
+        self.audit.slot_at_start.get_or_init(|| tip.slot);
+        if tip.slot > 0 {
             return Ok(());
         }
         let control = self.control.refresh().await?;
@@ -42,6 +44,24 @@ impl Cloud {
         let region_slots = regions.map(slot_of).buffered(PARALLEL_REGIONS).try_collect().await?;
         let first = Round { control_slot: control.slot, region_slots, ..Round::default() };
         log.append(&Default::default(), first, Body::default()).await.map(drop)
+    }
+
+    /// Notes where the audit parts from that of a restore's `lost` history, so that a cursor of
+    /// an earlier format, which names no history, is refused from there on.
+    pub async fn part_audit_from(&self, lost: Option<&Cloud>) -> Result<()> {
+        let log = &self.audit.log;
+        let Some(&slot_at_start) = self.audit.slot_at_start.get() else { return Ok(()) };
+        let common_slot = match lost {
+            Some(lost) => match log.compare(&lost.audit.log).await {
+                Err(Error::Damaged(_) | Error::Gone(_)) => Some(0),
+                compared => compared?.common.or(Some(0)),
+            },
+            None => Some(slot_at_start),
+        };
+        let round = |copied: &Copied| {
+            Ok(Some(Round { control_slot: copied.control_slot, common_slot, ..Round::default() }))
+        };
+        skipping_damage(log.update(round).await).map(drop)
     }
 
     /// Copies every write that was confirmed before this call.

@@ -146,6 +146,7 @@ impl Copier<'_> {
         for region in &control.regions {
             let (published, log) = (format!("published/{region}"), format!("regions/{region}"));
             self.object(Path::from(format!("{log}/acknowledged"))).await?;
+            self.folder(&format!("{log}/read")).await?;
             let logs = [format!("{published}/editions"), log.clone()];
             let folders = [
                 format!("{log}/marks"),

@@ -42,31 +42,43 @@ impl Cloud {
         found.slots = slots.unwrap_or(0);
         if slots.is_some() && control.collection().is_some() {
             let publication = async {
-                let mut faults = self.served(control, &region)?.publication.verify().await?;
-                faults.extend(self.published_past_log(control, &region).await?);
-                Ok(faults)
+                let faults = self.served(control, &region)?.publication.verify().await?;
+                match faults.is_empty() {
+                    true => self.check_publishable(control, &region).await.map(|()| faults),
+                    false => Ok(faults),
+                }
             };
             let faults = noting_damage(publication.await, &mut found)?;
             found.faults.extend(faults.into_iter().flatten());
         }
+        if slots == Some(0) && found.faults.is_empty() {
+            noting_damage::<()>(Err(lacks_log(&region)), &mut found)?;
+        }
         Ok(found)
     }
 
-    pub(super) async fn published_past_log(
-        &self,
-        control: &Control,
-        region: &str,
-    ) -> Result<Option<String>> {
+    /// Checks that a region's log and its publication fit together.
+    pub(super) async fn check_publishable(&self, control: &Control, region: &str) -> Result<()> {
         if control.collection().is_none() {
-            return Ok(None);
+            return Ok(());
         }
         let served = self.served(control, region)?;
         let published = served.publication.published(u64::MAX).await?.slot;
         let logged = served.log().head().await?.slot;
-        let fault =
-            format!("{region} has published slot {published}, but its log ends at {logged}");
-        Ok((published > logged).then_some(fault))
+        if published > logged {
+            return Err(Error::Damaged(format!(
+                "{region} has published slot {published}, but its log ends at {logged}"
+            )));
+        }
+        served.publication.verify_unpublished(&served.replay, logged).await
     }
+}
+
+/// The fault of a region that the control log names, and whose own log is empty.
+pub(super) fn lacks_log(region: &str) -> Error {
+    Error::Damaged(format!(
+        "the log of {region} is missing, unless no write to it has ever succeeded"
+    ))
 }
 
 fn noting_damage<T>(outcome: Result<T>, found: &mut Verified) -> Result<Option<T>> {

@@ -174,6 +174,20 @@ impl Parts {
         let staged: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
         Ok(staged.into_iter().collect())
     }
+
+    /// The same for an import that is in the log. Its parts were stored, so only expiry excuses them.
+    pub async fn load_logged(
+        &self,
+        snapshot: &Snapshot,
+        parts: &[Digest],
+    ) -> Result<Option<Vec<Staged>>> {
+        match self.load(snapshot, parts).await? {
+            None if snapshot.accepts(parts) => {
+                Err(Error::Gone(format!("{} lacks a part of an import", self.folder)))
+            }
+            staged => Ok(staged),
+        }
+    }
 }
 
 impl Snapshot {

@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 
 use cellsync_codec::{AnchorId, CellSum, Space};
 use cellsync_protocol::{Pack, content_digest, open};
+use futures::TryStreamExt;
 
 use super::Publication;
+use super::import::read_staged;
 use super::metadata::{RegionMetadata, Router};
+use super::publish::Latest;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot};
 use super::storage::{Blobs, Tree, decode, encode};
+use crate::region::history::{Change, History};
 use crate::{Error, Result};
 
 /// An order-independent summary of a set of records, to compare trees without holding them.
@@ -39,6 +43,35 @@ impl Publication {
             faults => faults?.into_iter().map(String::from).collect(),
         };
         Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
+    }
+
+    /// Checks that the store has all that it takes to publish the log up to the slot `last`.
+    pub async fn verify_unpublished(&self, history: &dyn History, last: u64) -> Result<()> {
+        let blobs = &self.blobs.uncached();
+        let check = |snapshot: Latest| async move {
+            let mut slot = snapshot.slot;
+            if slot < last && slot + 1 < history.floor().await? {
+                return Err(Error::Gone(format!(
+                    "{} lacks what was published from slots that its log no longer has",
+                    self.folder
+                )));
+            }
+            while slot < last {
+                let commits = history.after(slot).await?;
+                slot = commits.last().map_or(last, |commit| commit.slot);
+                for (_, change) in commits.into_iter().flat_map(|commit| commit.changes) {
+                    let Change::Import { parts } = change else { continue };
+                    let staged = self.parts.load_logged(&snapshot, &parts).await?;
+                    read_staged(blobs, &staged.unwrap_or_default())
+                        .map_ok(drop)
+                        .try_collect::<()>()
+                        .await?;
+                }
+            }
+            Ok(())
+        };
+        self.refresh().await?;
+        self.reading(0, check).await
     }
 }
 

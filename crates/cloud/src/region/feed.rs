@@ -108,9 +108,21 @@ impl Replay {
 
     async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<FeedEntry>, Cursor)> {
         let head = self.region.head().await?;
-        let (mut cursor, mut slots) = self.resume(&head, after).await?;
+        let (cursor, slots) = self.resume(&head, after).await?;
         let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
         let end = head.state.captures.min(cursor.passed + limit);
+        let noted = self.region.note_page(cursor.passed, end);
+        Ok(tokio::try_join!(biased; self.read_on(&head, cursor, slots, end), noted)?.0)
+    }
+
+    /// The captures from `cursor`, whose first `slots` have been read, up to the `end`th.
+    async fn read_on(
+        &self,
+        head: &Head,
+        mut cursor: Cursor,
+        mut slots: Slots,
+        end: u64,
+    ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let mut page = Vec::new();
         while let Some(last) = slots.last().map(|slot| slot.number) {
             let wanted = cursor.passed..end;
@@ -120,7 +132,7 @@ impl Replay {
                     Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
             }
             let reads = try_join_all(slots.into_iter().map(|slot| self.read(slot, wanted.clone())));
-            let following = self.following(&head, last, cursor.passed..end);
+            let following = self.following(head, last, cursor.passed..end);
             let (read, next) = tokio::try_join!(biased; reads, following).map_err(overtaken)?;
             page.extend(read.into_iter().flatten());
             slots = next;

@@ -35,15 +35,21 @@ pub(super) struct Held {
     pub record: RawRecord,
     /// The region's version when it was logged.
     pub version: u64,
+    /// The captures before it in the feed.
+    pub place: u64,
 }
 
 /// What bears on whether a capture is live.
 enum Event {
-    Held(RawRecord),
+    /// With its place in the feed.
+    Held(RawRecord, u64),
     Ended(String),
     Overwritten(String),
     Import,
-    Rollback { to: u64, until: u64 },
+    Rollback {
+        to: u64,
+        until: u64,
+    },
 }
 
 impl Replay {
@@ -74,7 +80,9 @@ impl Replay {
                 for (version, event) in events.into_iter().rev() {
                     let (id, held) = match event {
                         Event::Overwritten(_) | Event::Import if undone.has(version) => continue,
-                        Event::Held(record) => (record.id.clone(), Some(Held { record, version })),
+                        Event::Held(record, place) => {
+                            (record.id.clone(), Some(Held { record, version, place }))
+                        }
                         Event::Ended(id) | Event::Overwritten(id) => (id, None),
                         Event::Import => {
                             found.imports.push(version);
@@ -109,8 +117,7 @@ impl Replay {
                     let found = wanted.events(act, &mut passed, &collection)?;
                     events.extend(found.into_iter().map(|event| (version, event)));
                 }
-                captures +=
-                    op.upload().iter().flat_map(|upload| &upload.runs).map(Run::adds).sum::<u64>();
+                captures += adds_in(op);
             }
             Ok(events)
         };
@@ -136,6 +143,11 @@ impl Replay {
     }
 }
 
+/// How many captures a write brings to the feed.
+pub(super) fn adds_in(op: &Op) -> u64 {
+    op.upload().iter().flat_map(|upload| &upload.runs).map(Run::adds).sum()
+}
+
 /// The ids that a write concerns, if its entry shows them all.
 fn listed_ids(op: &Op) -> Option<impl Iterator<Item = Fingerprint>> {
     let Op::StoredUpload { upload, fingerprints, .. } = op else { return None };
@@ -145,23 +157,23 @@ fn listed_ids(op: &Op) -> Option<impl Iterator<Item = Fingerprint>> {
 }
 
 /// The ids that a search has yet to find.
-struct Wanted {
-    ids: BTreeSet<String>,
-    fingerprints: BTreeSet<Fingerprint>,
+pub(super) struct Wanted {
+    pub ids: BTreeSet<String>,
+    pub fingerprints: BTreeSet<Fingerprint>,
     devices: BTreeSet<String>,
     /// How many of the feed's first captures can be live.
     first: u64,
 }
 
 impl Wanted {
-    fn new(ids: &BTreeSet<String>, first: u64) -> Wanted {
+    pub fn new(ids: &BTreeSet<String>, first: u64) -> Wanted {
         let devices = ids.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
         let fingerprints = ids.iter().map(|id| Fingerprint::of(id));
         let fingerprints = fingerprints.chain([Fingerprint::WHOLE_REGION]).collect();
         Wanted { ids: ids.clone(), fingerprints, devices: devices.collect(), first }
     }
 
-    fn may_be_in(&self, op: &Op) -> bool {
+    pub fn may_be_in(&self, op: &Op) -> bool {
         !matches!(op, Op::Carried(Carried::Overtaken(_)))
             && op.upload().is_none_or(|upload| self.devices.contains(&upload.device))
             && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
@@ -177,13 +189,17 @@ impl Wanted {
                     *passed += u64::from(write.is_add);
                     if run.effect == Effect::Whole && self.ids.contains(&write.id) {
                         let is_live = write.is_add && !run.shared && *passed <= self.first;
-                        last.insert(&write.id, is_live.then_some(write.seq));
+                        last.insert(&write.id, is_live.then(|| (write.seq, *passed - 1)));
                     }
                 }
-                let held = run.captures(&last.values().flatten().copied().collect(), collection)?;
+                let places = BTreeMap::from_iter(last.values().flatten().copied());
+                let held = run.captures(&places.keys().copied().collect(), collection)?;
+                let held = held.into_iter().zip(places.into_values());
                 let ended = last.into_iter().filter(|(_, seq)| seq.is_none());
                 let ended = ended.map(|(id, _)| Event::Ended(id.clone()));
-                return Ok(ended.chain(held.into_iter().map(Event::Held)).collect());
+                return Ok(ended
+                    .chain(held.map(|(record, place)| Event::Held(record, place)))
+                    .collect());
             }
             Act::Upsert(id) if self.ids.contains(&id) => Event::Overwritten(id),
             Act::Remove(removal) if removal.ends_capture && self.ids.contains(&removal.id) => {

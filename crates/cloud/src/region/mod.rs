@@ -4,6 +4,7 @@
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
 //! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
 //! regions/REGION/acknowledged                         how far the back office has the feed
+//! regions/REGION/read/N                               how far the feed has been handed out
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! ```
 
@@ -20,6 +21,7 @@ mod id_index;
 mod live_captures;
 mod marks;
 mod promote;
+mod replaced;
 mod replay;
 mod retention;
 mod state;

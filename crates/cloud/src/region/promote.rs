@@ -67,7 +67,8 @@ impl PendingPromotion {
 
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
-    /// been read only up to a `cursor`, it leaves out the captures after that.
+    /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
+    /// out those that [may have replaced](super::replaced) the ones that were read.
     pub async fn promote(
         &self,
         ticket: Ticket,
@@ -79,21 +80,20 @@ impl Replay {
             // It refuses one of another history.
             self.skip(Some(cursor), 0).await?;
         }
-        let first = cursor.map_or(u64::MAX, Cursor::passed);
-        self.look_up_and_commit(ticket, ids, first, imports).await.map_err(overtaken)
+        self.look_up_and_commit(ticket, ids, cursor, imports).await.map_err(overtaken)
     }
 
     async fn look_up_and_commit(
         &self,
         ticket: Ticket,
         ids: Vec<String>,
-        first: u64,
+        cursor: Option<Cursor>,
         imports: &dyn Imports,
     ) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
-        let (head, mut found) = match self.look_up(&wanted, first).await {
+        let (head, mut found) = match self.look_up(&wanted, &ids, cursor).await {
             // A collection overtook the search.
-            Err(Error::Gone(_)) => self.look_up(&wanted, first).await,
+            Err(Error::Gone(_)) => self.look_up(&wanted, &ids, cursor).await,
             found => found,
         }?;
         for &version in &found.imports {
@@ -104,6 +104,7 @@ impl Replay {
             }
         }
         let (replay, checked_slot) = (self.clone(), head.slot);
+        let first = first_captures(&head, cursor);
         let pending = PendingPromotion { replay, ticket, ids: wanted, first, checked_slot, found };
         let head = self.region.submit(Write::Promote(Box::new(pending))).await?.head;
 
@@ -131,11 +132,25 @@ impl Replay {
         Ok(Promotion { version, promoted, skipped })
     }
 
-    async fn look_up(&self, ids: &BTreeSet<String>, first: u64) -> Result<(Head, Found)> {
+    async fn look_up(
+        &self,
+        ids: &BTreeSet<String>,
+        named: &[String],
+        cursor: Option<Cursor>,
+    ) -> Result<(Head, Found)> {
         let head = self.region.head().await?;
-        let found = self.find_captures(ids, first, head.state.deleted_slot..=head.slot).await?;
+        let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
+        let mut found = self.find_captures(ids, first, slots).await?;
+        if cursor.is_none() {
+            self.drop_doubtful(&head, &mut found, named).await?;
+        }
         Ok((head, found))
     }
+}
+
+/// How many of the feed's first captures the caller can have read, when the log was at `head`.
+fn first_captures(head: &Head, cursor: Option<Cursor>) -> u64 {
+    cursor.map_or(head.state.captures, Cursor::passed)
 }
 
 fn forgotten() -> Error {

@@ -152,7 +152,7 @@ impl Region {
     }
 
     /// The acknowledged cursor, or the feed's start if that isn't in this history's kept slots.
-    async fn acknowledged(&self) -> Result<Cursor> {
+    pub(super) async fn acknowledged(&self) -> Result<Cursor> {
         let read = async {
             let stored = self.context.store.get_value(&self.acknowledged_path()).await?;
             let cursor: Cursor = stored.unwrap_or_default();

@@ -38,6 +38,12 @@ impl Store {
         }
     }
 
+    /// It is false for a copy that `backup` has made, until a node starts on that.
+    pub async fn has_had_nodes(&self) -> Result<bool> {
+        // Earlier releases leave only their heartbeats.
+        Ok(self.get(&IDENTITY.into()).await?.is_some() || !self.is_empty(&"nodes".into()).await?)
+    }
+
     /// Fails if the identity is damaged. A backup has none.
     pub async fn verify_identity(&self) -> Result<()> {
         self.get_value::<[u8; 16]>(&Path::from(IDENTITY)).await.map(drop)

@@ -175,3 +175,29 @@ async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
     );
     heir.poll(&node, &Poll::default()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
+    for is_beside_old_node in [false, true] {
+        let lost = Cluster::new(Tuning::default());
+        let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
+        let first = lost.start_idle().await;
+        old.abort();
+        lost.kill(&first);
+        let node = lost.start().await;
+        wait(30).await;
+        let stolen = Tablet::enroll(&node, "t", "north").await;
+        node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+        let restored = lost.backup().start_idle().await;
+        let mut token: Token = replace(&node, &stolen).await.token.parse().unwrap();
+        if is_beside_old_node {
+            // Such a token has no mark.
+            token.secret = [7; 32];
+        }
+        let heir = Tablet { token: token.expose(), ..stolen.clone() };
+        assert!(is_beside_old_node || !is_ordered_to_wipe(&heir, &restored).await);
+        restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        assert!(!is_ordered_to_wipe(&heir, &restored).await);
+        assert!(is_ordered_to_wipe(&stolen, &restored).await);
+    }
+}

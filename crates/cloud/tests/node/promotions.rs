@@ -174,7 +174,6 @@ async fn a_promotion_skips_a_capture_that_has_replaced_the_one_read_from_the_fee
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a capture that was never read is shared")]
 async fn a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read() {
     let node = Cluster::lone().await;
     node.hold("north").await;
@@ -183,4 +182,123 @@ async fn a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_
     let read = node.captured("north").await;
     tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
     assert!(promote(&node, &read).await.is_empty(), "a capture that was never read is shared");
+}
+
+/// A held capture `t/1`, and a way to replace it.
+async fn with_capture(cluster: &Cluster) -> (Member, impl AsyncFnMut(&Member) + use<>) {
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let (tablet, mut seq) = (Tablet::enroll(&node, "t", "north").await, 0);
+    tablet.capture(&node, 1).await;
+    (node, async move |node: &Member| {
+        seq += 2;
+        tablet.upload(node, &[], &[Tablet::frame((1, seq), None, &[delete("1"), add("1")])]).await;
+    })
+}
+
+/// The cursor after a page of the feed.
+async fn read(node: &Member, after: &str, limit: usize) -> String {
+    let page = node.get(&format!("/v1/regions/north/captures?limit={limit}&after={after}")).await;
+    page["next"].as_str().unwrap().into()
+}
+
+async fn acknowledge(node: &Member, cursor: &str) {
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+}
+
+/// Whether `t/1` is promoted by a request that names it so many `times`, and has no cursor.
+async fn is_taken(node: &Member, times: usize) -> bool {
+    !promote(node, &vec!["t/1".into(); times]).await.is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_a_cursor_promotes_a_correction_once_it_is_at_its_page() {
+    for is_buried in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let (node, mut replace) = with_capture(&cluster).await;
+        let first = read(&node, "", 1).await;
+        if is_buried {
+            bury(&node).await;
+        }
+        replace(&node).await;
+        let other = cluster.start_idle().await;
+        assert!(!is_taken(&other, 2).await);
+        acknowledge(&node, &first).await;
+        assert!(!is_taken(&other, 1).await, "it has not been read");
+        read(&node, "", 100).await;
+        assert!(!is_taken(&other, 1).await, "that page had the first too");
+        read(&node, &first, 100).await;
+        assert!(is_taken(&other, 1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_captures_on_one_page_the_last_is_promoted_only_if_all_were_chosen() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    replace(&node).await;
+    replace(&node).await;
+    read(&node, "", 100).await;
+    assert!(!is_taken(&node, 1).await && !is_taken(&node, 2).await && is_taken(&node, 3).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_correction_is_promoted_only_with_a_cursor() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    replace(&node).await;
+    let cursor = read(&node, "", 100).await;
+    acknowledge(&node, &cursor).await;
+    assert!(!is_taken(&node, 1).await);
+    let asked = json!({"ids": ["t/1"], "cursor": cursor});
+    assert_eq!(node.ok("POST /v1/regions/north/promote", asked).await["promoted"], json!(["t/1"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_is_promoted_if_no_node_can_have_handed_out_the_first_capture() {
+    for has_old_node in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let old = match has_old_node {
+            true => Some(crate::upgrade::start_old_node(&cluster, 2, seconds(1)).await),
+            false => None,
+        };
+        cluster.kill(&cluster.start_idle().await);
+        old.inspect(|old| old.abort());
+        let (node, mut replace) = with_capture(&cluster).await;
+        replace(&node).await;
+        assert_eq!(is_taken(&node, 1).await, !has_old_node);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_forgets_no_reader_of_the_lost_feed() {
+    for has_lost_store in [false, true] {
+        let lost = Cluster::new(Tuning::default());
+        let (node, mut replace) = with_capture(&lost).await;
+        let restored = lost.backup().start_idle().await;
+        read(&node, "", 1).await;
+        replace(&restored).await;
+        match has_lost_store {
+            true => {
+                drop(restored.node.restore_after(lost.objects, Default::default()).await.unwrap())
+            }
+            false => drop(restored.ok("POST /v1/restore", json!({"accept_loss": true})).await),
+        }
+        assert!(!is_taken(&restored, 1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_is_replaced_during_a_promotion_is_not_shared_in_its_place() {
+    for delay_ms in (0..400).step_by(10) {
+        let cluster = Cluster::new(Tuning::default());
+        let (node, mut replace) = with_capture(&cluster).await;
+        let other = cluster.start_idle().await;
+        read(&node, "", 1).await;
+        *node.link.read_delay.lock() = Duration::from_millis(10);
+        *node.link.write_delay.lock() = Duration::from_millis(30);
+        tokio::join!(is_taken(&node, 1), async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            replace(&other).await
+        });
+        assert!(!has_record(&node, "t/1").await, "after {delay_ms} ms");
+    }
 }

@@ -366,6 +366,24 @@ async fn a_restore_of_the_live_store_takes_a_tablet_back_from_a_drill_with_its_c
     assert_eq!((tablet.found(), site.feed("r").await), (set((1..50).chain([100])), vec![100]));
 }
 
+/// The older store sees just what the live one does after a drill, and here must not take the tablet.
+#[tokio::test(start_paused = true)]
+async fn a_lost_store_that_comes_back_revives_nothing_that_was_deleted_since_its_restore() {
+    let mut site = Site::new("hold").await;
+    let (tablet, backup) = (site.tablet().await, site.store.fork());
+    site.delete(&["r0"]).await;
+    tablet.sync().await;
+    let lost = site.store.fork();
+    site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    site.delete(&["r0", "r1"]).await;
+    tablet.sync().await;
+
+    site.go_back_to(lost).await;
+    assert!(matches!(tablet.try_sync(MINUTE).await, Err(cellsync::Error::Forked(_))));
+    assert_eq!(tablet.found(), set(2..50));
+}
+
 mod known_issues {
     use super::*;
 

@@ -81,17 +81,24 @@ impl Admin {
         let ids: Vec<_> = promotions.iter().map(|one| &*one.id).chain(["t0/absent"]).collect();
         sim.trace(format_args!("admin promotes in {region}: {ids:?}"));
         let path = format!("regions/{region}/promote");
-        let Promoted { version, promoted, skipped } =
-            match self.call("POST", &path, json!({"ids": ids})).await {
-                Reply::Done(answer) => answer,
-                Reply::Unknown(_) => return Ok(()),
-                refusal => {
+        let reply = match self.last_cursor(region).await.or_none()? {
+            Some(cursor) => self.call("POST", &path, json!({"ids": ids, "cursor": cursor})).await,
+            None => Reply::Refused(StatusCode::TOO_MANY_REQUESTS, "it was not sent".into()),
+        };
+        let Promoted { version, promoted, skipped } = match reply {
+            Reply::Done(answer) => answer,
+            Reply::Unknown(_) => return Ok(()),
+            refusal => {
+                if !(world.short_retention
+                    && matches!(refusal, Reply::Refused(StatusCode::GONE, _)))
+                {
                     refusal.or_none()?;
-                    return promotions
-                        .into_iter()
-                        .try_for_each(|one| world.model(region).refused_promotion(one));
                 }
-            };
+                return promotions
+                    .into_iter()
+                    .try_for_each(|one| world.model(region).refused_promotion(one));
+            }
+        };
         let is_partition = promoted.len() + skipped.len() == ids.len();
         ensure!(
             is_partition && skipped.iter().any(|id| id == "t0/absent"),
@@ -106,6 +113,15 @@ impl Admin {
             }
         }
         Ok(())
+    }
+
+    /// The cursor at the feed's end, with which a promotion means each id's newest capture.
+    pub async fn last_cursor(&self, region: &str) -> Reply<Value> {
+        let path = format!("regions/{region}/captures?skip={}", u32::MAX);
+        match self.call::<Value>("GET", &path, Value::Null).await {
+            Reply::Done(mut page) => Reply::Done(page["next"].take()),
+            failure => failure,
+        }
     }
 
     /// Notes the region's version, lets others write for a while, and rolls back to about then.

@@ -159,8 +159,13 @@ impl Operator<'_> {
     async fn promote(&mut self) -> Result<()> {
         let ids = BTreeSet::from_iter((0..4).map(|_| self.any_id()));
         let path = format!("regions/{REGION}/promote");
-        let Promoted { version, promoted, skipped } =
-            self.run.admin.call("POST", &path, json!({"ids": ids})).await.required()?;
+        let cursor = self.run.admin.last_cursor(REGION).await.required()?;
+        let Promoted { version, promoted, skipped } = self
+            .run
+            .admin
+            .call("POST", &path, json!({"ids": ids, "cursor": cursor}))
+            .await
+            .required()?;
         let held = skipped.iter().find(|id| self.history.surely_held(id).is_some());
         ensure!(held.is_none(), "a promotion skipped {held:?}, which is held");
         let upsert = |id: String| match self.history.perhaps_held(&id) {

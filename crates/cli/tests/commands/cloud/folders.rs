@@ -118,3 +118,20 @@ fn a_restore_marks_the_stores_time() {
     site.run("restore --store store --accept-loss");
     assert_ne!(mark(), before);
 }
+
+#[test]
+fn a_restore_stops_if_a_lost_log_ends_before_the_backups() {
+    let site = Site::offline();
+    let node = Server::start(&mut site.command(NODE));
+    for id in ["a", "b"] {
+        node.call(CHANGES, upsert(id));
+    }
+    assert!(node.terminate().success());
+    site.run("backup --store store backup");
+    let slots = fs::read_dir(site.path("store/regions/north/slots")).unwrap();
+    fs::remove_file(slots.map(|slot| slot.unwrap().path()).max().unwrap()).unwrap();
+    _ = fs::remove_dir_all(site.path("store/published"));
+    let refusal = site.command("restore --store backup --lost-store store").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("before the backup's does"));
+    site.run("restore --store backup --lost-store store --accept-loss");
+}

@@ -16,6 +16,8 @@ use crate::control::{Control, Edit, Edited};
 use crate::error::overtaken;
 use crate::log::Divergence;
 use crate::node::Cloud;
+use crate::node::verify::lacks_log;
+use crate::region::Head;
 use crate::store::Format;
 use crate::{Error, Result};
 
@@ -116,9 +118,14 @@ impl Cloud {
         let history = LostHistory::read(&self.region(region), lost.region(region), now_ms).await;
         let Some(mut history) = faults.check(&what, history)? else { return Ok(None) };
         // A log that has lost its last slots looks whole.
-        if published > history.head.slot {
-            let end = history.head.slot;
+        let end = history.head.slot;
+        if published > end {
             let fault = format!("it has published slot {published}, but its log ends at {end}");
+            history.fault.get_or_insert(Error::Damaged(fault));
+        } else if end == 0 && lost_control.regions.contains(region) {
+            history.fault.get_or_insert(lacks_log(region));
+        } else if self.backup_goes_on_from(region, &history.head).await? {
+            let fault = format!("its log ends at {end}, before the backup's does");
             history.fault.get_or_insert(Error::Damaged(fault));
         }
         faults.check(&what, history.fault.clone().map_or(Ok(()), Err))?;
@@ -134,6 +141,18 @@ impl Cloud {
             }
         }
         Ok(Some(history))
+    }
+
+    /// Whether the backup is known to have a slot that follows `end`. Once a node has run on it,
+    /// such a slot may be that node's.
+    async fn backup_goes_on_from(&self, region: &str, end: &Head) -> Result<bool> {
+        let (log, next) = (self.region(region), end.slot + 1);
+        let is_kept = (log.log().floor().await?..=log.head().await?.slot).contains(&next);
+        if !is_kept || self.context.store.has_had_nodes().await? {
+            return Ok(false);
+        }
+        let slot = log.log().read(next, next).await?.remove(0);
+        Ok(slot.parent == end.digest && slot.writer != self.context.name)
     }
 
     /// It is 0 if that can't be read.
@@ -155,6 +174,9 @@ impl Cloud {
         counts: &mut Carried,
         faults: &mut Faults,
     ) -> Result<()> {
+        if lost.log.read_count().await?.is_some() {
+            self.region(region).note_read(0).await?;
+        }
         let working = control.devices.iter().filter(|(_, device)| !device.is_revoked());
         let awaited = working.filter(|_| lost.lacks_recent_writes).map(|(name, _)| name.clone());
         let mut carrier = Carrier {

@@ -20,6 +20,7 @@ use crate::api::{Action, Restore, Restored};
 use crate::audit::{Author, KeyId};
 use crate::control::Control;
 use crate::region::Write;
+use crate::store::Format;
 use crate::{Error, Result};
 
 /// A restore jumps to the time in milliseconds, times this. So it passes every version that an
@@ -53,19 +54,31 @@ impl Cloud {
         }
         let control = &self.control.refresh().await?.state;
         for region in &control.regions {
-            if let Some(fault) = self.published_past_log(control, region).await? {
-                return Err(Error::Conflict(format!(
-                    "{fault}, so this copy of the store is not whole"
-                )));
-            }
+            self.check_publishable(control, region).await.map_err(|error| match error {
+                Error::Damaged(fault) => {
+                    Error::Conflict(format!("{fault}, so this copy of the store is not whole"))
+                }
+                error => error,
+            })?;
         }
         let restore = async {
             let (mut carried, mut above) = (None, above);
+            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
             if let Some(lost) = lost {
                 let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
                 (carried, above) = (Some(counts), above.max(issued));
             }
-            Ok(Restored { versions: self.jump_versions(above, command).await?, carried })
+            if may_lack_tokens {
+                self.edit(Some(command.author), |control| Ok(control.spare_unknown_tokens()))
+                    .await?;
+            }
+            self.part_audit_from(lost).await?;
+            let versions = self.jump_versions(above, command).await?;
+            // Nothing says whether the lost feeds had readers.
+            for region in versions.keys().filter(|_| lost.is_none()) {
+                self.region(region).note_read(0).await?;
+            }
+            Ok(Restored { versions, carried })
         };
         self.begin_audit().await?;
         self.audited(command, None, restore).await

@@ -19,7 +19,7 @@ const LARGE_RECORD_BYTES: usize = 4096;
 
 impl Draft<'_> {
     pub(super) async fn import(&mut self, names: &[Digest]) -> Result<()> {
-        let Some(staged) = self.region.parts.load(&self.snapshot, names).await? else {
+        let Some(staged) = self.region.parts.load_logged(&self.snapshot, names).await? else {
             // Stopping here would stop the region for good. The importer has long given up.
             tracing::error!(
                 version = self.version,

@@ -5,7 +5,7 @@ use cellsync_protocol::Next;
 use super::*;
 
 pub async fn promoted(node: &Member, id: &str) -> bool {
-    let answer = node.ok("POST /v1/regions/north/promote", json!({"ids": [id]})).await;
+    let answer = node.promote_newest([id]).await;
     answer["promoted"] == json!([id])
 }
 

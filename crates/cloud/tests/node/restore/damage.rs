@@ -81,9 +81,62 @@ async fn a_lost_store_that_lacks_a_whole_log_is_refused() {
     let restored = lost.backup().start_idle().await;
     node.ok(CHANGE, json!({"delete": ["a"]})).await;
     node.region("north").await;
-    for name in lost.stored("regions/north").await.into_keys() {
-        lost.objects.delete(&name.into()).await.unwrap();
-    }
+    remove(&lost, "regions/north").await;
     let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
     assert!(refusal.contains("its log ends at 0"), "{refusal}");
+}
+
+async fn remove(cluster: &Cluster, folder: &str) {
+    for name in cluster.stored(folder).await.into_keys() {
+        cluster.objects.delete(&name.into()).await.unwrap();
+    }
+}
+
+async fn faults(cluster: &Cluster) -> String {
+    cluster.backup().start_idle().await.get("/v1/verify").await["faults"].to_string()
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_lacks_all_of_a_region_which_verify_reports_too() {
+    for is_in_backup in [false, true] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.upsert(if is_in_backup { "north" } else { "south" }, &["a"]).await;
+        let restored = lost.backup().start_idle().await;
+        Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+        remove(&lost, "regions/north").await;
+        remove(&lost, "published/north").await;
+        assert!(faults(&lost).await.contains("the log of north is missing"));
+        let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
+        assert!(refusal.contains("the log of north is missing"), "{refusal}");
+        assert_eq!(restore(&restored, &lost, true).await.unwrap().faults.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_what_was_published_is_unsound_and_serves_no_version_without_it() {
+    for is_collected in [false, true] {
+        let cluster = Cluster::new(Tuning::tiny());
+        let node = cluster.start().await;
+        let mut part = cellsync_cloud::ImportPart::new();
+        part.push("imported", "", &vector("imported"));
+        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        node.ok("POST /v1/regions/north/import", json!({"parts": [part]})).await;
+        if is_collected {
+            wait(600).await;
+        }
+        let backup = cluster.backup();
+        assert_eq!(faults(&backup).await, "[]");
+        remove(&backup, "published").await;
+        assert!(faults(&backup).await.contains("published/north"));
+
+        let restored = backup.start_idle().await;
+        let refusal = restore(&restored, &cluster, true).await.unwrap_err().to_string();
+        assert!(refusal.contains("is not whole"), "{refusal}");
+        assert_eq!(
+            restored.ask("GET /v1/regions/north/records/imported", Value::Null).await.0,
+            500
+        );
+    }
 }

@@ -157,7 +157,6 @@ async fn a_wipe_reaches_a_token_of_the_lost_store_though_its_name_is_enrolled_ag
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reassignment is lost")]
 async fn a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing() {
     let (lost, node, _) = cloud().await;
     let restored = lost.backup().start_idle().await;
@@ -167,4 +166,44 @@ async fn a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing()
     restore(&restored, &lost, false).await.unwrap();
     let device = restored.get("/v1/devices/t").await;
     assert_eq!(device["regions"], json!(["south"]), "the reassignment is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_revocation_or_a_wipe_and_a_later_token() {
+    for (wipe, lost_has_new_token) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (lost, node, _) = cloud().await;
+        let restored = lost.backup().start_idle().await;
+        if lost_has_new_token {
+            replace_token(&node).await;
+        }
+        node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+
+        restored.ok(&format!("DELETE /v1/devices/t?wipe={wipe}"), Value::Null).await;
+        for _ in 0..2 {
+            restore(&restored, &lost, false).await.unwrap();
+            let device = restored.get("/v1/devices/t").await;
+            assert_eq!(
+                (&device["regions"], &device["condition"]),
+                (&json!(["south"]), &json!("revoked"))
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_one_enrolment_only_the_tablets_that_name_regions_keep_them() {
+    let (lost, node, _) = cloud().await;
+    Tablet::enroll(&node, "u", "north").await;
+    let restored = lost.backup().start_idle().await;
+    for name in ["t", "u"] {
+        node.ok(&format!("PUT /v1/devices/{name}"), json!({"regions": ["south"]})).await;
+    }
+    let devices = json!([{"name": "t", "replace": true}, {"name": "u", "regions": ["north"], "replace": true}]);
+    let token =
+        restored.ok("POST /v1/devices", json!({"devices": devices})).await["tokens"][0].take();
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
+    assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["north"]));
+    let tablet = Tablet { token: token.as_str().unwrap().into(), region: "south".into() };
+    tablet.capture(&restored, 1).await;
 }

@@ -105,7 +105,7 @@ impl History {
                 self.note(Op::Patch(id));
             }
             35..44 => {
-                node.ok("POST /v1/regions/north/promote", json!({"ids": [id]})).await;
+                node.promote_newest([&id]).await;
                 if let Some(&payload) = state.held.get(&id) {
                     self.note(Op::Upsert(id, payload));
                 }
@@ -220,7 +220,7 @@ pub async fn records(node: &Member) -> BTreeMap<String, Value> {
 async fn observe(cluster: &Cluster) -> Value {
     let node = cluster.backup().start_idle().await;
     let (before, ids) = (records(&node).await, (0..KEYS).map(|key| format!("t/{key}")));
-    node.ok("POST /v1/regions/north/promote", json!({"ids": Vec::from_iter(ids)})).await;
+    node.promote_newest(Vec::from_iter(ids)).await;
     json!({
         "records": before,
         "once promoted": records(&node).await,

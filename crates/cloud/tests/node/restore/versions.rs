@@ -108,7 +108,6 @@ async fn an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cursor should get 410")]
 async fn such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format() {
     audit_cursor_of_an_earlier_format(false).await;
 }
@@ -125,12 +124,15 @@ async fn audit_cursor_of_an_earlier_format(has_lost_store: bool) {
     assert_eq!(later.as_str().unwrap().split('-').count(), 2);
 
     let restored = backup.start_idle().await;
+    // It takes the lost cursor's place before the restore has run.
+    restored.upsert("north", &["early"]).await;
+    restored.get("/v1/audit").await;
     match has_lost_store {
         true => drop(restore(&restored, &lost, false).await.unwrap()),
         false => drop(restored.ok("POST /v1/restore", json!({"accept_loss": true})).await),
     }
-    restored.get("/v1/audit").await;
-    for (cursor, status) in [(common, 200), (later, 410)] {
+    let newest = restored.get("/v1/audit").await["next"].take();
+    for (cursor, status) in [(common, 200), (later, 410), (newest, 200)] {
         let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
         let found = restored.ask(&line, Value::Null).await.0;
         assert_eq!(found, status, "the cursor should get {status}");

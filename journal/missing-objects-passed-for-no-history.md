@@ -1,0 +1,15 @@
+# Missing objects passed for a history that never was
+
+**How it showed.** An independent tester of the operator's tools found two forms.
+
+- A lost store lacked both a region's log and its publication. `verify` called it sound, `restore --lost-store` succeeded, and a deleted record came back.
+- A backup lacked `published/`. `verify` called it sound, and the restored region had 0 of its 500 imported records. A tablet then erased its own.
+
+**Cause.** An empty log is also how a new region looks, and a missing publication is also one that is behind. The publisher took missing parts of an import for expired ones, and skipped the import.
+
+**Fix.** A region that the control log names must have a log. A lost log must not end before the backup's, which is known while no node has run on the copy. Parts that the snapshot still accepts can't have expired,
+so their absence is damage, and stops that region's publishing. `verify` and `restore` share one check that all of the unpublished log can be published.
+
+**Tests.** The last two in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
+
+**Cost.** A region whose first write failed for good is reported too, until any write or a new epoch reaches it. Logging before naming would avoid that, but not in stores of earlier releases.

@@ -15,7 +15,7 @@ from urllib.parse import quote, urlencode
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._convert import as_column, as_matrix, as_vector, to_json
+from ._convert import as_column, as_matrix, as_names, as_vector, to_json
 from ._http import Connection, save_stream
 from .errors import CloudError, InvalidError
 
@@ -150,7 +150,7 @@ class Cloud:
 
     def patch(self, region: str, ids: Iterable[str], payloads: Iterable[Any]) -> int:
         """Replace the payloads of up to 10,000 records, all or none. Return the new version."""
-        names = _strings(ids)
+        names = as_names(ids)
         pairs = zip(names, as_column(payloads, "payloads", len(names)), strict=True)
         patch = [{"id": name, "payload": payload} for name, payload in pairs]
         return self._change(region, to_json({"patch": patch}, "the patches"))
@@ -162,7 +162,7 @@ class Cloud:
 
     def delete(self, region: str, ids: str | Iterable[str]) -> int:
         """Delete up to 10,000 ids. Return the first version that lacks them."""
-        return self._change(region, to_json({"delete": _strings(ids)}, "ids"))
+        return self._change(region, to_json({"delete": as_names(ids)}, "ids"))
 
     def record(self, region: str, id: str) -> Original:
         record = self._http.call("GET", _path("regions", region, "records", id))
@@ -204,7 +204,7 @@ class Cloud:
         Without one, it skips a capture that has replaced another, unless that one is acknowledged
         and this one has been read and is not.
         """
-        ids = _strings(ids)
+        ids = as_names(ids)
         bound = {} if cursor is None else {"cursor": cursor}
         answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
@@ -239,11 +239,11 @@ class Cloud:
 
     def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
         """Return a device's token. It writes to its first region."""
-        device = {"name": name, "regions": _strings(regions), "replace": replace}
+        device = {"name": name, "regions": as_names(regions), "replace": replace}
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
     def reassign(self, name: str, regions: str | Iterable[str]) -> None:
-        self._http.call("PUT", _path("devices", name), regions=_strings(regions))
+        self._http.call("PUT", _path("devices", name), regions=as_names(regions))
 
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
@@ -297,10 +297,6 @@ class Cloud:
 def _path(*segments: str) -> str:
     # The dots too, or the ids "." and ".." would be taken for steps in the path.
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
-
-
-def _strings(one_or_many: str | Iterable[str]) -> list[str]:
-    return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
 def _count_until_repeat(ids: Iterable[str]) -> int:

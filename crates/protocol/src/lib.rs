@@ -43,6 +43,6 @@ pub use poll::{Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Route, Step, Wipe
 pub use receipts::{Receipt, Receipts};
 pub use token::{Token, TokenError};
 pub use upload::{
-    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, OvertakenHead, Position,
-    Refusal, StreamId, UploadHead, UploadReply, Write,
+    Action, Frame, Inquiry, MAX_FRAME_WRITES, MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, OvertakenHead,
+    Position, Refusal, StreamId, UploadHead, UploadReply, Write,
 };

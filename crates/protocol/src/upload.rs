@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{appended, message};
-use crate::{Collection, PackedVectors, WireError};
+use crate::{Collection, Kind, Message, PackedVectors, WireError};
 
 /// The longest body of an upload.
 pub const MAX_UPLOAD_BYTES: usize = 4 << 20;
@@ -70,6 +70,28 @@ message!(UploadHead);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OvertakenHead(pub UploadHead);
 message!(OvertakenHead);
+
+/// An upload that asks whether the cloud has some adds, where their streams' marks can't tell. In
+/// place of each mark, the reply has [`Inquiry::KNOWN`] or [`Inquiry::UNKNOWN`] if the cloud can say.
+/// An earlier release takes it for a plain [`UploadHead`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// It has a generation, and the stream of each add.
+    pub head: UploadHead,
+    /// The number and key of each.
+    pub adds: Vec<(u64, String)>,
+}
+
+impl Inquiry {
+    /// The log has the add, or its id has a record or has been deleted.
+    pub const KNOWN: u64 = u64::MAX;
+    /// It never arrived, or it was held and has been erased.
+    pub const UNKNOWN: u64 = u64::MAX - 1;
+}
+
+impl Message for Inquiry {
+    const KIND: Kind = Kind::UploadHead;
+}
 
 /// One write to the id `DEVICE/key`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

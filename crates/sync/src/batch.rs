@@ -1,6 +1,8 @@
 //! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
 
-use cellsync_protocol::{OvertakenHead, Position, StreamId, UploadHead, UploadReply, seal};
+use cellsync_protocol::{
+    Inquiry, OvertakenHead, Position, StreamId, UploadHead, UploadReply, seal,
+};
 
 /// The most writes that a frame should have. A cut wastes half a frame on average.
 pub const FRAME_WRITES: usize = 8;
@@ -46,7 +48,16 @@ impl BatchPlan {
         let (sent, after) = self.after.map_or(confirmed, |(number, name)| (number, Some(name)));
         let head = UploadHead { nonce: self.nonce, streams, generation: self.generation };
         let body = seal(&head);
-        Batch { plan: self, head, body, confirmed: confirmed.0, sent, after, end: None }
+        Batch {
+            plan: self,
+            head,
+            body,
+            confirmed: confirmed.0,
+            sent,
+            after,
+            end: None,
+            inquired: Vec::new(),
+        }
     }
 
     /// Gives the upload a [generation](UploadHead::generation).
@@ -54,15 +65,24 @@ impl BatchPlan {
         BatchPlan { generation: Some(generation), ..self }
     }
 
-    /// About the bytes of overtaken adds that it may carry instead of the next writes, if any.
-    pub fn room_for_overtaken(&self) -> Option<usize> {
+    /// About the bytes that it may spend on earlier writes instead of the next, if any.
+    pub fn room_for_earlier(&self) -> Option<usize> {
         self.bytes.filter(|_| self.after.is_none()).map(|bytes| bytes.min(self.frame_bytes))
     }
 
-    /// Makes the whole of such a batch, from one sealed frame for each of `streams`.
+    /// Makes a batch of overtaken adds, from one sealed frame for each of `streams`.
     pub fn overtaken(self, streams: Vec<StreamId>, frames: &[u8], confirmed: u64) -> Batch {
         let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
         Batch { body: [&seal(&OvertakenHead(batch.head.clone())), frames].concat(), ..batch }
+    }
+
+    /// Makes a batch that asks about adds, each with its name and key.
+    pub fn inquiry(self, adds: Vec<(Position, String)>, confirmed: u64) -> Batch {
+        let inquired = Vec::from_iter(adds.iter().map(|(name, _)| *name));
+        let (streams, adds) =
+            adds.into_iter().map(|(name, key)| (name.stream, (name.seq, key))).unzip();
+        let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
+        Batch { body: seal(&Inquiry { head: batch.head.clone(), adds }), inquired, ..batch }
     }
 }
 
@@ -77,12 +97,18 @@ pub struct Batch {
     after: Option<Position>,
     /// The number and name of its last write, if it has any.
     pub(crate) end: Option<(u64, Position)>,
+    inquired: Vec<Position>,
 }
 
 impl Batch {
     /// The streams that it asks about.
     pub fn streams(&self) -> &[StreamId] {
         &self.head.streams
+    }
+
+    /// The adds that it asks about, if it is an [`Inquiry`].
+    pub fn inquired(&self) -> &[Position] {
+        &self.inquired
     }
 
     /// The generation that it names.

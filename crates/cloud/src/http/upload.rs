@@ -4,6 +4,7 @@
 //! frame that it falls in.
 
 mod envelopes;
+mod inquiry;
 mod referral;
 
 use std::sync::Arc;
@@ -223,8 +224,12 @@ impl Receiver {
         if has_frames {
             self.cloud.prepare(access.control(), &self.region, None).await?;
         }
-        let (marks, generation) =
+        let (mut marks, generation) =
             self.cloud.region(&self.region).upload(Upload::Inline(checked), &streams).await?;
+        if let Some(inquiry) = open(head).ok().filter(|_| !has_frames) {
+            let served = self.cloud.served(access.control(), &self.region)?;
+            Box::pin(inquiry::answer(&served, &access.device, inquiry, &mut marks)).await?;
+        }
         Ok(UploadReply { nonce, marks, refused, generation })
     }
 

@@ -3,7 +3,7 @@
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::{
-    Action, OvertakenHead, Poll, StreamId, UploadHead, UploadReply, Write, open, seal,
+    Action, Inquiry, OvertakenHead, Poll, StreamId, UploadHead, UploadReply, Write, open, seal,
 };
 use futures::{StreamExt, stream};
 use serde_json::json;
@@ -183,4 +183,22 @@ async fn an_overtaken_add_joins_the_feed_once_and_changes_no_record() {
     }
     assert_eq!(node.captured("north").await, ["t/a"]);
     assert_eq!(node.region("north").await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passed() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    // Enough for the index of ids to have a segment.
+    for seq in [1, 3].into_iter().chain(6..70) {
+        tablet.capture(&node, seq).await;
+    }
+    node.upsert("north", &["t/4", "t/70"]).await;
+    let seqs = [1, 2, 3, 4, 5, 69, 70];
+    let head = UploadHead { streams: vec![StreamId([1; 12]); seqs.len()], ..head(1, 0) };
+    let inquiry = seal(&Inquiry { head, adds: seqs.map(|seq| (seq, seq.to_string())).into() });
+    let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
+    let (known, unknown) = (Inquiry::KNOWN, Inquiry::UNKNOWN);
+    assert_eq!(reply.marks, [known, unknown, known, known, unknown, known, 69]);
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use cellsync_protocol::{
-    Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, UploadReply, Write,
-    capture_id, seal,
+    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS, PackedVectors, Position, Refusal,
+    UploadReply, Write, capture_id, seal,
 };
 use cellsync_sync::{Batch, BatchPlan};
 
@@ -16,6 +16,8 @@ use crate::table::{Skip, Successor};
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
 const MAX_FAILED_READS: u32 = 16;
+/// About what an add takes in an inquiry.
+const INQUIRY_BYTES: usize = 48;
 
 /// The unconfirmed writes that requests have carried. The cloud may log a request however late, so
 /// such a write mustn't be stepped over and sent under another name, even if the disk stops giving it.
@@ -36,8 +38,11 @@ impl Region {
             _ = self.save_ledger().or_else(|_| self.save_ledger());
         }
         let plan = plan.in_generation(self.state().table.generation(plan.has_frames()));
-        if let Some(batch) = self.read_overtaken(plan)? {
-            return Ok(batch);
+        if let Some(room) = plan.room_for_earlier() {
+            let inquiry = self.read_inquiry(plan, room).transpose();
+            if let Some(batch) = inquiry.or_else(|| self.read_overtaken(plan, room).transpose()) {
+                return batch;
+            }
         }
         let state = self.state();
         let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
@@ -98,9 +103,21 @@ impl Region {
         seal(&Frame { first, after, writes: writes.collect(), vectors })
     }
 
+    /// An inquiry about adds that an older release dropped, if there are any.
+    fn read_inquiry(&self, plan: BatchPlan, room: usize) -> Result<Option<Batch>> {
+        let state = self.state();
+        let (table, confirmed) = (&state.table, state.table.ledger().confirmed);
+        let slots = table.to_inquire().take((room / INQUIRY_BYTES).clamp(1, MAX_UPLOAD_STREAMS));
+        let (numbers, names): (Vec<_>, Vec<_>) =
+            slots.filter_map(|it| Some((it.number, table.name(it)?))).unzip();
+        drop(state);
+        let read = names.into_iter().zip(self.read(&numbers)?);
+        let adds = Vec::from_iter(read.filter_map(|(name, add)| Some((name, add?.key))));
+        Ok((!adds.is_empty()).then(|| plan.inquiry(adds, confirmed)))
+    }
+
     /// An upload of overtaken adds, if any can be sent.
-    fn read_overtaken(&self, plan: BatchPlan) -> Result<Option<Batch>> {
-        let Some(room) = plan.room_for_overtaken() else { return Ok(None) };
+    fn read_overtaken(&self, plan: BatchPlan, room: usize) -> Result<Option<Batch>> {
         let state = self.state();
         let (table, confirmed) = (&state.table, state.table.ledger().confirmed);
         let adds = table.overtaken().take(MAX_FRAME_WRITES).filter_map(|slot| {
@@ -160,7 +177,9 @@ impl Region {
     pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
         let mut state = self.state();
         state.table.take_generation(batch.generation(), reply.generation);
-        let is_known = state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
+        state.table.take_answers(batch.inquired(), &reply.marks);
+        let is_known = batch.inquired().is_empty()
+            && state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
         drop(state);

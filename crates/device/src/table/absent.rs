@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::faults::{Noted, Retry};
 use super::missed::{Event, Events, Finds, Missed};
+use super::written_off::Unanswered;
 use super::{Ledger, Skip, Slot, Successor, WriteState, WriteTable};
 use crate::log::{Contents, Fault, Found, Segment};
 
@@ -316,13 +317,21 @@ impl WriteTable {
         };
         let trusted_from = gaps.filter(is_gone).last().map_or(0, |gap| gap.end);
 
+        // It removed a closed segment once it had forgotten all of it, unless that was out of reach.
+        let is_dropped =
+            |it: &&Found| it.span.end < u64::MAX && self.within(it.span.clone()).is_empty();
+        let dropped = Vec::from_iter(found.iter().filter(is_dropped).map(|it| it.span.clone()));
+        let is_dropped = |number| has_cloud && dropped.iter().any(|span| span.contains(&number));
+
         // Reports from before these writes went missing are of other damage.
         let returned = runs.iter().filter(|run| !lines_of(run).is_empty());
         let missed_since = returned.map(|run| run.noted.since_ms).min().unwrap_or(0);
         let (had, mut left) = (self.slots.len(), Vec::new());
         for run in runs.drain(..) {
             let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
-            let back = lines_of(&run).iter().filter(|line| is_trusted(line.number));
+            let back = lines_of(&run)
+                .iter()
+                .filter(|it| is_trusted(it.number) || (run.is_passed && is_dropped(it.number)));
             for &&line in back.clone() {
                 let later = events.forgotten_after(line.key, line.number);
                 // Sending it would undo the later write.
@@ -358,7 +367,15 @@ impl WriteTable {
                 let is_passed = run.is_passed
                     || (!run.is_confirmed && line.number <= self.ledger.confirmed)
                     || (is_retried && !is_covered);
-                if has_cloud && is_passed {
+                let is_unsure = run.evidence == Evidence::Expired && is_dropped(line.number);
+                if !is_trusted(line.number) || (is_unsure && !line.is_delete) {
+                    let unanswered = match is_trusted(line.number) {
+                        true => Unanswered::SendIfAboveMark,
+                        false => Unanswered::Wait,
+                    };
+                    let skip = (!line.is_delete).then_some(Skip::WrittenOff(unanswered));
+                    self.ledger.skipped.extend(skip.map(|skip| (line.number, skip)));
+                } else if has_cloud && is_passed {
                     let skip = if run.is_confirmed { Skip::Unchecked } else { Skip::InDoubt };
                     self.ledger.skipped.entry(line.number).or_insert(skip);
                     if !run.is_confirmed && run.hidden_after.is_some_and(|base| line.number > base)

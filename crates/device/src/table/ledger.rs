@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::absent::Absence;
 use super::expiry::RetentionClock;
 use super::faults::Noted;
+use super::written_off::Unanswered;
 use super::{Successor, WriteState, WriteTable};
 use crate::log::Segment;
 use crate::sealed::{Format, appended};
@@ -110,17 +111,23 @@ pub enum Skip {
     InFeed {
         after: u64,
     },
+    /// An older release dropped it, and no mark can tell whether the cloud has it.
+    WrittenOff(Unanswered),
 }
 
 impl Skip {
     /// Whether the write is still to be sent, unless a later one makes that needless.
     pub(super) fn may_be_owed(&self) -> bool {
-        matches!(self, Skip::Damaged | Skip::InDoubt)
+        matches!(self, Skip::Damaged | Skip::InDoubt | Skip::WrittenOff(Unanswered::Send))
     }
 
     /// Whether the cloud may lack the write under its own name, even once later ones are confirmed.
     pub(super) fn is_withheld(&self) -> bool {
-        !matches!(self, Skip::DamagedAfterConfirmation | Skip::Unchecked)
+        match self {
+            Skip::DamagedAfterConfirmation | Skip::Unchecked => false,
+            Skip::WrittenOff(_) => self.may_be_owed(),
+            _ => true,
+        }
     }
 }
 

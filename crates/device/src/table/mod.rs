@@ -110,6 +110,8 @@ pub struct WriteTable {
     unlisted: Vec<Key>,
     /// Writes that an older release dropped, until [`WriteTable::settle_written_off`].
     written_off: Vec<u64>,
+    /// Whether the cloud has left an inquiry about such a write unanswered, since this open.
+    is_unanswered: bool,
     fence: fence::Fence,
     /// Whether the last marks showed that the cloud has gone back, and not how far.
     is_looking_back: bool,

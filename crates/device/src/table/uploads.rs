@@ -18,7 +18,7 @@ impl WriteTable {
     }
 
     pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt))
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt | Skip::WrittenOff(_)))
     }
 
     pub(super) fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
@@ -47,7 +47,8 @@ impl WriteTable {
 
     /// The writes to ask about, and then those to upload.
     pub fn unsent(&self) -> impl Iterator<Item = &Slot> {
-        self.in_doubt().chain(self.overtaken()).chain(self.sendable_after(self.ledger.confirmed))
+        let earlier = self.in_doubt().chain(self.to_inquire()).chain(self.overtaken());
+        earlier.chain(self.sendable_after(self.ledger.confirmed))
     }
 
     /// The writes above `number` that uploads don't step over.

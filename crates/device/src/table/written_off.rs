@@ -1,11 +1,24 @@
 //! Writes that an older release dropped at an open, in the middle of a stream that it went on uploading.
 //!
-//! The stream's mark has passed them whether or not the cloud has them. Where nothing else tells
-//! either, they are sent: a capture that arrives twice does less harm than one that is lost.
+//! The stream's mark has passed them whether or not the cloud has them. So the cloud is asked
+//! about each. If it has no trace of one, that is sent: a capture that arrives twice does less harm than one that is lost.
 
 use cellsync_codec::Key;
+use cellsync_protocol::{Inquiry, Position};
+use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Skip, Slot, WriteState, WriteTable};
+
+/// What becomes of such an add if the cloud can't answer, as an earlier release can't.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unanswered {
+    /// It was dropped before its time, and is pending.
+    Send,
+    /// It may just have expired.
+    SendIfAboveMark,
+    /// A write that has left the log may have deleted it.
+    Wait,
+}
 
 impl Ledger {
     /// The last write that had been confirmed before any could have been dropped. An open that
@@ -20,7 +33,7 @@ impl Ledger {
 }
 
 impl WriteTable {
-    /// Has those logged again that the cloud may lack. `has_record` says what the region has.
+    /// Has those asked about that the cloud may lack. `has_record` says what the region has.
     pub fn settle_written_off(&mut self, has_record: impl Fn(Key) -> bool) {
         let mut numbers = std::mem::take(&mut self.written_off);
         numbers.sort_unstable();
@@ -35,9 +48,46 @@ impl WriteTable {
                 if position < arrived || slot.state == WriteState::Deleted {
                     skipped.remove(&slot.number);
                 } else {
-                    skipped.insert(slot.number, Skip::Damaged);
+                    skipped.insert(slot.number, Skip::WrittenOff(Unanswered::Send));
                 }
             }
         }
+    }
+
+    /// The adds to ask the cloud about. That takes their keys, so they must be readable.
+    pub fn to_inquire(&self) -> impl Iterator<Item = &Slot> {
+        let is_due = |(number, skip): &(&u64, &Skip)| match skip {
+            Skip::WrittenOff(unanswered) => {
+                self.fault(**number).is_none()
+                    && (*unanswered == Unanswered::Send || !self.is_unanswered)
+            }
+            _ => false,
+        };
+        self.ledger.skipped.iter().filter(is_due).filter_map(|(&number, _)| self.slot(number))
+    }
+
+    /// Takes the cloud's answers about `adds`.
+    pub fn take_answers(&mut self, adds: &[Position], answers: &[u64]) {
+        let mut has_settled = false;
+        for (&add, &answer) in adds.iter().zip(answers) {
+            let Some(&Slot { number, state, .. }) = self.named(add) else { continue };
+            let Some(&Skip::WrittenOff(unanswered)) = self.ledger.skipped.get(&number) else {
+                continue;
+            };
+            let is_lacked = match (answer, unanswered) {
+                (Inquiry::KNOWN, _) => false,
+                (Inquiry::UNKNOWN, _) | (_, Unanswered::Send) => true,
+                (mark, Unanswered::SendIfAboveMark) if mark < add.seq => true,
+                _ => continue,
+            };
+            let skipped = &mut self.edit_ledger().skipped;
+            // A receipt that has ended it shows that it had arrived.
+            match is_lacked && state != WriteState::EndedByCloud {
+                true => skipped.insert(number, Skip::Damaged),
+                false => skipped.remove(&number),
+            };
+            has_settled = true;
+        }
+        self.is_unanswered |= !has_settled && !adds.is_empty();
     }
 }

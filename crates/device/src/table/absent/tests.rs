@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellsync_protocol::StreamId;
+use cellsync_protocol::{Inquiry, StreamId};
 
 use super::*;
 use crate::log::{Line, Location, Segment, Stream};
@@ -15,16 +15,30 @@ fn add(number: u64) -> Line {
 }
 
 /// The table of a log with five adds, of which `lines` are left, and whose last is confirmed.
-fn upgraded(mut ledger: Ledger, lines: Vec<Line>) -> WriteTable {
+fn upgraded(ledger: Ledger, lines: Vec<Line>) -> WriteTable {
+    upgraded_in_two_segments(ledger, lines, u64::MAX)
+}
+
+/// The same where the first segment ends before the write `split`.
+fn upgraded_in_two_segments(mut ledger: Ledger, lines: Vec<Line>, split: u64) -> WriteTable {
     ledger.confirmed = 5;
     let segment = Segment { serial: 1, first: 1, size: 0, has_summary: false, fault: None };
     let mut contents = Contents::default();
     (contents.segments, contents.streams) = (vec![segment], vec![FIRST, SECOND]);
     let slots = lines.iter().map(|&line| line.into()).collect();
     let (mut table, _) = WriteTable::new(slots, &contents, ledger);
-    let found = Found { segment, span: 1..u64::MAX, streams: contents.streams, lines };
-    table.take_back(&Finds::new(vec![found]), true);
+    let found = [1..split, split..u64::MAX].map(|span| {
+        let lines = lines.iter().copied().filter(|line| span.contains(&line.number)).collect();
+        Found { segment, span, streams: contents.streams.clone(), lines }
+    });
+    table.take_back(&Finds::new(found.into()), true);
     table
+}
+
+/// Gives each add of the first stream that the table asks about the answer for its number.
+fn answer(table: &mut WriteTable, answer: impl Fn(u64) -> u64) {
+    let adds = Vec::from_iter(table.to_inquire().filter_map(|slot| table.name(slot)));
+    table.take_answers(&adds, &Vec::from_iter(adds.iter().map(|add| answer(add.seq))));
 }
 
 fn without_the_first_stream() -> Ledger {
@@ -55,6 +69,8 @@ fn adds_that_were_dropped_in_the_middle_of_a_stream_are_logged_again_unless_they
         let mut table = dropped();
         table.settle_written_off(|key| key == Key(in_region));
         table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+        // As a cloud of an earlier release does.
+        answer(&mut table, |_| 4);
         assert_eq!(to_log_again(&table), expected);
     }
 }
@@ -112,15 +128,39 @@ fn adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_clou
 }
 
 #[test]
-#[should_panic(expected = "they pass for expired")]
 fn adds_that_were_dropped_in_the_middle_of_a_stream_before_the_retention_are_logged_again() {
+    // With its fourth write trimmed, the log can't show that the others weren't deleted.
+    for (lines, forgotten) in [(&[1, 2, 3, 4, 5][..], 3), (&[1, 2, 3, 5], 4)] {
+        let states = vec![(forgotten, None), (5 - forgotten, Some(WriteState::Live))];
+        let mut ledger = Ledger { states, offered: true, ..Ledger::default() };
+        ledger.ages.expired = 5;
+        let mut table =
+            upgraded_in_two_segments(ledger, lines.iter().copied().map(add).collect(), 4);
+        table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+        answer(&mut table, |_| 4);
+        table.forget(false, &BTreeMap::new());
+        assert_eq!(
+            (table.pending(), table.unsent().count(), to_log_again(&table)),
+            (0, 0, Vec::new())
+        );
+
+        // The cloud is upgraded, and the app starts again.
+        table.is_unanswered = false;
+        answer(&mut table, |number| if number == 1 { Inquiry::KNOWN } else { Inquiry::UNKNOWN });
+        assert_eq!(to_log_again(&table), [2, 3]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "they pass for expired")]
+fn so_are_those_that_were_dropped_from_only_a_part_of_a_segment() {
     let mut table = long_after_dropping(3);
     table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+    answer(&mut table, |_| Inquiry::UNKNOWN);
     assert_eq!(to_log_again(&table), [1, 2, 3], "they pass for expired");
 }
 
 #[test]
-#[should_panic(expected = "it is sent twice")]
 fn an_add_that_was_confirmed_just_before_an_open_dropped_it_is_not_logged_again() {
     let (mut earlier, week) = (WriteTable::default(), Duration::from_secs(7 * 24 * 3600));
     earlier.edit_ledger().confirmed = 3;
@@ -131,7 +171,10 @@ fn an_add_that_was_confirmed_just_before_an_open_dropped_it_is_not_logged_again(
     let states = vec![(3, None), (2, Some(WriteState::Live))];
     let mut table = upgraded(Ledger { states, ..earlier.ledger }, (1..=5).map(add).collect());
     table.settle_written_off(|_| false);
+    table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+    answer(&mut table, |_| Inquiry::KNOWN);
     assert!(to_log_again(&table).is_empty(), "it is sent twice");
+    assert_eq!(table.pending(), 0);
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! Telling a device which of some adds the cloud has, though their stream's mark has passed them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Inquiry, Position, Receipt, Receipts, Resource, capture_id, open};
+
+use crate::node::Served;
+use crate::{Error, Result};
+
+/// Puts an answer in place of each of `marks` for which there is one.
+pub(super) async fn answer(
+    served: &Arc<Served>,
+    device: &str,
+    Inquiry { head, adds }: Inquiry,
+    marks: &mut [u64],
+) -> Result<()> {
+    let name = |(stream, (seq, key)): (_, (u64, String))| {
+        (Position { stream, seq }, capture_id(device, &key))
+    };
+    let adds = Vec::from_iter(head.streams.into_iter().zip(adds).map(name));
+    let (head, _) = served.catch_up().await?;
+    let Some(logged) = served.replay.find_writes(device, &adds, head.slot).await? else {
+        return Ok(());
+    };
+    let touched = touched(served, device, head.state.version).await?;
+    for ((write, id), mark) in adds.iter().zip(marks) {
+        let has_trace = logged.contains(write)
+            || touched.contains(&Key::of(id))
+            || served.publication.record(id).await?.is_some();
+        if has_trace && *mark >= write.seq {
+            *mark = Inquiry::KNOWN;
+        } else if !has_trace && head.state.deleted_slot == 0 {
+            // A record that has gone with its region mustn't come back.
+            *mark = Inquiry::UNKNOWN;
+        }
+    }
+    Ok(())
+}
+
+/// The keys of the device's ids that have been deleted or overwritten up to `version`.
+async fn touched(served: &Served, device: &str, version: u64) -> Result<BTreeSet<Key>> {
+    let all = Resource::Receipts { after: 0, through: version };
+    let sealed = served.publication.resource(device, &all).await?;
+    let Receipts(receipts) = open(&sealed).map_err(Error::invalid)?;
+    let key = |receipt| if let Receipt::Touched(key) = receipt { Some(key) } else { None };
+    Ok(receipts.into_iter().filter_map(key).collect())
+}

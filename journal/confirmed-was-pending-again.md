@@ -27,6 +27,10 @@ couldn't be asked about is *unchecked*: it isn't pending, and is sent again only
 Leaving the save to upkeep, and holding the count back until then, would have made every confirmation look a second
 late.
 
+A disk that takes no write at all can't be helped. What a tablet knows after a restart, before it reaches the cloud, is what its
+disk has. That disk is the same whether or not the confirmation came, and if it didn't, the capture must be pending. The only
+other choice is to keep it pending before the restart too, and then no sync would ever end on such a disk.
+
 ## Test
 
 `tablets::confirmed` in the field tests.

@@ -14,17 +14,24 @@ No answer of the cloud rules out a request that is still under way.
 The tablet keeps the writes that it has sent in memory until they are confirmed. If the disk stops giving one, it is sent
 from there under its own name, which the cloud takes only once.
 
+That didn't outlive a restart, and the simulator found a request that sat in a node for 5 s while the next open asked for the
+marks. So uploads now have a generation. The tablet raises it before it concludes that the cloud lacks a write, and the commit
+that would log a request drops it if its generation is lower.
+
 ## What lost
 
-The first fix asked the cloud before it stepped over such a write, which only narrowed the window. A restart still
-loses the copies. Holding all uploads for some minutes after an open would cover most of that, but lets one bad sector
-stall every other capture. Only a message that fences a stream would close it.
+The first fix asked the cloud before it stepped over such a write, which only narrowed the window. Holding all uploads for
+some minutes after an open lets one bad sector stall every other capture.
+
+Two other fences were weighed. Raising a stream's mark past the write can't tell afterwards who raised it, and a wrong guess
+loses the capture. Sending a dummy delete under the write's name needs receipts, which a former region never gets.
 
 ## Test
 
-`an_upload_that_is_logged_late_doubles_no_write_that_has_become_unreadable` in the field tests. Its twin with a restart is
-expected to fail.
+`an_upload_that_is_logged_late_doubles_no_write_that_has_become_unreadable` and its twin with a restart in the field tests, and
+`no_frames_of_a_lower_generation_are_logged_by_any_node_or_route` on a node.
 
 ## Cost
 
-The heap holds the writes of up to two requests once more. That was not measured.
+The heap holds the writes of up to two requests once more. An open that steps over a write makes up to two more requests and
+one commit. A store before format 3 has no fence.

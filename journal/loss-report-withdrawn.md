@@ -10,9 +10,12 @@ destroyed write from the ledger by then.
 two can have the same age, and equal texts are listed once.
 
 That missed damage to a write which the ledger had never seen, and so never gave up. Age was needed after all: a report that is older than the
-absence of the returning writes stays too. Such a report is still withdrawn if the tablet's saved clock hasn't moved between the two.
+absence of the returning writes stays too.
 
-**Test.** `the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw` and
+That still failed if the tablet's saved clock hadn't moved between the two. The cause was that one wording served both bytes that the disk
+refuses and bytes that are wrong. The first are now called unreadable, and only that report can be withdrawn.
+
+**Test.** `the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw`, `the_end_of_an_outage_leaves_such_damage_reported_if_it_follows_at_once` and
 `the_end_of_an_outage_leaves_an_earlier_loss_reported`.
 
 **Cost.** The report of an outage that overlaps such a loss stays for its week too.

@@ -10,8 +10,11 @@ ledger kept only forgotten deletes for absent writes.
 first try only gave the old add another state, which the delete behind it overwrote. Keeping all later adds in the log was dropped, since a
 sector may stay bad for good.
 
-**Test.** `a_delete_that_comes_back_after_weeks_leaves_a_later_capture_of_its_key`.
+The ledger kept 16,384 such events at most, and past that the bug was back. They now move to a list beside the log, in two copies and without
+a limit. So no absent write is given up for a count, and the log needn't keep later deletes for them. An add that comes back is
+[sent to the feed alone](key-reused-while-unreadable.md). The existing list of forgotten keys wouldn't do: it has 32 bits of each, and no order.
 
-**Cost.** Those keys count towards the 16,384 events that the ledger keeps for writes that are no longer awaited. Past that they are
-dropped, and the bug remains: see `a_delete_that_comes_back_after_very_many_writes_leaves_a_later_capture_of_its_key`, which is expected to
-fail.
+**Test.** `a_delete_that_comes_back_after_weeks_leaves_a_later_capture_of_its_key` and
+`a_delete_that_comes_back_after_very_many_writes_leaves_a_later_capture_of_its_key`.
+
+**Cost.** While writes are absent, each that is forgotten takes up to 60 bytes of disk, and is read once more if any of them is unsent.

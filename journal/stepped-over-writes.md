@@ -12,8 +12,8 @@ A write that uploads had stepped over was logged again only if it was still the 
 
 ## Fix
 
-A deleted add is logged again together with its delete. An add whose key has an unsent delete is stepped over too, and
-both are logged again. `get` fails while the write is awaited, and a write that is read again withdraws its report.
+A deleted add is sent to the feed alone, or for an older cloud logged again together with its delete. An add whose key has an unsent delete is stepped over too, and
+both are logged again. `get` fails while the write can't be read, and a write that is read again withdraws its report.
 
 An add whose key has been deleted and then added again has [a file of its own](key-reused-while-unreadable.md).
 

@@ -17,20 +17,23 @@ There the mark says nothing, and the tablet uses what else it has. The ledger da
 of the loss, so writes confirmed before that are left alone, and aren't pending. So are writes up to the last whose
 record the region has. The others are logged again.
 
-The ledger merges confirmations within about five hours. So if the older release had confirmed a held capture, dropped
-it and uploaded more, all within that time, the capture arrives twice, also if the back office has deleted it since.
+The ledger merges confirmations within about five hours, so a held capture that was confirmed just before the drop arrived
+twice. The tablet now asks the cloud about each of the others. The cloud doesn't keep a stream's gaps, but its index of ids
+finds the slots that would have them, and its records and receipts outlive the log.
 
 ## What lost
 
-Sending none of them loses captures for certain. Asking the cloud which writes it has would need a new message, and it
-doesn't keep the gaps.
+Sending none of them loses captures for certain.
+
+One case can't be decided. A held capture that the back office acknowledged and left alone is erased without a trace. Whether it
+arrived before the drop or never, the tablet's folder and the store then say the same of it. It is sent.
 
 Writes that were dropped longer ago than the retention have [a file of their own](written-off-long-ago.md).
 
 ## Test
 
-`table::absent::tests` in the device's library.
+`table::absent::tests` in the device's library, and `an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passed` on a node.
 
 ## Cost
 
-Those duplicates.
+Those duplicates, and with nodes of an earlier release the ones within five hours too. Two requests for every 85 to 256 adds in doubt.

@@ -15,16 +15,22 @@ and made anew has no marks, so that erased captures would return. That was wrong
 The first open of an older folder takes back the expired writes that are still in the log, without searching them or
 counting them as pending. Those above their stream's mark are logged again, and the others are forgotten again.
 
+Where the older release went on uploading the same stream, the mark has passed the dropped writes, and the dates that
+could tell them from expired ones are gone. But that release removed a closed segment as soon as it had forgotten all of it, so
+one that is still there was out of reach. The tablet [asks the cloud](written-off-in-mid-stream.md) about the adds of such a segment.
+
 ## What lost
 
-Where the older release went on uploading the same stream, the mark has passed the dropped writes, and the dates that
-could tell them from expired ones are gone. Sending them all would double up to half the log of every healthy tablet.
-An add also stays forgotten if a later write has left the log, since that may have been its delete.
+Adds that were dropped from only a part of a segment, as at a bad sector, look just like expired ones. Asking about them all
+was weighed. The cloud has no trace of a held capture that it has erased, so that would double up to half the log of every
+healthy tablet. For held captures nothing can tell the two apart. For shared ones the cloud could, but every upgraded tablet
+would ask about thousands, and any gap in the cloud's answer would bring deleted records back.
 
 ## Test
 
-`adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_cloud_lacks_them` in the device's library. Its
-neighbour for the middle of a stream is expected to fail.
+`adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_cloud_lacks_them` and
+`adds_that_were_dropped_in_the_middle_of_a_stream_before_the_retention_are_logged_again` in the device's library. Their
+neighbour for a part of a segment is expected to fail.
 
 ## Cost
 

@@ -26,6 +26,18 @@ pub trait Source: Send + Sync {
         self.read(resource, offset, sink).await
     }
 
+    /// The same for receipts, which are gone unless their last version has the manifest `target`.
+    /// Nothing in them shows which history they are of.
+    async fn read_receipts(
+        &self,
+        _target: Digest,
+        resource: &Resource,
+        offset: u64,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        self.read(resource, offset, sink).await
+    }
+
     /// Checked envelopes that together hold just the records asked for, if it has them on the disk
     /// already. They then needn't be staged.
     fn envelopes(&self, _resource: &Resource) -> Option<Vec<Bytes>> {

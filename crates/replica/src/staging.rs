@@ -20,6 +20,8 @@ use crate::{Error, Result, Source};
 pub(crate) struct Staging {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
+    /// The digest of the manifest that the step leads to.
+    target: Digest,
     /// The length of the step's pack, or 0.
     pack_bytes: u64,
     pub spares: Spares,
@@ -29,10 +31,11 @@ impl Staging {
     /// Opens the folder for `step`, and removes those of other steps. A comparison keeps what it
     /// may use of them.
     pub fn open(disk: Arc<dyn Disk>, parent: PathBuf, step: &Step) -> Result<Staging> {
-        let (own, compares) = (step.target.digest().to_string(), step.route == Route::Compare);
+        let target = step.target.digest();
+        let (own, compares) = (target.to_string(), step.route == Route::Compare);
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let spares = Spares::new(disk.clone(), &parent);
-        let staging = Staging { disk, dir: parent.join(&own), pack_bytes, spares };
+        let staging = Staging { disk, dir: parent.join(&own), target, pack_bytes, spares };
         staging.disk.create_dir_all(&staging.dir)?;
         let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
         let names = if_usable(staging.disk.list(&parent))?.unwrap_or_default();
@@ -67,7 +70,7 @@ impl Staging {
         loop {
             let file = open_or_replace(&*self.disk, &path)?;
             let resumed = file.size()? > 0;
-            match complete(&*file, source, resource, name).await {
+            match complete(&*file, source, resource, name, self.target).await {
                 // A poll may have the cloud make the same pack again.
                 Err(Error::Gone)
                     if matches!(resource, Resource::Pack(_)) && file.size()? < self.pack_bytes =>
@@ -127,14 +130,18 @@ async fn complete(
     source: &dyn Source,
     resource: &Resource,
     name: Option<Digest>,
+    target: Digest,
 ) -> Result<Bytes> {
     let start = file.size()?;
     let mut partial = Partial { file, size: start, whole_size: None };
     if !partial.is_whole()? {
         let sink = &mut |bytes: &[u8]| partial.append(bytes);
-        let outcome = match name {
-            Some(name) => source.read_cacheable(name, resource, start, sink).await,
-            None => source.read(resource, start, sink).await,
+        let outcome = match (name, resource) {
+            (Some(name), _) => source.read_cacheable(name, resource, start, sink).await,
+            (None, Resource::Receipts { .. }) => {
+                source.read_receipts(target, resource, start, sink).await
+            }
+            (None, _) => source.read(resource, start, sink).await,
         };
         // A link may drop just after the last byte.
         if !partial.is_whole()? {

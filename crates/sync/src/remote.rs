@@ -1,7 +1,7 @@
 //! The cloud, as the source of a region's downloads.
 
 use cellsync_host::Host;
-use cellsync_protocol::{Digest, Resource, routes, seal};
+use cellsync_protocol::{Digest, Receipts, Resource, routes, seal};
 use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
 
@@ -62,6 +62,18 @@ impl<R: Region> Source for Remote<'_, R> {
             Resource::Pack(digest) => self.get(routes::pack(self.region.name(), *digest), offset),
             _ => self.fetch(resource, offset),
         };
+        self.download(request, sink).await.map_err(source_error)?
+    }
+
+    async fn read_receipts(
+        &self,
+        target: Digest,
+        resource: &Resource,
+        offset: u64,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        let mut request = self.fetch(resource, offset);
+        request.headers.push((Receipts::TARGET_HEADER, target.to_string()));
         self.download(request, sink).await.map_err(source_error)?
     }
 

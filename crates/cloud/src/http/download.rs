@@ -9,7 +9,7 @@ use axum_extra::headers::{
     AcceptRanges, CacheControl, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range,
 };
 use bytes::Bytes;
-use cellsync_protocol::{Digest, Resource, open, routes};
+use cellsync_protocol::{Digest, Receipts, Resource, open, routes};
 use cellsync_server::{ApiError, Path, Query, read_body};
 use serde::Deserialize;
 
@@ -39,7 +39,9 @@ pub(super) async fn fetch(
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
-    let bytes = read(&cloud, &access, &region, &resource, from_writer).await?;
+    let target = parts.headers.get(Receipts::TARGET_HEADER);
+    let target = target.and_then(|digest| digest.to_str().ok()?.parse().ok());
+    let bytes = read(&cloud, &access, &region, &resource, target, from_writer).await?;
     if offset > bytes.len() {
         return Err(ApiError::gone("the offset is past the end of the download"));
     }
@@ -57,7 +59,7 @@ pub(super) async fn pack(
 ) -> Answer<Response> {
     let (region, digest) = named(&access, path)?;
     let pack = Resource::Pack(digest);
-    cacheable(&asked, digest, read(&cloud, &access, &region, &pack, async { None })).await
+    cacheable(&asked, digest, read(&cloud, &access, &region, &pack, None, async { None })).await
 }
 
 pub(super) async fn records(
@@ -74,7 +76,7 @@ pub(super) async fn records(
         if cloud.served(access.control(), &region)?.publication.name_of(&resource).await? != name {
             return Err(ApiError::gone("the version has other records than those named"));
         }
-        read(&cloud, &access, &region, &resource, async { None }).await
+        read(&cloud, &access, &region, &resource, None, async { None }).await
     };
     cacheable(&asked, name, bytes).await
 }
@@ -144,15 +146,16 @@ fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
 }
 
 /// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from
-/// the store.
+/// the store. Receipts must be those of the manifest `target`, if that is given.
 async fn read(
     cloud: &Cloud,
     access: &Access,
     region: &str,
     resource: &Resource,
+    target: Option<Digest>,
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
-    let owner = matches!(resource, Resource::Receipts { .. }).then_some(&access.device);
+    let owner = matches!(resource, Resource::Receipts { .. }).then_some((&access.device, target));
     let (download_cache, name) =
         (&cloud.download_cache, Digest::of_value(&(region, owner, resource)));
     if let Some(bytes) = download_cache.get(name) {
@@ -169,6 +172,11 @@ async fn read(
         Some(answer) => relayed(answer)?,
         None => {
             let served = cloud.served(access.control(), region)?;
+            if let Resource::Receipts { through, .. } = *resource
+                && !served.publication.has_version(through, target).await?
+            {
+                return Err(ApiError::gone("that version is of another history"));
+            }
             served.publication.resource(&access.device, resource).await?
         }
     };

@@ -138,12 +138,27 @@ impl Publication {
         Ok(Next::Step(Step { target, route, receipts_after, restored }))
     }
 
-    async fn has_published(&self, snapshot: &Snapshot, held: Held) -> Result<bool> {
-        if held == snapshot.manifest.held() || held == Manifest::default().held() {
-            return Ok(true);
+    /// Whether this history has published `version`, and with that manifest if one is given. A restore
+    /// jumps over the numbers of the lost history, and a store that has gone back repeats them.
+    pub async fn has_version(&self, version: u64, manifest: Option<Digest>) -> Result<bool> {
+        self.reading(version, |snapshot| async move {
+            let published = self.digest_of(&snapshot, version).await?;
+            Ok(published.is_some_and(|digest| manifest.is_none_or(|named| named == digest)))
+        })
+        .await
+    }
+
+    async fn digest_of(&self, snapshot: &Snapshot, version: u64) -> Result<Option<Digest>> {
+        let mut known = [snapshot.manifest.held(), Manifest::default().held()].into_iter();
+        if let Some(held) = known.find(|held| held.version == version) {
+            return Ok(Some(held.digest));
         }
-        let digest = snapshot.trees.digests.get(&self.blobs, held.version.into()).await?;
-        Ok(digest.map(|digest| decode::<Digest>(&digest)).transpose()? == Some(held.digest))
+        let digest = snapshot.trees.digests.get(&self.blobs, version.into()).await?;
+        digest.map(|digest| decode(&digest)).transpose()
+    }
+
+    async fn has_published(&self, snapshot: &Snapshot, held: Held) -> Result<bool> {
+        Ok(self.digest_of(snapshot, held.version).await? == Some(held.digest))
     }
 
     /// The manifest of `version` if that can still be downloaded, and else the newest.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
-use cellsync_protocol::{Action, Frame, open, seal, sealed_len};
+use cellsync_protocol::{Action, Frame, Receipts, open, seal, sealed_len};
 use serde_json::json;
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -341,4 +341,44 @@ async fn a_record_that_a_rollback_revives_stays_hidden_behind_a_held_capture_wit
     site.call("POST", "regions/r/rollback", serde_json::json!({"version": version})).await;
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([101])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_that_is_cut_by_the_loss_of_the_store_takes_no_receipts_of_another_history() {
+    for (repeats_number, names_target) in [(false, true), (false, false), (true, true)] {
+        let mut site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..105);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        let deleted = site.delete(&["t/100", "r0"]).await;
+        let is_fetch =
+            |request: &axum::http::Request<Bytes>| request.uri().path().ends_with("/fetch");
+        let cut = move |request: &mut _| {
+            if is_fetch(request) { Delivery::Ignored } else { Delivery::Passes }
+        };
+        tablet.link.intercept(cut);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+
+        let lost = site.store.clone();
+        site.go_back_to(backup).await;
+        if repeats_number {
+            assert_eq!(site.insert("r", [60]).await, deleted);
+            site.call("GET", "regions/r/records/r60", json!(null)).await;
+        }
+        site.restore_after(lost).await;
+        // The link lasts for the receipts, and for no poll after them.
+        tablet.link.intercept(move |request| {
+            if !names_target {
+                request.headers_mut().remove(Receipts::TARGET_HEADER);
+            }
+            if is_fetch(request) { Delivery::Passes } else { Delivery::Ignored }
+        });
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        let version = tablet.engine.status().versions["r"];
+        assert!(version < deleted || !tablet.found().contains(&100), "{repeats_number}");
+        tablet.link.heal();
+        tablet.sync().await;
+        assert!(!tablet.found().contains(&100));
+    }
 }

@@ -67,16 +67,16 @@ impl Device {
             cellsync_host::return_freed_memory();
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        // No search can run before this returns, so seeding and recovery get every core.
-        let engine =
-            Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool(cores)?))?;
+        // No search can run before this returns, so seeding and recovery get every core, at the
+        // caller's own priority.
+        let urgent = Some(pool(cores, || {})?);
+        let engine = Engine::open_with(Host::real(), transport, dir.as_ref(), &options, urgent)?;
         if let Some(path) = &options.seed {
             engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
 
-        if options.token.is_some() {
-            engine.core.context.pool.store(Some(pool(cores / 2)?.into()));
-        }
+        let background = if options.token.is_some() { cores / 2 } else { cores };
+        engine.core.context.pool.store(Some(pool(background, lower_priority)?.into()));
 
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -234,12 +234,12 @@ impl Drop for Device {
     }
 }
 
-/// Threads for work on the indexes, which give way to searches.
-fn pool(cores: usize) -> Result<ThreadPool> {
+/// Threads for work on the indexes.
+fn pool(cores: usize, on_start: fn()) -> Result<ThreadPool> {
     let pool = ThreadPoolBuilder::new()
         .num_threads(cores.clamp(POOL_THREADS.0, POOL_THREADS.1))
         .thread_name(|_| "cellsync-index".into())
-        .start_handler(|_| lower_priority());
+        .start_handler(move |_| on_start());
     Ok(pool.build().map_err(std::io::Error::other)?)
 }
 

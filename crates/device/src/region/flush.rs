@@ -163,7 +163,8 @@ impl Region {
         size_of::<f32>() * self.context.space.width()
     }
 
-    /// Makes every live capture searchable after an open.
+    /// Makes every live capture searchable after an open. A tablet's open doesn't wait for the index,
+    /// since its captures are few enough to be read from the log meanwhile. A plain index's may not be.
     pub(super) fn recover_captures(&self) -> Result<()> {
         let mut index = self.index.lock();
         let mut state = self.state();
@@ -172,7 +173,8 @@ impl Region {
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
-        if fits_memtable || self.flush(&mut index).inspect_err(failed).is_err() {
+        let can_wait = fits_memtable || !self.context.is_plain;
+        if can_wait || self.flush(&mut index).inspect_err(failed).is_err() {
             self.fill_memtable(Flusher::Upkeep)?;
         }
         Ok(())

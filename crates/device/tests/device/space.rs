@@ -68,14 +68,29 @@ fn captures_that_fit_neither_the_index_nor_the_memtable_are_read_from_the_log() 
 }
 
 #[test]
-fn the_memtable_counts_payloads_towards_its_limit() {
+fn a_tablet_opens_without_waiting_for_its_index_of_many_captures() {
     let (disk, payload) = (MemoryDisk::new(1), format!("{:?}", "x".repeat(4000)));
     let (engine, values) = (open(&disk, &enrolled(tiny())).unwrap(), vector(0));
+    let oldest = add(&engine, [1]).unwrap().remove(0);
+    engine.add(&vec![cellsync::Capture::new(&values).payload(&payload); 9000]).unwrap();
+    drop(engine);
+    disk.remove_dir_all("/tablet/index".as_ref()).unwrap();
+
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    let found = engine.search(Search::new(&vector(1), 1)).unwrap();
+    assert_eq!((&found.hits[0].id, engine.status().count), (&oldest, 9001));
+    assert_eq!((files(&disk, "/own/").len(), engine.status().busy), (0, true));
+}
+
+#[test]
+fn the_memtable_counts_payloads_towards_its_limit() {
+    let (disk, payload) = (MemoryDisk::new(1), format!("{:?}", "x".repeat(4000)));
+    let (engine, values) = (open(&disk, &plain(tiny())).unwrap(), vector(0));
     engine.add(&vec![cellsync::Capture::new(&values).payload(&payload); 9000]).unwrap();
     drop(engine);
     disk.remove_dir_all("/tablet/index".as_ref()).unwrap();
     // They are too many for it, so the open has built the index.
-    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    let engine = open(&disk, &plain(tiny())).unwrap();
     assert!(!files(&disk, "/own/").is_empty() && engine.status().count == 9000);
 }
 

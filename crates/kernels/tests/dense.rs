@@ -1,6 +1,7 @@
 //! The dense and trellis kernels agree with plain arithmetic, and bit for bit with each other.
 
 use std::fmt::Debug;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH, Panel, Rotation};
@@ -238,6 +239,107 @@ fn rough_products_are_near_and_never_overflow() {
                     assert_near(product, exact, 1.5 * rounding + 0.003 * exact.abs() + 2e-5);
                 }
             }
+        }
+    }
+}
+
+/// Points at the limits of what a collection takes, and some that underflow.
+fn extreme_points(width: usize) -> Vec<Vec<f32>> {
+    let scaled = |by: f32| Vec::from_iter(random(width, 16).iter().map(|value| value * by));
+    let cycle = |values: &[f32]| Vec::from_iter(values.iter().copied().cycle().take(width));
+    let mut lone = vec![1e-20; width];
+    lone[width - 1] = -6e16;
+    let mixed = cycle(&[1e15, -1e-15, 0.0, f32::MIN_POSITIVE, -1e15, -0.0, 1e-45]);
+    vec![scaled(1e15), scaled(1e-15), scaled(1e-40), cycle(&[-1e15]), cycle(&[-0.0]), mixed, lone]
+}
+
+fn length(point: &[f32]) -> f64 {
+    dot(point, point).sqrt()
+}
+
+/// What underflow may take from a sum of products.
+const UNDERFLOW: f64 = 1e-37;
+
+#[test]
+fn dense_kernels_take_extreme_values() {
+    for width in [64, 320, 4032, 4096] {
+        let mut rng = ChaCha8Rng::seed_from_u64(17);
+        let (rotation, points) = (Rotation::new(width, || rng.random()), extreme_points(width));
+        for a in &points {
+            for apply in [Rotation::apply, Rotation::apply_precisely] {
+                let turned = agreed(|isa| {
+                    let mut point = a.clone();
+                    apply(&rotation, isa, &mut point);
+                    point
+                });
+                assert_near(length(&turned), length(a), 1e-5 * length(a) + UNDERFLOW);
+            }
+            for b in &points {
+                let (product, reach) = (agreed(|isa| dense::dot(isa, a, b)), length(a) + length(b));
+                assert_near(product, dot(a, b), 1e-5 * length(a) * length(b) + UNDERFLOW);
+                let square = agreed(|isa| dense::squared_distance(isa, a, b));
+                assert_near(square, squared_distance(a, b), 1e-5 * reach * reach + UNDERFLOW);
+                let (step, rounded) = quantize(a, b);
+                for i in 0..width {
+                    assert_near(f32::from(rounded[i]) * step, a[i] - b[i], 0.501 * f64::from(step));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn trellis_kernels_take_extreme_values() {
+    let mut rng = ChaCha8Rng::seed_from_u64(18);
+    for (width, bits) in [(64, 1), (64, MAX_BITS), (320, 2), (320, 7), (320, 8), (4032, 7)] {
+        let mixed: Vec<[u8; 8]> = (0..bits * width / 64).map(|_| rng.random()).collect();
+        for planes in [vec![[0; 8]; mixed.len()], vec![[255; 8]; mixed.len()], mixed] {
+            for scale in [0.0, f32::MIN_POSITIVE, 1e-15, 1e16] {
+                let coded = Coded { planes: &planes, bits, scale };
+                let levels = levels(coded);
+                for point in &extreme_points(width) {
+                    let (both, reach) =
+                        (length(point) * length(&levels), length(point) + length(&levels));
+                    let exact = dot(point, &levels);
+                    // Levels that underflow lose their last bits.
+                    let slack = 1e-5 * both + UNDERFLOW * (1.0 + length(point));
+                    assert_near(agreed(|isa| coded.dot(isa, point)), exact, slack);
+                    let square = agreed(|isa| coded.squared_distance(isa, point));
+                    assert_near(
+                        square,
+                        squared_distance(point, &levels),
+                        1e-5 * reach * reach + UNDERFLOW,
+                    );
+                    if bits <= RoundedPoint::MAX_BITS {
+                        let (step, rough) = agreed(|isa| {
+                            let mut rounded = RoundedPoint::default();
+                            rounded.set(isa, point);
+                            (rounded.step(), rounded.dot(isa, &coded))
+                        });
+                        let rounding =
+                            f64::from(step) * length(&levels) * (width as f64).sqrt() / 2.0;
+                        assert_near(rough, exact, rounding + 0.003 * both + slack + 1e-33);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_length_that_is_no_whole_number_of_blocks_is_refused() {
+    for &isa in Isa::supported() {
+        for length in [1, 16, 63, 65, 112] {
+            let point = &vec![1.0; length];
+            let coded = Coded { planes: &[], bits: 0, scale: 1.0 };
+            let kernels: [&(dyn Fn() -> f32 + RefUnwindSafe); 5] = [
+                &|| dense::dot(isa, point, point),
+                &|| dense::squared_distance(isa, point, point),
+                &|| dense::quantize(isa, point, point, &mut vec![0; length]),
+                &|| coded.dot(isa, point),
+                &|| coded.squared_distance(isa, point),
+            ];
+            assert!(kernels.into_iter().all(|kernel| catch_unwind(kernel).is_err()));
         }
     }
 }

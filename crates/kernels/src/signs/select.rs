@@ -74,7 +74,7 @@ fn bisect<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
         negated = s.min(negated, s.sub(s.sub(value, finite), finite));
     }
     let (mut low, mut high) = (s.least(least), -s.least(negated));
-    let mut threshold = f32::MAX;
+    let (mut threshold, mut admitted) = (f32::MAX, usize::MAX);
     for _ in 0..16 {
         let middle = low / 2.0 + high / 2.0;
         let mut under = 0;
@@ -84,11 +84,25 @@ fn bisect<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
         if under < count {
             low = middle;
         } else {
-            (high, threshold) = (middle, middle);
+            (high, threshold, admitted) = (middle, middle, under);
         }
         if (count..=count + count / 24).contains(&under) {
             break;
         }
     }
-    threshold
+    // Halving the range gets nowhere if a far outlier has stretched it.
+    if admitted > count + count / 8 + LANES {
+        exact(vectors.as_flattened(), count)
+    } else {
+        threshold
+    }
+}
+
+#[cold]
+fn exact(values: &[f32], count: usize) -> f32 {
+    let mut finite = Vec::from_iter(values.iter().copied().filter(|value| value.is_finite()));
+    if finite.len() <= count {
+        return f32::MAX;
+    }
+    *finite.select_nth_unstable_by(count.saturating_sub(1), f32::total_cmp).1
 }

@@ -113,3 +113,42 @@ fn the_smallest_values_are_picked_whatever_the_ties_and_gaps() {
         }
     }
 }
+
+#[test]
+fn a_scan_takes_queries_of_any_size() {
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for width in [64, 320, 4032] {
+        let (query, mut block) = (vector(&mut rng, width), vec![0; block_bytes(width)]);
+        for lane in 0..LANES {
+            write_signs(&mut block, lane, &vector(&mut rng, width));
+            Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
+        }
+        let usual = scanned(Isa::SCALAR, &query, &block, EVERYTHING);
+        for size in [0.0, 1e-42, 2_f32.powi(-80), 2_f32.powi(55)] {
+            let query = Vec::from_iter(query.iter().map(|value| value * size));
+            for &isa in Isa::supported() {
+                let bounds = scanned(isa, &query, &block, EVERYTHING);
+                let is_right = |(bound, usual): (&f32, &f32)| {
+                    (bound - usual * size).abs() < 1e-27 + 1e-3 * size
+                };
+                assert!(
+                    bounds.len() == LANES && bounds.iter().zip(&usual).all(is_right),
+                    "{isa:?} {size}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_threshold_admits_few_more_than_it_should_beside_far_outliers() {
+    let mut values = vector(&mut ChaCha8Rng::seed_from_u64(5), 1600);
+    for outliers in [[1e6, 0.0], [0.0, -1e6], [-1e30, 1e30]] {
+        values[..2].copy_from_slice(&outliers);
+        for &isa in Isa::supported() {
+            let threshold = threshold(isa, &values, 400);
+            let admitted = values.iter().filter(|&&value| value <= threshold).count();
+            assert!((400..=450).contains(&admitted), "{isa:?}, {outliers:?}: {admitted}");
+        }
+    }
+}

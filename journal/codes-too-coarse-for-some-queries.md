@@ -33,5 +33,5 @@ records miss the loss.
 An l2 code has the same bytes and a little more error in other directions. A region with huge dimensions gets up to eight more bits a value. One whose huge
 directions lie along no dimension gets up to four, and is encoded again for each. Old l2 codes need an import. An old dot region is mended at its next recall check, once a quarter of it is new.
 
-A tablet's own captures have no recall check, so huge directions that lie along no dimension are as before there. Records that share an offset have
+A tablet's own captures have no recall check, so against huge directions that lie along no dimension they have only their four spare bits. Records that share an offset have
 [a file of their own](means-in-a-thin-shell.md).

@@ -19,9 +19,36 @@ That was found by reading, and has no test of its own.
 
 ## Tests
 
-`probes_show_what_a_thin_shell_costs_queries_near_its_centre` failed without it. Captures have no recall check, so
-`captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre` is expected to fail.
+`probes_show_what_a_thin_shell_costs_queries_near_its_centre` failed without it.
 
 ## Cost
 
 Such a region gets up to four more bits a value, and is encoded again for each. Real text gets none.
+
+## Outliers, several shells, real text and captures
+
+The promise check then found four forms that this missed. The first three hid the shell from a test that took one centre and one variance of 128 records.
+
+| Means of 100, under l2 | Before | After | Bytes a record, before and after |
+| --- | ---: | ---: | --- |
+| A shell with one outlier in 50 | 0.878 | 0.988 | 531 after |
+| Two shells | 0.910 | 0.983 | 502 after |
+| A hundred shells | 0.896 | 0.969 | 355 and 452 |
+| Shifted real text | 0.940 | 0.971 | 337 and 386 |
+| The same, with some records of zeros | 0.928 | 0.962 | 337 and 385 |
+| A shell of a tablet's own captures | under 0.95 | 0.981 | 192 more, on disk alone |
+
+- The sample is now 2,048 records, and is clustered at every scale. A shell is the records that are about as far from a cluster's centre as its median one, whatever cluster they
+  are in. That leaves outliers out. It also keeps a slice of an ordinary cloud from seeming thin, as its own members alone would.
+- Its thickness is taken beside the spacing of its records, since the centres of a few tight clusters are always about equally far from their mean.
+- Shifted text is not thin at all: 1.2, where a Gaussian cloud has 1.1. My guess that a better threshold would find it was wrong. It loses to its sharp inner edge. What spares
+  unshifted text is that a code has no error along its own point, which then points almost at the centre. So a cloud that lacks that cover is measured with real means of 16. Records
+  drawn four times nearer to the centre were tried first, and showed no loss, since each still has its own neighbours.
+- Those means count 0.8 times, and unshifted text gets none. A region never gives a bit back, so a noisy measure that ran on every region would in time cost them all one.
+- Captures get four spare bits in place of a fifth less error. Scoring doubtful hits from their originals would be exact, but a search would then read the log and need its table's lock.
+  A recall check on the tablet would have to encode all its captures again.
+
+`a_thin_shell_is_probed_despite_a_few_outliers` and `captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre` were expected failures, and pass.
+`a_thin_shell_is_probed_among_other_records`, `means_are_probed_once_a_cloud_is_shifted` and `ordinary_data_gets_no_heavy_probes` are new.
+
+A region may now get five more bits, where it got four. Real text is sent in the same bytes as before: 337 a record for MiniLM and 346 for e5, with ids.

@@ -1,9 +1,18 @@
 //! Queries for measuring a region's recall that are harder on its codes than its own records are.
+//!
+//! A code suits queries whose scores differ about as much as the records do. Each kind of probe here
+//! stands for queries whose scores differ far less, and is made only if a sample shows that they do.
 
 use cellsync_kernels::{Isa, dense};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 
-use crate::kmeans::mean;
-use crate::{Metric, Space};
+use crate::kmeans::{self, Centroids, mean};
+use crate::space::{Metric, ROUNDING, Space};
+
+/// The most probes of one kind.
+const PROBES: usize = 128;
 
 /// How many records' directions are taken out of the others.
 const SPANNING: usize = 32;
@@ -12,55 +21,191 @@ const MOST_LEFT: f32 = 0.1;
 /// Less than this share is rounding.
 const LEAST_LEFT: f32 = 1e-8;
 
-/// Points lie in a shell if their squared distances from their centre vary under this many times the
-/// mean, over the root of the dimension. Those of a Gaussian cloud vary by 1.4 such.
-const THIN: f32 = 0.9;
-/// How many times nearer to the centre its probes are. A mean of some hundred points is about as near.
-const SHRINK: f32 = 16.0;
+/// A shell is thin under this [`Shell::thickness`]. A Gaussian cloud's is 1.
+const THIN: f32 = 0.8;
+/// The fewest points of the sample that can show a shell.
+const LEAST_SHELL: usize = 32;
+/// A point is no part of a shell if its squared distance is off by this many times the usual one,
+/// over the root of the dimension. That is 3.5 deviations of a Gaussian cloud.
+const OUTLYING: f32 = 5.0;
+/// A probe near a centre is a mean of so many points.
+const MEAN_OF: usize = 16;
+/// That of a thin shell is drawn this many times nearer, as a mean of some hundred points would be.
+const SHRINK: f32 = 4.0;
 
-/// The probes, end to end, for a region that has these `sample` points. Most data needs none.
-pub fn probes(space: &Space, sample: &[f32]) -> Vec<f32> {
-    match space.metric() {
-        Metric::Dot => rests(space, sample),
-        Metric::Cosine | Metric::L2 => near_the_centre(space, sample),
-    }
+/// Real embeddings lie in a thicker shell, whose inner edge is sharp. Once they are shifted, the codes'
+/// [`Shell::exposure`] leaves it under this thickness, which is otherwise 2.3 to 4.7.
+const SHIFTED: f32 = 2.0;
+
+/// Two points are all but at right angles under this cosine.
+const ORTHOGONAL: f32 = 0.05;
+
+/// Queries of one kind.
+#[derive(Clone, Debug)]
+pub struct Probes {
+    /// Their points, end to end.
+    pub points: Vec<f32>,
+    /// How many times their loss counts, beside that of a region's own records.
+    pub weight: f32,
+}
+
+/// For probes that only odd data gets. Searches for such queries lose more besides.
+const HEAVY: f32 = 2.0;
+/// For those that ordinary data may get too. They cost it bits only where the promise is at stake.
+const LIGHT: f32 = 0.8;
+
+/// The probes for a region that has these `sample` points. Most data needs none.
+pub fn probes(space: &Space, sample: &[f32]) -> Vec<Probes> {
+    let points = Vec::from_iter(sample.chunks(space.width()));
+    let kinds = [
+        (in_a_thin_shell(space, sample), HEAVY),
+        (in_a_shifted_cloud(space, &points), LIGHT),
+        (opposites(&points), 1.0),
+        (rests(space, &spread(&points, PROBES)), HEAVY),
+    ];
+    kinds
+        .into_iter()
+        .filter_map(|(points, weight)| Some(Probes { points: points?, weight }))
+        .collect()
+}
+
+/// Up to `count` of `points`, evenly spaced.
+fn spread<'a>(points: &[&'a [f32]], count: usize) -> Vec<&'a [f32]> {
+    points.iter().copied().step_by(points.len().div_ceil(count).max(1)).collect()
+}
+
+fn dot(a: &[f32], b: &[f32]) -> f32 {
+    dense::dot(Isa::best(), a, b)
+}
+
+fn squared_distance(a: &[f32], b: &[f32]) -> f32 {
+    dense::squared_distance(Isa::best(), a, b)
+}
+
+fn median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len() / 2;
+    *values.select_nth_unstable_by(middle, f32::total_cmp).1
 }
 
 /// Points that were scaled to one length and then shifted lie in a thin shell. All are about as far
-/// from a query near its centre, so the gaps between their scores are far smaller than between them.
-fn near_the_centre(space: &Space, sample: &[f32]) -> Vec<f32> {
-    let points = || sample.chunks(space.width());
-    let count = points().count();
-    if count < 2 {
-        return Vec::new();
+/// from a query near its centre, such as a mean of many. A region may have several shells, and records
+/// in none, so each cluster is tried at every scale. The probes are of the thinnest.
+fn in_a_thin_shell(space: &Space, sample: &[f32]) -> Option<Vec<f32>> {
+    let points = Vec::from_iter(sample.chunks(space.width()));
+    let counts = (0..).map(|power| 1 << power).take_while(|k| k * LEAST_SHELL <= points.len());
+    let clusters = counts.flat_map(|k| {
+        let centroids = Centroids::train(space.width(), sample, k, k as u64);
+        kmeans::members(centroids.count(), &centroids.assign(sample))
+    });
+    let shells = clusters.filter_map(|cluster| {
+        Shell::of(space, &Vec::from_iter(cluster.into_iter().map(|at| points[at])), &points)
+    });
+    let thin = shells.map(|shell| (shell.thickness(space), shell)).filter(|it| it.0 < THIN);
+    Some(thin.min_by(|a, b| a.0.total_cmp(&b.0))?.1.probes(space, SHRINK))
+}
+
+/// Means of a few records, if the codes' errors tell on them in full.
+fn in_a_shifted_cloud(space: &Space, points: &[&[f32]]) -> Option<Vec<f32>> {
+    let shell = Shell::of(space, points, points)?;
+    (shell.thickness(space) < SHIFTED * shell.exposure()).then(|| shell.probes(space, 1.0))
+}
+
+/// Only l2 heeds a query's length. Under the other metrics, `point` gets that of a `record`.
+fn as_query(space: &Space, mut point: Vec<f32>, record: &[f32]) -> Vec<f32> {
+    if space.metric() != Metric::L2 {
+        let scale = (dot(record, record) / dot(&point, &point)).sqrt();
+        point.iter_mut().for_each(|value| *value *= scale);
     }
-    let onto_space = |mut point: Vec<f32>| {
-        if space.metric() == Metric::Cosine {
-            let length = dense::dot(Isa::best(), &point, &point).sqrt();
-            point.iter_mut().for_each(|value| *value /= length);
-        }
-        point
+    point
+}
+
+/// The points that are about as far from a centre.
+struct Shell<'a> {
+    centre: Vec<f32>,
+    squared_radius: f32,
+    members: Vec<&'a [f32]>,
+}
+
+impl<'a> Shell<'a> {
+    /// The second time around, outliers no longer pull at the centre.
+    fn of(space: &Space, cluster: &[&[f32]], points: &[&'a [f32]]) -> Option<Shell<'a>> {
+        Shell::around(space, &Shell::around(space, cluster, points)?.members, points)
+    }
+
+    /// Those of all `points` that are as far from the centre of a `cluster` as its own are, if enough are.
+    fn around(space: &Space, cluster: &[&[f32]], points: &[&'a [f32]]) -> Option<Shell<'a>> {
+        let record = cluster.first()?;
+        let centre = as_query(space, mean(cluster.iter().copied()), record);
+        let squared_radius = median(cluster.iter().map(|point| squared_distance(point, &centre)));
+        let most = OUTLYING * squared_radius / (space.dim() as f32).sqrt();
+        let is_member =
+            |point: &&[f32]| (squared_distance(point, &centre) - squared_radius).abs() < most;
+        let members = Vec::from_iter(points.iter().copied().filter(is_member));
+        (members.len() >= LEAST_SHELL).then_some(Shell { centre, squared_radius, members })
+    }
+
+    /// The most that the members' squared distances from the centre may vary, going by so few, beside
+    /// what the spacing of neighbours would lead their codes to expect.
+    fn thickness(&self, space: &Space) -> f32 {
+        let Shell { centre, squared_radius, members } = self;
+        let count = members.len() as f32;
+        let off = |point| (squared_distance(point, centre) / squared_radius - 1.0).powi(2);
+        let variance = members.iter().map(|point| off(point)).sum::<f32>() / count;
+        let nearest = |point: &[f32]| {
+            let squares = members.iter().map(|other| squared_distance(point, other));
+            squares.filter(|&square| square > 0.0).fold(2.0 * squared_radius, f32::min)
+        };
+        let spacing = median(spread(members, LEAST_SHELL).into_iter().map(nearest));
+        let thickness = (variance * space.dim() as f32 * (squared_radius / spacing)).sqrt();
+        thickness * (1.0 + 3.0 / count.sqrt())
+    }
+
+    /// The share of a code's error that tells on a query at the centre. A code has none along its own point.
+    fn exposure(&self) -> f32 {
+        let Shell { centre, members, .. } = self;
+        let along = |point: &&[f32]| {
+            let product = dot(point, point) - dot(point, centre);
+            product / squared_distance(point, centre) * (product / dot(point, point))
+        };
+        (1.0 - median(members.iter().map(along))).max(0.0).sqrt()
+    }
+
+    /// Means of random members, drawn `shrink` times nearer to the centre.
+    fn probes(&self, space: &Space, shrink: f32) -> Vec<f32> {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let probe = |_| {
+            let mean = mean(self.members.sample(&mut random, MEAN_OF).copied());
+            let near = mean.iter().zip(&self.centre).map(|(value, at)| at + (value - at) / shrink);
+            as_query(space, near.collect(), self.members[0])
+        };
+        (0..PROBES).flat_map(probe).collect()
+    }
+}
+
+/// Sparse vectors with no negative values have products of zero or more. So the best hits of a negated
+/// one crowd at a score of zero. This gives the negated points, if many are like that.
+fn opposites(points: &[&[f32]]) -> Option<Vec<f32>> {
+    let lengths = Vec::from_iter(points.iter().map(|point| dot(point, point).sqrt()));
+    let ends_at_zero = |query: &&[f32]| {
+        let along = points.iter().zip(&lengths).map(|(point, length)| dot(query, point) / length);
+        let least = along.fold(f32::INFINITY, f32::min) / dot(query, query).sqrt();
+        (-ROUNDING..ORTHOGONAL).contains(&least)
     };
-    let centre = onto_space(mean(points()));
-    let squares = Vec::from_iter(points().map(|point| space.distance(point, &centre)));
-    let usual: f32 = squares.iter().map(|square| square / count as f32).sum();
-    let variance: f32 = squares.iter().map(|square| (square / usual - 1.0).powi(2)).sum();
-    let is_shell = variance / count as f32 * (space.dim() as f32) < THIN * THIN;
-    let shrink = |point: &[f32]| {
-        onto_space(
-            point.iter().zip(&centre).map(|(value, at)| at + (value - at) / SHRINK).collect(),
-        )
-    };
-    if is_shell { points().flat_map(shrink).collect() } else { Vec::new() }
+    let some = spread(points, PROBES);
+    let crowded = Vec::from_iter(some.iter().copied().filter(ends_at_zero));
+    (2 * crowded.len() > some.len()).then(|| crowded.concat().iter().map(|value| -value).collect())
 }
 
 /// Under dot, a few directions may make up nearly all of each record, and so of the distances that set
 /// a code's width. A query that lacks them sees only the rest. This gives that rest of most of the
 /// `sample` points, end to end, or nothing if the data is not like that.
-fn rests(space: &Space, sample: &[f32]) -> Vec<f32> {
-    let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);
+fn rests(space: &Space, sample: &[&[f32]]) -> Option<Vec<f32>> {
+    if space.metric() != Metric::Dot {
+        return None;
+    }
     let (mut basis, mut probes, mut tried) = (Vec::<Vec<f32>>::new(), Vec::new(), 0);
-    for point in sample.chunks(space.width()) {
+    for point in sample {
         let mut rest = point.to_vec();
         for unit in &basis {
             let along = dot(&rest, unit);
@@ -77,5 +222,5 @@ fn rests(space: &Space, sample: &[f32]) -> Vec<f32> {
             probes.extend(rest.iter().filter(|_| left < MOST_LEFT * whole));
         }
     }
-    if 2 * probes.len() > tried { probes } else { Vec::new() }
+    (2 * probes.len() > tried).then_some(probes)
 }

@@ -1,20 +1,22 @@
-//! Telling when a few of the user's dimensions make up most of the distances in a group.
+//! Telling when some of the user's dimensions make up most of the distances in a group.
 //!
 //! A code's error is spread evenly over the dimensions. A query that is zero in the huge ones ranks by
 //! the rest, which that error would drown.
 
 use super::Group;
-use crate::Space;
+use crate::space::{ROUNDING, Space};
 
 /// How many differences between members are looked at, at most and at least.
-const MOST_PAIRS: usize = 32;
+const MOST_PAIRS: usize = 128;
 const LEAST_PAIRS: usize = 8;
 /// A dimension counts if its squares are this many times what codes and rounding alone would give it.
 const OVER_NOISE: f32 = 9.0;
-/// Rounding leaves a point this share of its length from where it should be, at most.
-const ROUNDING: f32 = 1e-6;
-/// Some dimensions are huge if the mean square of all is this many times the lower quartile's.
+/// Some dimensions are huge if the mean square of all is this many times that of the small ones.
 const DOMINANCE: f32 = 2.5;
+/// So few dimensions count as the small ones. Fewer do only under this dominance, since a real model may
+/// have one or two weak ones, which would cost all its codes a bit.
+const FEW: usize = 3;
+const DOMINANCE_OVER_FEWER: f32 = 16.0;
 
 /// If some dimensions are huge, about how far apart the members would be were they like the rest.
 pub(super) fn distance_without_huge(space: &Space, group: &Group) -> Option<f32> {
@@ -25,22 +27,47 @@ pub(super) fn distance_without_huge(space: &Space, group: &Group) -> Option<f32>
     // Fresh points are exact, and so show smaller dimensions than codes do.
     let count = if group.fresh >= 2 * pairs { group.fresh } else { group.len() };
     let (mut squares, mut difference) = (vec![0.0; space.dim()], vec![0.0; group.width]);
+    // For each dimension, the pairs in which it differs by more than their noise.
+    let mut differing = vec![0; space.dim()];
     let mut noise = 0.0;
     for pair in 0..pairs {
         let [a, b] = [pair, pair + pairs].map(|at| at * count / (2 * pairs));
         for ((value, a), b) in difference.iter_mut().zip(group.point(a)).zip(group.point(b)) {
             *value = a - b;
         }
-        for (square, value) in squares.iter_mut().zip(space.unproject(&mut difference)) {
+        let errors = [a, b].map(|at| group.members[at].error + ROUNDING * group.length(at));
+        let own_noise = (errors[0] * errors[0] + errors[1] * errors[1]) / group.width as f32;
+        noise += own_noise / pairs as f32;
+        let sums = squares.iter_mut().zip(&mut differing);
+        for ((square, differing), value) in sums.zip(space.unproject(&mut difference)) {
             *square += value * value / pairs as f32;
-        }
-        for error in [a, b].map(|at| group.members[at].error + ROUNDING * group.length(at)) {
-            noise += error * error / (pairs * group.width) as f32;
+            *differing += usize::from(value * value > OVER_NOISE * own_noise);
         }
     }
     // A dimension that never varies ranks nothing.
-    squares.retain(|&square| square > OVER_NOISE * noise);
-    let (count, sum) = (squares.len(), squares.iter().sum::<f32>());
-    let small = *(count > 0).then(|| squares.select_nth_unstable_by(count / 4, f32::total_cmp))?.1;
-    (sum > DOMINANCE * count as f32 * small).then(|| (group.width as f32 * small).sqrt())
+    let mut varying = Vec::from_iter(squares.into_iter().zip(differing));
+    varying.retain(|&(square, _)| square > OVER_NOISE * noise);
+    varying.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mean = varying.iter().map(|&(square, _)| square).sum::<f32>() / varying.len() as f32;
+    // One that is mostly zero seems small only because it is rare.
+    let dense = varying.iter().filter(|&&(_, differing)| 3 * differing > pairs);
+    let (smallest, luck) = (|rank| dense.clone().nth(rank), least_by_chance(pairs));
+    let candidates = [
+        (varying.get(varying.len() / 4), DOMINANCE),
+        (smallest(FEW - 1), DOMINANCE / luck),
+        (smallest(0), DOMINANCE_OVER_FEWER / luck),
+    ];
+    let dominated = candidates
+        .into_iter()
+        .filter_map(|(small, dominance)| Some(small?.0).filter(|square| mean > dominance * square));
+    let small = dominated.reduce(f32::min)?;
+    Some((group.width as f32 * small).sqrt())
+}
+
+/// The share of its expected value that a mean of so many squares is all but sure to reach: four
+/// deviations down the chi-squared distribution, by Wilson and Hilferty's approximation.
+fn least_by_chance(squares: usize) -> f32 {
+    let variance = 2.0 / (9.0 * squares as f32);
+    let root = 1.0 - variance - 4.0 * variance.sqrt();
+    root * root * root
 }

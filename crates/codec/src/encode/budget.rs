@@ -11,9 +11,9 @@ const LEAN_VALUES: u64 = 1 << 29;
 /// saves them 20 bytes. Featureless clusters, which need the seventh bit, lie well above it.
 const THRIFT: f32 = 1.085;
 
-/// How much less error codes have outside a region. They cross no link, so they can take that step
-/// the other way, which helps queries from afar.
-const LUXURY: f32 = 1.25;
+/// The bits that codes get on top outside a region. No recall check gives them more where they need
+/// them, and they cross no link. Their originals, which lie beside them, take eight times as much as these.
+const SPARE_BITS: usize = 4;
 
 /// What a group's region can afford, and what it needs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +30,11 @@ impl Budget {
     pub(super) fn fineness(self, width: usize, count: usize) -> f32 {
         let few = FEW.iter().find(|&&(limit, _)| count < limit).map_or(0, |&(_, bits)| bits);
         let fineness = (1 << (self.extra_bits.min(16) + few + u8::from(width <= NARROW))) as f32;
-        match self.records {
-            0 => fineness * LUXURY,
-            records if records >= LEAN_VALUES / width as u64 => fineness / THRIFT,
-            _ => fineness,
-        }
+        if self.records >= LEAN_VALUES / width as u64 { fineness / THRIFT } else { fineness }
+    }
+
+    /// The bits that a code gets beyond its needs, as far as the widest code allows.
+    pub(super) fn spare_bits(self) -> usize {
+        if self.records == 0 { SPARE_BITS } else { 0 }
     }
 }

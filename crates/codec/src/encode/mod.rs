@@ -117,6 +117,8 @@ struct Group {
     fresh: usize,
     /// What every tolerance is divided by.
     fineness: f32,
+    /// [`Budget::spare_bits`].
+    spare_bits: usize,
     /// [`axes::distance_without_huge`].
     distance_without_huge: Option<f32>,
 }
@@ -157,9 +159,17 @@ impl Group {
             }
         }
         let count = members.iter().map(|member| member.copies as usize).sum();
-        let fineness = budget.fineness(width, count);
+        let (fineness, spare_bits) = (budget.fineness(width, count), budget.spare_bits());
         let fresh = fresh.distinct.len();
-        let group = Group { width, points, members, fresh, fineness, distance_without_huge: None };
+        let group = Group {
+            width,
+            points,
+            members,
+            fresh,
+            fineness,
+            spare_bits,
+            distance_without_huge: None,
+        };
         Group {
             distance_without_huge: axes::distance_without_huge(anchors.space(), &group),
             ..group

@@ -184,7 +184,7 @@ impl Placement<'_> {
     fn add_site(&mut self, point: &[f32], tolerance: f32) -> usize {
         let mut site = self.nearest(point, MAX_DEPTH - 2).site;
         for _ in 0..2 {
-            let (quantized, enough) = self.quantize(point, site, tolerance);
+            let (quantized, enough) = self.quantize(point, site, tolerance, 0);
             let (parent, residual) = (&self.sites[site], quantized.coded());
             if residual.bits == 0 {
                 break;
@@ -216,13 +216,21 @@ impl Placement<'_> {
         residual
     }
 
-    /// Codes `point` from `site`, and tells whether the widest code was enough for `tolerance`.
-    fn quantize(&self, point: &[f32], site: usize, tolerance: f32) -> (Quantized, bool) {
+    /// Codes `point` from `site`, and tells whether the widest code was enough for `tolerance`. If it
+    /// needs any bits, it gets the `spare` ones too.
+    fn quantize(
+        &self,
+        point: &[f32],
+        site: usize,
+        tolerance: f32,
+        spare: usize,
+    ) -> (Quantized, bool) {
         let residual = self.residual(point, site);
         let length = dense::dot(Isa::best(), &residual, &residual).sqrt();
         let bits = bits_needed(length, tolerance).ceil() as usize;
         let whole = (self.space.metric() == Metric::L2).then_some(point);
-        (Quantized::new(&residual, length, bits.min(MAX_BITS), whole), bits <= MAX_BITS)
+        let given = if bits > 0 { (bits + spare).min(MAX_BITS) } else { 0 };
+        (Quantized::new(&residual, length, given, whole), bits <= MAX_BITS)
     }
 
     fn code(&mut self, i: usize) -> Vec<u8> {
@@ -236,7 +244,7 @@ impl Placement<'_> {
             choice.site =
                 self.add_site(point, tolerance * (1 << (BITS_AFTER_OWN_ANCHOR - 1)) as f32);
         }
-        let (quantized, _) = self.quantize(point, choice.site, tolerance);
+        let (quantized, _) = self.quantize(point, choice.site, tolerance, self.group.spare_bits);
         let residual = quantized.coded();
         let mut stretch = 0.0;
         if self.space.metric() != Metric::L2 {

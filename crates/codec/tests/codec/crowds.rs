@@ -53,7 +53,7 @@ fn probes_show_what_a_few_huge_directions_cost_under_dot() {
     let mut random = seeded(4);
     let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut random);
     let space = Space::new(DIM, Metric::Dot, 1).unwrap();
-    assert_eq!(probes(&space, &vectors[..128].concat()), [0.0; 0]);
+    assert!(!is_odd(&space, &vectors[..128].concat()));
 
     // Projecting turns them, so that they lie along none of the dimensions.
     vectors.iter_mut().flat_map(|vector| &mut vector[..3]).for_each(|value| *value *= 500.0);
@@ -76,12 +76,12 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
     let mut random = seeded(6);
     let offset = near(&[0.0; DIM], 3.0, &mut random);
     for metric in [Metric::Cosine, Metric::L2] {
-        let probes_of = |vectors: &[Vec<f32>]| {
+        let is_probed = |vectors: &[Vec<f32>]| {
             let region = Region::of(metric, vectors);
-            probes(&region.space, &region.points.concat())
+            is_odd(&region.space, &region.points.concat())
         };
-        assert!(probes_of(&nested(&offset, &[(128, 1.0)], &mut random)).is_empty());
-        assert!(!probes_of(&shell(&offset, 128, 1)).is_empty(), "{metric}");
+        assert!(!is_probed(&nested(&offset, &[(128, 1.0)], &mut random)));
+        assert!(is_probed(&shell(&offset, 128, 1)), "{metric}");
     }
     assert_probes_show_a_loss(&Region::of(Metric::L2, &shell(&offset, 2000, 1)), 0.03);
 }
@@ -95,6 +95,19 @@ fn more_suspects_than_can_be_compared_in_pairs_are_all_surveyed() {
     assert!(encoded.too_coarse.len() > 2400 && encoded.too_coarse.is_sorted());
 }
 
+/// Whether a `sample` gets probes that count for more than its own points.
+fn is_odd(space: &Space, sample: &[f32]) -> bool {
+    probes(space, sample).iter().any(|kind| kind.weight > 1.0)
+}
+
+#[test]
+fn means_are_probed_once_a_cloud_is_shifted() {
+    for (shift, is_probed) in [(0.0, false), (0.2, true)] {
+        let region = Region::of(Metric::L2, &nested(&[shift; DIM], &[(500, 1.0)], &mut seeded(13)));
+        assert_eq!(!probes(&region.space, &region.points.concat()).is_empty(), is_probed);
+    }
+}
+
 #[track_caller]
 fn assert_probes_show_a_loss(region: &Region, most_own_loss: f32) {
     let (own, codes) =
@@ -102,13 +115,9 @@ fn assert_probes_show_a_loss(region: &Region, most_own_loss: f32) {
     let loss = |queries| {
         RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
     };
-    let probes = probes(&region.space, &own);
-    assert!(
-        loss(&own) < most_own_loss && loss(&probes) > 0.05,
-        "{} and {}",
-        loss(&own),
-        loss(&probes)
-    );
+    let probes = probes(&region.space, &region.points.concat());
+    let worst = probes.iter().map(|kind| loss(&kind.points)).fold(0.0, f32::max);
+    assert!(loss(&own) < most_own_loss && worst > 0.05, "{} and {worst}", loss(&own));
 }
 
 #[test]
@@ -179,37 +188,98 @@ fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
     }
 }
 
+#[test]
+fn a_query_ranks_by_a_few_small_dimensions_among_huge_ones() {
+    let cases = [
+        (Metric::Dot, 40, 30.0, 1500),
+        (Metric::Dot, 1, 30.0, 1500),
+        (Metric::Cosine, 4, 4.0, 1500),
+        (Metric::Cosine, 10, 100.0, 7),
+    ];
+    for (metric, small, size, batch) in cases {
+        let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
+        let mut queries = vectors.split_off(1500);
+        vectors.iter_mut().flat_map(|vector| &mut vector[small..]).for_each(|value| *value *= size);
+        queries.iter_mut().for_each(|query| query[small..].fill(0.0));
+        let mut region = Region::new(DIM, metric);
+        vectors.chunks(batch).for_each(|some| region.add(some));
+        let recall = region.recall(&queries);
+        assert!(recall >= 0.96, "{metric}, {small} small: {recall}");
+    }
+}
+
+#[test]
+fn a_thin_shell_is_probed_despite_a_few_outliers() {
+    let mut vectors = shell(&near(&[0.0; DIM], 3.0, &mut seeded(6)), 128, 1);
+    vectors.iter_mut().step_by(50).flatten().for_each(|value| *value *= 1.5);
+    let region = Region::of(Metric::L2, &vectors);
+    assert!(is_odd(&region.space, &region.points.concat()), "there are no probes");
+}
+
+#[test]
+fn a_thin_shell_is_probed_among_other_records() {
+    let mut random = seeded(11);
+    let mut vectors = nested(&[0.0; DIM], &[(3, 3.0), (300, 1.0)], &mut random);
+    (1..3).for_each(|seed| vectors.extend(shell(&near(&[0.0; DIM], 3.0, &mut random), 1000, seed)));
+    assert_probes_show_a_loss(&Region::of(Metric::L2, &vectors), 0.03);
+}
+
+#[test]
+fn probes_show_what_near_ties_cost_a_negated_query() {
+    let mut vectors = nested(&[0.0; 128], &[(2000, 1.0)], &mut seeded(12));
+    vectors.iter_mut().flatten().for_each(|value| *value = (*value - 0.08).max(0.0));
+    assert_probes_show_a_loss(&Region::of(Metric::Cosine, &vectors), 0.02);
+}
+
+#[test]
+fn ordinary_data_gets_no_heavy_probes() {
+    let shapes: [&[_]; 4] = [
+        &[(1024, 1.0)],
+        &[(8, 1.0), (128, 0.7)],
+        &[(40, 1.0), (25, 0.2)],
+        &[(128, 1.0), (8, 0.02)],
+    ];
+    for (seed, shape) in (0..).zip(shapes) {
+        let vectors = nested(&[0.0; DIM], shape, &mut seeded(seed));
+        for metric in [Metric::Cosine, Metric::L2] {
+            let region = Region::new(DIM, metric);
+            let points = Vec::from_iter(vectors.iter().flat_map(|vector| region.project(vector)));
+            assert!(!is_odd(&region.space, &points), "{metric}, {shape:?}");
+        }
+    }
+}
+
+/// A tablet's own captures have no recall check to give them more bits.
+#[test]
+fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
+    let mut random = seeded(6);
+    let offset = near(&[0.0; DIM], 3.0, &mut random);
+    let captures = Region::captured(Metric::L2, &shell(&offset, 2000, 1));
+    let recall = captures.recall(&nested(&offset, &[(100, 0.1)], &mut random));
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "recall is only")]
-    fn a_query_ranks_by_a_few_small_dimensions_among_huge_ones() {
-        let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
-        let mut queries = vectors.split_off(1500);
-        vectors.iter_mut().flat_map(|vector| &mut vector[40..]).for_each(|value| *value *= 30.0);
-        queries.iter_mut().for_each(|query| query[40..].fill(0.0));
+    fn records_whose_squares_underflow_are_ranked_under_dot() {
+        let vectors = nested(&[0.0; DIM], &[(300, 1e-24)], &mut seeded(14));
+        let queries = nested(&[0.0; DIM], &[(20, 1.0)], &mut seeded(15));
         let recall = Region::of(Metric::Dot, &vectors).recall(&queries);
         assert!(recall >= 0.95, "recall is only {recall}");
     }
 
     #[test]
-    #[should_panic(expected = "there are no probes")]
-    fn a_thin_shell_is_probed_despite_a_few_outliers() {
-        let mut vectors = shell(&near(&[0.0; DIM], 3.0, &mut seeded(6)), 128, 1);
-        vectors.iter_mut().step_by(50).flatten().for_each(|value| *value *= 1.5);
-        let region = Region::of(Metric::L2, &vectors);
-        assert!(!probes(&region.space, &region.points.concat()).is_empty(), "there are no probes");
-    }
-
-    /// A tablet's own captures have no recall check to give them more bits.
-    #[test]
     #[should_panic(expected = "recall is only")]
-    fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
-        let mut random = seeded(6);
-        let offset = near(&[0.0; DIM], 3.0, &mut random);
-        let region = Region::of(Metric::L2, &shell(&offset, 2000, 1));
-        let recall = region.recall(&nested(&offset, &[(100, 0.1)], &mut random));
+    fn a_query_ranks_by_a_few_weak_directions_that_are_no_dimensions() {
+        let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
+        vectors[..1500].iter_mut().flat_map(|it| &mut it[10..]).for_each(|value| *value *= 8.0);
+        vectors[1500..].iter_mut().for_each(|query| query[10..].fill(0.0));
+        let turned = Region::new(DIM, Metric::Dot);
+        let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
+        let recall = Region::of(Metric::Cosine, &vectors[..1500]).recall(&vectors[1500..]);
         assert!(recall >= 0.95, "recall is only {recall}");
     }
 

@@ -106,7 +106,7 @@ fn bursts_that_arrive_one_frame_at_a_time_are_mended_once_or_twice() {
         vectors.chunks(1).for_each(|vector| region.add(vector));
         let (recall, bits) = (region.recall(&queries), region.bits());
         assert!(recall >= 0.965 && bits <= 9.5, "{metric}: recall {recall} at {bits} bits");
-        assert!((25..vectors.len()).contains(&region.mended), "{} mended", region.mended);
+        assert!((30..vectors.len()).contains(&region.mended), "{} mended", region.mended);
     }
 }
 
@@ -233,16 +233,19 @@ fn an_exact_match_scores_one_under_cosine() {
 #[test]
 fn readings_show_the_loss_that_held_out_queries_suffer() {
     let (vectors, queries) = sample(&[0.0; DIM], &[(70, 1.0), (30, 0.02)]);
-    let fine = Region::of(Metric::Cosine, &vectors);
+    let mut fine = Region::new(DIM, Metric::Cosine);
+    fine.budget.extra_bits = 1;
+    fine.add(&vectors);
     // Coded among strangers and apart from most of its burst, a point gets too few bits.
     let strangers = nested(&[0.0; DIM], &[(250, 1.0)], &mut seeded(6)).concat();
     let mut coarse = Region::of(Metric::Cosine, &vectors);
     for (points, codes) in coarse.points.chunks(20).zip(coarse.codes.chunks_mut(20)) {
-        let mut encoded = encode_group(
+        let mut encoded = encode_group_within(
             &coarse.anchors,
             1 << 20,
             &[],
             &[&points.concat()[..], &strangers].concat(),
+            coarse.budget,
         );
         encoded.renumber(coarse.anchors.iter().last().map_or(0, |(id, _)| id + 1));
         encoded

@@ -1,6 +1,6 @@
 //! One group of codes beside its originals, kept as the cloud keeps a cell.
 
-use cellsync_codec::{Anchors, Encoded, Metric, Scorer, Space, encode_group};
+use cellsync_codec::{Anchors, Budget, Encoded, Metric, Scorer, Space, encode_group_within};
 
 pub struct Region {
     pub space: Space,
@@ -9,17 +9,27 @@ pub struct Region {
     pub codes: Vec<Vec<u8>>,
     /// How many codes were replaced by finer ones.
     pub mended: usize,
+    pub budget: Budget,
 }
 
 impl Region {
     pub fn new(dim: usize, metric: Metric) -> Region {
         let space = Space::new(dim, metric, 1).unwrap();
         let anchors = Anchors::new(space.clone());
-        Region { space, anchors, points: Vec::new(), codes: Vec::new(), mended: 0 }
+        let budget = Budget { records: 1, extra_bits: 0 };
+        Region { space, anchors, points: Vec::new(), codes: Vec::new(), mended: 0, budget }
     }
 
     pub fn of(metric: Metric, vectors: &[Vec<f32>]) -> Region {
         let mut region = Region::new(vectors[0].len(), metric);
+        region.add(vectors);
+        region
+    }
+
+    /// The same, as a tablet encodes its own captures.
+    pub fn captured(metric: Metric, vectors: &[Vec<f32>]) -> Region {
+        let mut region =
+            Region { budget: Budget::default(), ..Region::new(vectors[0].len(), metric) };
         region.add(vectors);
         region
     }
@@ -64,7 +74,7 @@ impl Region {
         let first_free = self.anchors.iter().last().map_or(0, |(id, _)| id + 1);
         let settled = Vec::from_iter(settled.iter().map(|&row| &self.codes[row][..]));
         let fresh = Vec::from_iter(fresh.iter().flat_map(|&row| self.points[row].clone()));
-        encode_group(&self.anchors, first_free, &settled, &fresh)
+        encode_group_within(&self.anchors, first_free, &settled, &fresh, self.budget)
     }
 
     pub fn estimates(&self, point: &[f32]) -> Vec<f32> {

@@ -22,6 +22,7 @@ mod workers;
 
 use std::sync::Arc;
 
+use cellsync_codec::Metric;
 use cellsync_host::Paging;
 
 pub(crate) use self::calibrate::{Calibrated, Trials};
@@ -104,11 +105,28 @@ const FEW_MATCHES: usize = 1500;
 
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
+    if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
+        return search_as_it_is(parts, query);
+    }
+    // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
+    let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
+    let unit = f32::from_bits(largest.to_bits() & f32::INFINITY.to_bits());
+    let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
+    let mut found = search_as_it_is(parts, Query { point, ..query });
+    found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
+    found
+}
+
+fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     let mut parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
     let rows: usize = parts.iter().map(|part| part.rows).sum();
+    // Leaves follow all the dimensions, so they say little of which records are high in just a few.
+    let is_sparse =
+        parts.first().is_some_and(|it| it.records.anchors().space().is_sparse(query.point));
     for part in &mut parts {
-        part.rule = part.rule.with_slack(part.rows as f32 / rows.max(1) as f32);
+        let share = part.rows as f32 / rows.max(1) as f32;
+        part.rule = if is_sparse { StopRule::EXHAUSTIVE } else { part.rule.with_slack(share) };
     }
     // They take about as long to wake as this thread does to find out whether the query is hard.
     if parts.iter().any(scan::may_be_shared) {

@@ -4,7 +4,7 @@ use cellsync_codec::Metric;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::{DIM, Model, Source, Vectors};
+use crate::{DIM, Model, Source, Vectors, find, ids};
 
 /// A settled index of 20,000 rows, in topics that have noise of this length.
 fn settled(source: &mut Source, metric: Metric, dim: usize, noise: f32) -> Model {
@@ -59,25 +59,48 @@ fn too_many_strays_to_scan_get_leaves_of_their_own() {
     assert!(model.assert_recall(&source.around(&new, 50, 0.4)) < 6000);
 }
 
-#[test]
-fn one_word_finds_the_documents_that_lean_on_it_most() {
-    const WORDS: usize = 512;
-    let mut source = Source::new();
-    let mut document = |_| {
-        let mut weights = vec![0.0; WORDS];
+/// TF-IDF vectors of so many `words`.
+fn documents(source: &mut Source, count: usize, words: usize) -> Vectors {
+    let document = |_| {
+        let mut weights = vec![0.0; words];
         for _ in 0..25 {
             // Word `n` is drawn about `1 / n` as often as the first.
-            let rank = (WORDS as f32).powf(source.0.random());
+            let rank = (words as f32).powf(source.0.random());
             weights[rank as usize - 1] += 2.0 + rank.ln();
         }
         weights
     };
-    let documents: Vectors = (0..60_000).map(&mut document).collect();
-    let word = |word: usize| Vec::from_iter((0..WORDS).map(|at| f32::from(at == word)));
+    (0..count).map(document).collect()
+}
+
+/// The vectors are turned off their axes, so that nothing shows them to be sparse.
+#[test]
+fn one_word_finds_the_documents_that_lean_on_it_most() {
+    const WORDS: usize = 512;
+    let turned = Model::new(WORDS, Metric::Dot);
+    let documents = documents(&mut Source::new(), 60_000, WORDS);
+    let documents = Vec::from_iter(documents.iter().map(|document| turned.project(document)));
+    let word = |word| turned.project(&Vec::from_iter((0..WORDS).map(|at| f32::from(at == word))));
     let words = Vec::from_iter((0..WORDS).step_by(5).map(word));
     let mut model = Model::of(Metric::Cosine, &documents);
     model.assert_recall(&words);
     assert!(model.measure(&words, 1).0 >= 0.96);
+}
+
+#[test]
+fn two_words_find_documents_that_lie_in_leaves_about_other_things() {
+    const WORDS: usize = 128;
+    let mut source = Source::new();
+    let mut model = Model::of(Metric::Cosine, &documents(&mut source, 100_000, WORDS));
+    let query = |_| {
+        let mut weights = vec![0.0; WORDS];
+        (0..2).for_each(|_| weights[source.0.random_range(..WORDS)] += 1.0);
+        weights
+    };
+    let queries = Vec::from_iter((0..200).map(query));
+    model.settle();
+    let (recall, _) = model.measure(&queries, 10);
+    assert!(recall >= 0.99, "{recall}");
 }
 
 #[test]
@@ -104,5 +127,21 @@ fn topics_too_small_for_a_leaf_are_found_after_a_rebuild() {
         model.settle();
         let (recall, _) = model.measure(&source.around(&rare, 150, 0.6), 10);
         assert!(recall >= 0.98, "{metric}: {recall}");
+    }
+}
+
+#[test]
+fn the_length_of_a_query_changes_only_the_scores_under_dot() {
+    let mut source = Source::new();
+    let model = settled(&mut source, Metric::Dot, 64, 0.7);
+    let snapshot = model.index.snapshot();
+    for point in source.blob(20, 64) {
+        let usual = find(&[&snapshot], &point, 10);
+        for scale in [-110, -93, -70, 40].map(|power| 2_f32.powi(power)) {
+            let scaled = Vec::from_iter(point.iter().map(|value| value * scale));
+            let found = find(&[&snapshot], &scaled, 10);
+            assert_eq!(ids(&found), ids(&usual), "{scale}");
+            assert_eq!(found.hits[0].distance, usual.hits[0].distance * scale);
+        }
     }
 }

@@ -1,9 +1,10 @@
 //! The exact nearest neighbours of a few of a region's own records, for its recall check.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 use std::sync::Arc;
 
-use cellsync_codec::{Space, probes};
+use cellsync_codec::{Probes, Space, probes};
 use rayon::prelude::*;
 
 use crate::publisher::Shared;
@@ -12,6 +13,8 @@ use crate::publisher::storage::{Blobs, Entry, Tree};
 use crate::{Error, Result};
 
 const QUERIES: usize = 128;
+/// How many originals the [`probes`] are chosen from.
+const SAMPLED: usize = 2048;
 /// How many of each query's nearest originals have their codes tried, itself included.
 const NEIGHBOURS: usize = 33;
 
@@ -19,10 +22,10 @@ const NEIGHBOURS: usize = 33;
 pub type Nearest = Vec<Vec<(f32, u128)>>;
 
 pub struct GroundTruth {
-    /// Points, end to end.
-    pub queries: Arc<[f32]>,
-    /// How many of those values are of the region's own records. Any others are of [`probes`].
-    pub own_values: usize,
+    /// Some of the region's own points, and then any [`probes`].
+    pub queries: Arc<[Probes]>,
+    /// The serial numbers of originals that stand for the rest. Where many tie, those may be rivals too.
+    sampled: Vec<u128>,
     nearest: Nearest,
 }
 
@@ -35,11 +38,9 @@ impl GroundTruth {
         end: u64,
     ) -> Result<GroundTruth> {
         let blocks = originals.block_ranges(blobs).await?;
-        let sample = originals.read(blobs, spread(&blocks, QUERIES)).await?;
-        let own = points_of(&shared.space, &spread(&sample, QUERIES))?;
-        let queries = [&own[..], &probes(&shared.space, &own)].concat().into();
-        let mut truth = GroundTruth { queries, own_values: own.len(), nearest: Nearest::new() };
-        drop(sample);
+        let sample = spread(&originals.read(blobs, spread(&blocks, QUERIES)).await?, SAMPLED);
+        let space = shared.space.clone();
+        let mut truth = shared.offload(move || GroundTruth::of_sample(&space, &sample)).await?;
 
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());
         let mut next = scan.next(blobs).await?;
@@ -56,6 +57,14 @@ impl GroundTruth {
         Ok(truth)
     }
 
+    fn of_sample(space: &Space, sample: &[Entry]) -> Result<GroundTruth> {
+        let probes = probes(space, &points_of(space, sample)?);
+        let sampled = sample.iter().map(|entry| entry.0).filter(|_| !probes.is_empty()).collect();
+        let own = Probes { points: points_of(space, &spread(sample, QUERIES))?, weight: 1.0 };
+        let queries = once(own).chain(probes).collect();
+        Ok(GroundTruth { queries, sampled, nearest: Nearest::new() })
+    }
+
     /// Those of some `originals`, which have these `points`, that are worth an [`GroundTruth::add`].
     pub fn search(&self, space: &Space, points: &[f32], originals: &[Entry]) -> Nearest {
         let nearest = |(number, query): (usize, &[f32])| {
@@ -67,7 +76,12 @@ impl GroundTruth {
             keep_nearest(&mut found);
             found
         };
-        self.queries.chunks(space.width()).enumerate().map(nearest).collect()
+        self.queries
+            .iter()
+            .flat_map(|kind| kind.points.chunks(space.width()))
+            .enumerate()
+            .map(nearest)
+            .collect()
     }
 
     pub fn add(&mut self, more: Nearest) {
@@ -78,9 +92,10 @@ impl GroundTruth {
         }
     }
 
-    /// The serial numbers of all the neighbours, rising.
+    /// The serial numbers of all the originals whose codes are to be tried, rising.
     pub fn serials(&self) -> Vec<u128> {
-        Vec::from_iter(BTreeSet::from_iter(self.nearest.iter().flatten().map(|found| found.1)))
+        let nearest = self.nearest.iter().flatten().map(|found| found.1);
+        Vec::from_iter(BTreeSet::from_iter(nearest.chain(self.sampled.iter().copied())))
     }
 }
 

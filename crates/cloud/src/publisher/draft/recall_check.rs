@@ -16,11 +16,9 @@ use crate::publisher::storage::decode;
 
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
-const MOST_EXTRA_BITS: u8 = 4;
+const MOST_EXTRA_BITS: u8 = 5;
 /// Codes that lose more than this are so coarse that one more bit hardly shows.
 const SATURATED_LOSS: f32 = 0.25;
-/// A probe's loss counts this many times, since searches for such queries lose more besides.
-const PROBE_WEIGHT: f32 = 2.0;
 
 impl Draft<'_> {
     /// Whether enough of the region is new to measure it, once it has `arriving` more records.
@@ -71,7 +69,7 @@ impl Draft<'_> {
     async fn measure(&mut self, truth: &GroundTruth) -> Result<f32> {
         self.flush().await?;
         let (blobs, trees, shared) = (&self.blobs, &self.snapshot.trees, &self.shared);
-        let (queries, own_values) = (truth.queries.clone(), truth.own_values);
+        let queries = truth.queries.clone();
         let originals = trees.originals.get_many(blobs, &truth.serials()).await?;
         let ids = originals
             .iter()
@@ -91,8 +89,7 @@ impl Draft<'_> {
             let codes: Vec<&[u8]> = coded.iter().map(|coded| coded.record.code).collect();
             let points = points_of(anchors.space(), &originals)?;
             let loss = |queries| RecallSample::take(&anchors, queries, &points, &codes).loss();
-            let (own, probes) = queries.split_at(own_values);
-            Ok(loss(own).max(PROBE_WEIGHT * loss(probes)))
+            Ok(queries.iter().map(|kind| kind.weight * loss(&kind.points)).fold(0.0, f32::max))
         };
         shared.offload(read).await
     }

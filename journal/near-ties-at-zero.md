@@ -1,0 +1,25 @@
+# Near-ties at a score of zero were ranked by the codes' noise
+
+## How it showed
+
+The promise check negated queries on sparse vectors with no negative values, and got 0.85 to 0.92. Negated TF-IDF documents got 0.959.
+
+## Cause
+
+No score can pass zero there, so the best hits crowd against it, closer than a code's error. The region's recall check had no such query. Nor could it have seen the loss:
+it scored only the 32 truly nearest records, which all tie.
+
+## Fix
+
+If most sampled records are all but at right angles to some other, and at an obtuse one to none, their negations are probes. The check scores the whole sample beside the nearest,
+and keeps the best by their codes as well as by their originals. The two cases get 0.971 and 0.977.
+
+I first looked for ties among the sample's best hits. That missed TF-IDF, where common words make ties too rare for a sample.
+
+## Test
+
+`probes_show_what_near_ties_cost_a_negated_query`. There were no such probes before.
+
+## Cost
+
+One or two more bits a value for such a region: 183 bytes for 146, and 544 for 463. An old region is mended at its next recall check.

@@ -2,27 +2,29 @@
 
 use std::collections::BTreeMap;
 
+use cellsync_index::RawJson;
 use serde::Deserialize;
 use serde_json::Value;
-use serde_json::value::RawValue;
 
 /// Whether two JSON texts differ at most in their spelling. A number counts with all its digits,
 /// since a payload keeps more of them than a float does. An empty text is no payload.
 pub fn are_same(a: &str, b: &str) -> bool {
     if a == b {
         true
-    } else if let Some((a, b)) = parse_both::<BTreeMap<String, &RawValue>>(a, b) {
+    } else if let Some((a, b)) = parse_both::<BTreeMap<String, RawJson<'_>>>(a, b) {
         a.keys().eq(b.keys()) && are_all_same(a.into_values(), b.into_values())
-    } else if let Some((a, b)) = parse_both::<Vec<&RawValue>>(a, b) {
+    } else if let Some((a, b)) = parse_both::<Vec<RawJson<'_>>>(a, b) {
         a.len() == b.len() && are_all_same(a, b)
     } else {
-        parse_both::<Value>(a, b)
-            .is_some_and(|(x, y)| x == y && (!x.is_number() || decimal(a) == decimal(b)))
+        // `Value` would read one kind of object as the text in it.
+        let is_scalar = |text: &str| !text.trim_start().starts_with(['{', '[']);
+        let scalars = parse_both::<Value>(a, b).filter(|_| is_scalar(a) && is_scalar(b));
+        scalars.is_some_and(|(x, y)| x == y && (!x.is_number() || decimal(a) == decimal(b)))
     }
 }
 
-fn are_all_same<'a, I: IntoIterator<Item = &'a RawValue>>(a: I, b: I) -> bool {
-    a.into_iter().zip(b).all(|(a, b)| are_same(a.get(), b.get()))
+fn are_all_same<'a, I: IntoIterator<Item = RawJson<'a>>>(a: I, b: I) -> bool {
+    a.into_iter().zip(b).all(|(a, b)| are_same(&a.0, &b.0))
 }
 
 fn parse_both<'a, T: Deserialize<'a>>(a: &'a str, b: &'a str) -> Option<(T, T)> {

@@ -1,8 +1,12 @@
 //! A collection's settings, and the checks that device and cloud both make on a write.
 
+mod any_json;
+
 use cellsync_codec::{MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Metric, Space, SpaceError, VectorError};
 use half::f16;
 use serde::{Deserialize, Serialize};
+
+use any_json::AnyJson;
 
 /// The longest name of a region or a device.
 pub const MAX_NAME_BYTES: usize = 64;
@@ -89,7 +93,7 @@ pub fn check_payload(payload: &str) -> Result<(), RecordError> {
         return Err(RecordError::PayloadSize(payload.len()));
     }
     if !payload.is_empty() {
-        serde_json::from_str::<serde_json::Value>(payload)
+        serde_json::from_str::<AnyJson>(payload)
             .map_err(|error| RecordError::PayloadSyntax(error.to_string()))?;
     }
     Ok(())

@@ -230,9 +230,13 @@ fn a_frame_is_refused_before_it_has_made_too_many_writes() {
     assert!(with(MAX_FRAME_WRITES).is_ok() && with(MAX_FRAME_WRITES + 1).is_err());
 }
 
-/// Released nodes refuse it too, so a tablet that took it would have its capture refused.
 #[test]
-#[should_panic(expected = "PayloadSyntax")]
 fn a_payload_may_have_any_value_under_the_key_by_which_serde_json_marks_raw_text() {
-    check_payload(r#"{"$serde_json::private::RawValue": 1}"#).unwrap();
+    for value in ["1", r#""no JSON""#, r#""1", "b": 2"#, "[{}]"] {
+        check_payload(&format!(r#"[{{"$serde_json::private::RawValue": {value}}}]"#)).unwrap();
+    }
+    let too_deep = "[".repeat(128) + &"]".repeat(128);
+    for bad in ["1e999", r#""\ud800""#, r#"{"\ud800": 1}"#, "{1: 1}", "1 1", &too_deep] {
+        assert!(check_payload(bad).is_err(), "{bad}");
+    }
 }

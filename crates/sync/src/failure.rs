@@ -14,6 +14,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(40);
 /// Short, since a link that returns should be used at once, and a dead one costs the cloud nothing.
 const LONGEST_LINK_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_FOR_UPGRADE: Duration = Duration::from_secs(30);
 
 /// The outcome of one attempt.
 pub type Attempt<T> = Result<T, Failure>;
@@ -32,6 +33,8 @@ pub enum Failure {
     Gone,
     #[error("the downloaded changes don't lead to the cloud's manifest")]
     Mismatch,
+    #[error("a node of an earlier release can't take a pending payload: upgrade the nodes")]
+    Outdated,
     /// The token is good, but not for this region.
     #[error("the cloud refused this device: {0}")]
     Forbidden(String),
@@ -96,7 +99,11 @@ impl Failure {
     }
 
     pub fn retry_after(&self) -> Option<Duration> {
-        if let Failure::Status { retry_after, .. } = self { *retry_after } else { None }
+        match self {
+            Failure::Status { retry_after, .. } => *retry_after,
+            Failure::Outdated => Some(PAUSE_FOR_UPGRADE),
+            _ => None,
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod link;
 mod orders;
 mod pace;
 mod probe;
+mod refusal;
 mod remote;
 mod reply;
 mod session;

@@ -66,11 +66,13 @@ fn rows(seed: u64) -> BTreeMap<String, (Vec<f32>, String)> {
         json!(r#"{"kind": "photo"}"#).to_string(),
         json!("{'kind': 'photo'}").to_string(),
         r#"{"$serde_json::private::RawValue": "1"}"#.to_owned(),
+        r#"{"$serde_json::private::RawValue": 1, "a": {"$serde_json::private::RawValue": []}}"#
+            .to_owned(),
     ];
     payloads.extend((0..600).map(|_| json_text(rng, 3)).filter(|text| text.len() <= 4096));
     let row = |(number, payload): (usize, String)| {
         let id = if number == 0 { "é".repeat(63) } else { text(rng) };
-        let id = if id.is_empty() || (1..5).contains(&number) { number.to_string() } else { id };
+        let id = if id.is_empty() || (1..6).contains(&number) { number.to_string() } else { id };
         let mut vector = Vec::from_iter((0..DIM).map(|_| rng.random_range(-1.0..1.0)));
         vector[0] = *[-0.0, 7.038531e-26, 1e-45, 1e9].choose(rng).unwrap();
         (id, (vector, payload))
@@ -81,7 +83,9 @@ fn rows(seed: u64) -> BTreeMap<String, (Vec<f32>, String)> {
 
 fn record(vector: &[f32], payload: &str) -> (Vec<u32>, Value) {
     let bits = vector.iter().map(|value| value.to_bits()).collect();
-    (bits, serde_json::from_str(if payload.is_empty() { "null" } else { payload }).unwrap())
+    // A `Value` gives that key a meaning of its own.
+    let payload = payload.replace("$serde_json", "serde_json");
+    (bits, serde_json::from_str(if payload.is_empty() { "null" } else { &payload }).unwrap())
 }
 
 fn read(site: &Site, name: &str) -> Records {

@@ -9,11 +9,15 @@ use cellsync_protocol::{Deferred, MAX_UPLOAD_BYTES};
 use tokio::time::Instant;
 
 /// How long a request should take to send, before the frame that runs over. Only its reply shows
-/// that the node is still there, so this is half of the time for which a lost node stalls a device.
-const REQUEST_TIME: Duration = Duration::from_secs(2);
+/// that the node is still there, so all of this adds to the time for which a lost node stalls a device.
+const REQUEST_TIME: Duration = Duration::from_millis(1200);
+/// How many requests after one for the marks are half as long, as they may wait for handshakes too.
+const REQUESTS_WITH_HANDSHAKES: u32 = 2;
+/// Their followers start this much later, so as not to hold up their last bytes.
+const HANDSHAKE_SLACK: Duration = Duration::from_millis(300);
 /// What a confirmation is taken to need beyond a round trip and the cloud's own reported time.
 const LATENCY_MARGIN: Duration = Duration::from_millis(300);
-/// With two requests in flight, the link idles once a confirmation takes longer than a request.
+/// The longest that a confirmation is expected to take.
 const MAX_LATENCY: Duration = Duration::from_millis(2250);
 /// The most that a punctual request is late.
 const LEEWAY: Duration = Duration::from_millis(1500);
@@ -24,11 +28,19 @@ const FIRST_SPEED: f64 = 8_000.0;
 const LEAST_SPEED: f64 = 250.0;
 /// How much one request may raise the guess.
 const MAX_SPEEDUP: f64 = 8.0;
-/// How much of an estimate one sample replaces. A follower's speed varies with the overlap, and seems
-/// high if the reply ahead of it was late.
-const SAMPLE_WEIGHT: f64 = 0.125;
+/// How much of the mean logging time one sample replaces.
+const LOGGING_WEIGHT: f64 = 0.125;
+/// The same for the speed, while the link is steady.
+const SPEED_WEIGHT: f64 = 0.25;
+/// Such a sample counts as at most this factor off, since a handshake or a queue may be all that it shows.
+const SPEED_SPREAD: f64 = 1.25;
 /// A request for the marks mostly follows a cut, so it waits for the handshakes of TCP and TLS too.
 const ROUND_TRIPS_TO_ASK: u32 = 3;
+/// But it may have found a connection open, and a round trip that is taken to be too short idles
+/// the link. So up to this much of its time counts as one.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// What is added to that, so that requests just overlap.
+const LEAD: Duration = Duration::from_millis(50);
 /// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 /// Shorter frames would be mostly their envelopes.
@@ -42,9 +54,8 @@ pub struct Sample {
     pub bytes: usize,
     /// From its start to its reply.
     pub took: Duration,
-    /// For a follower, from the reply ahead to its own.
-    pub after_ahead: Option<Duration>,
-    /// How much of that the cloud says was its own doing.
+    pub is_follower: bool,
+    /// How much of its time the cloud says was its own doing.
     pub logging_time: Duration,
     pub is_all_logged: bool,
 }
@@ -63,6 +74,10 @@ pub struct Pace {
     logging_time: Option<Duration>,
     /// How many more requests must take as long as expected before one gets a follower.
     requests_until_pipelining: u32,
+    /// How many more requests are half as long.
+    short_requests: u32,
+    /// When the last request that was answered had all left. Its reply shows that, less the cloud's time.
+    last_left: Option<Instant>,
 }
 
 impl Default for Pace {
@@ -74,13 +89,31 @@ impl Default for Pace {
             asking_time: Duration::ZERO,
             logging_time: None,
             requests_until_pipelining: 1,
+            short_requests: 0,
+            last_left: None,
         }
     }
 }
 
 impl Pace {
     pub fn request_bytes(&self) -> usize {
-        MAX_REQUEST_BYTES.min((self.speed * REQUEST_TIME.as_secs_f64()) as usize)
+        MAX_REQUEST_BYTES.min((self.speed * self.request_time().as_secs_f64()) as usize)
+    }
+
+    /// With two requests in flight, the link idles if a confirmation takes longer than a request.
+    fn request_time(&self) -> Duration {
+        (self.round_trip + self.logging_time.unwrap_or_default()).clamp(REQUEST_TIME, MAX_LATENCY)
+    }
+
+    /// The length of the request that is about to be made.
+    pub fn next_request_bytes(&mut self) -> usize {
+        let is_short = self.short_requests > 0 && self.is_pipelining();
+        self.short_requests = self.short_requests.saturating_sub(1);
+        self.request_bytes() / if is_short { 2 } else { 1 }
+    }
+
+    fn is_pipelining(&self) -> bool {
+        self.request_bytes() < MAX_REQUEST_BYTES && self.requests_until_pipelining == 0
     }
 
     /// The cloud keeps only whole frames, so they shrink until they fit between a link's cuts.
@@ -104,70 +137,74 @@ impl Pace {
         (self.round_trip + self.logging_time.unwrap_or_default() + LATENCY_MARGIN).min(MAX_LATENCY)
     }
 
-    /// When the follower should start, if at all, of a request that started at `start`. If that one
-    /// has followed another, `ahead_answered` is when the other's reply came.
-    pub fn follow_at(
-        &self,
-        bytes: usize,
-        start: Instant,
-        ahead_answered: Option<Instant>,
-    ) -> Option<Instant> {
-        let is_slow_link = self.request_bytes() < MAX_REQUEST_BYTES;
-        // Going by its start keeps any overlap, and going by the reply overcorrects it.
-        let began = match ahead_answered {
-            Some(answered) => start + (answered - start) / 2 - self.latency() / 2,
-            None => start,
-        };
-        (is_slow_link && self.requests_until_pipelining == 0).then(|| began + self.expected(bytes))
+    /// When the follower should start, if at all, of the oldest request, which started at `start`.
+    pub fn follow_at(&self, bytes: usize, start: Instant) -> Option<Instant> {
+        let is_short = bytes < self.request_bytes();
+        let slack = if is_short { HANDSHAKE_SLACK } else { Duration::ZERO };
+        let sent = start + self.lost_to_overlap(start) + self.expected(bytes) + slack;
+        self.is_pipelining().then_some(sent)
+    }
+
+    /// What a request from `start` on lost to the one ahead. While they overlapped, each had half the link.
+    fn lost_to_overlap(&self, start: Instant) -> Duration {
+        self.last_left.map_or(Duration::ZERO, |left| left.saturating_duration_since(start) / 2)
     }
 
     /// Learns from a request with no frames.
     pub fn asked(&mut self, took: Duration) {
-        (self.round_trip, self.asking_time) = (took.min(LEEWAY) / ROUND_TRIPS_TO_ASK, took);
+        let if_connected = (took + LEAD).min(USUAL_ROUND_TRIP);
+        self.round_trip = if_connected.max(took.min(LEEWAY) / ROUND_TRIPS_TO_ASK);
+        self.asking_time = took;
+        self.short_requests = REQUESTS_WITH_HANDSHAKES;
     }
 
     /// What the handshakes add to the first request after a cut.
     pub fn connecting_time(&self) -> Duration {
-        self.asking_time - self.round_trip
+        self.asking_time.saturating_sub(self.round_trip)
     }
 
     /// Learns from a request that was answered.
     pub fn answered(
         &mut self,
-        Sample { bytes, took, after_ahead, logging_time, is_all_logged }: Sample,
+        Sample { bytes, took, is_follower, logging_time, is_all_logged }: Sample,
     ) {
         let grown = self.frame_bytes.map_or(usize::MAX, |bytes| bytes + bytes / 4);
         self.frame_bytes = Some(grown.min(MAX_REQUEST_BYTES));
         let (sample, mean) = (logging_time.min(2 * MAX_LATENCY), self.logging_time);
-        let mean = mean.unwrap_or(sample).mul_f64(1.0 - SAMPLE_WEIGHT);
-        self.logging_time = Some(mean + sample.mul_f64(SAMPLE_WEIGHT));
+        let mean = mean.unwrap_or(sample).mul_f64(1.0 - LOGGING_WEIGHT);
+        self.logging_time = Some(mean + sample.mul_f64(LOGGING_WEIGHT));
         let sending = took - (logging_time + self.round_trip).min(took * 3 / 4);
-        let least_speed = bytes as f64 / sending.as_secs_f64().max(1e-3);
+        let start = Instant::now() - took;
+        let took = sending.saturating_sub(self.lost_to_overlap(start));
+        self.last_left = Some(start + sending);
 
-        let (expected, followed) = (self.expected(bytes), after_ahead.is_some());
-        let took = after_ahead.unwrap_or(sending);
-        let is_long = took > REQUEST_TIME / 2;
-        let speed = bytes as f64 / took.as_secs_f64().max(1e-3);
-        self.requests_until_pipelining = match took {
+        // A short request mostly measures the round trip.
+        let is_telling = is_follower || took > REQUEST_TIME / 2;
+        let is_punctual = took <= self.expected(bytes) + LEEWAY;
+        self.requests_until_pipelining = match self.requests_until_pipelining {
             _ if !is_all_logged => REQUESTS_AFTER_FAILED_FOLLOWER,
-            _ if is_long && took <= expected + LEEWAY => {
-                self.requests_until_pipelining.saturating_sub(1)
-            }
-            _ => self.requests_until_pipelining.max(1),
+            requests if is_punctual => requests.saturating_sub(is_telling.into()),
+            requests => requests.max(1),
         };
-        if followed {
-            self.speed += SAMPLE_WEIGHT * (speed.clamp(LEAST_SPEED, 2.0 * self.speed) - self.speed);
-            // The gaps between replies only echo the guess while that is too low to fill the link.
-            self.speed = self.speed.max(least_speed.min(MAX_SPEEDUP * self.speed));
-        } else if is_long || speed > self.speed {
-            // A short request mostly measures the round trip.
-            self.speed = speed.clamp(LEAST_SPEED, MAX_SPEEDUP * self.speed);
-        }
+        let speed_in = |time: Duration| bytes as f64 / time.as_secs_f64().max(1e-3);
+        let (guess, sample) = (self.speed, speed_in(took));
+        let speed = if is_follower || (is_telling && is_punctual) {
+            guess
+                + SPEED_WEIGHT * (sample.clamp(guess / SPEED_SPREAD, guess * SPEED_SPREAD) - guess)
+        } else if is_telling {
+            // The link may have slowed down, or only this request.
+            (guess * sample).sqrt()
+        } else {
+            guess
+        };
+        // The link is at least this quick, even if the round trip was far shorter than it is taken to be.
+        let least = speed_in(sending + self.round_trip / 2);
+        self.speed = speed.max(least).clamp(LEAST_SPEED, MAX_SPEEDUP * guess);
     }
 
     /// Halves the next request, and its frames.
     pub fn shorten(&mut self) {
-        let speed = self.request_bytes() as f64 / REQUEST_TIME.as_secs_f64();
+        let speed = self.request_bytes() as f64 / self.request_time().as_secs_f64();
         (self.speed, self.requests_until_pipelining) =
             ((speed / 2.0).max(LEAST_SPEED), self.requests_until_pipelining.max(1));
         self.frame_bytes =

@@ -4,13 +4,16 @@
 //! reply is late, the device asks other URLs whether they are there. An answer shows that the link
 //! works, and leaves a connection open to a live node, even behind a balancer. A dead link is sent nothing.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Transport;
 
@@ -19,6 +22,8 @@ pub const PROBE_TIME: Duration = Duration::from_millis(800);
 /// How long the first probe has before a second is sent. Each later one has twice as long.
 const HEAD_START: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// How long a probe goes on once nobody waits for it.
+const AFTERLIFE: Duration = Duration::from_secs(3);
 /// The cloud's answer to a probe is one line. Anything much longer is some proxy's page.
 const MAX_REPLY_CHUNKS: usize = 4;
 /// How much of the longest recent delay each later reply keeps in memory.
@@ -51,7 +56,7 @@ impl Allowance {
 
 /// Asks `urls` in turn, again and again, and gives the place of the first that is healthy, with the
 /// time that its answer took.
-pub async fn first_healthy(transport: &dyn Transport, urls: &[String]) -> (usize, Duration) {
+pub async fn first_healthy(transport: &Arc<dyn Transport>, urls: &[String]) -> (usize, Duration) {
     let (mut probes, mut pause, mut next) = (FuturesUnordered::new(), HEAD_START, Instant::now());
     let mut sent = 0;
     loop {
@@ -73,7 +78,23 @@ pub async fn first_healthy(transport: &dyn Transport, urls: &[String]) -> (usize
     }
 }
 
-pub async fn is_healthy(transport: &dyn Transport, url: &str) -> bool {
+/// Sends a probe at once. It outlasts its future by a moment, as ending it would close its connection,
+/// and the next would need a handshake.
+pub fn is_healthy(transport: &Arc<dyn Transport>, url: &str) -> impl Future<Output = bool> + use<> {
+    let (transport, url, (mut sender, answer)) =
+        (transport.clone(), url.to_owned(), oneshot::channel());
+    tokio::spawn(async move {
+        let mut probe = pin!(probe(&*transport, &url));
+        tokio::select! {
+            biased;
+            is_healthy = &mut probe => sender.send(is_healthy).unwrap_or(()),
+            () = sender.closed() => { _ = timeout(AFTERLIFE, probe).await }
+        }
+    });
+    async { answer.await == Ok(true) }
+}
+
+async fn probe(transport: &dyn Transport, url: &str) -> bool {
     let Ok(request) = http::Request::get(format!("{url}/healthz")).body(Bytes::new()) else {
         return false;
     };

@@ -14,6 +14,7 @@ use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
 use crate::pace::{Pace, Sample};
+use crate::refusal::is_outdated;
 use crate::reply::STALE;
 use crate::syncer::Activity;
 use crate::{Backlog, Batch, BatchPlan, Contact, LocalError, Region, Syncer, Tablet};
@@ -58,8 +59,6 @@ struct InFlight {
     batch: Batch,
     bytes: usize,
     start: Instant,
-    /// For a follower, when the request ahead was answered or failed.
-    ahead_ended: Option<Instant>,
     reply: MaybeDone<BoxFuture<'static, Attempt<UploadReply>>>,
 }
 
@@ -113,10 +112,11 @@ impl<T: Tablet> Syncer<T> {
         let follower = uploads.follower.take_if(|_| knows_marks);
         let has_frames =
             knows_marks || (std::mem::take(&mut uploads.may_skip_asking) && !needs_recheck);
-        let InFlight { batch, bytes, start, ahead_ended, mut reply, .. } = match follower {
+        let is_follower = follower.is_some();
+        let InFlight { batch, bytes, start, mut reply, .. } = match follower {
             Some(follower) => follower,
             None => {
-                let bytes = has_frames.then_some(full);
+                let bytes = has_frames.then(|| uploads.pace.next_request_bytes());
                 self.prepare(region, &uploads.pace, None, last, bytes, budget).await?
             }
         };
@@ -134,12 +134,13 @@ impl<T: Tablet> Syncer<T> {
             && batch.end.is_some_and(|(end, _)| end < last)
             && !self.tablet.regions().all.iter().any(is_rival);
         let follow = async {
-            let at = uploads.pace.follow_at(bytes, start, ahead_ended);
+            let at = uploads.pace.follow_at(bytes, start);
             if let Some(at) = at.filter(|_| wants_follower) {
                 sleep_until(at).await;
                 // A short one might reach the log first. An error will come again in its turn.
+                let bytes = Some(uploads.pace.next_request_bytes());
                 let next =
-                    self.prepare(region, &uploads.pace, batch.end, last, Some(full), budget).await;
+                    self.prepare(region, &uploads.pace, batch.end, last, bytes, budget).await;
                 let is_worth_it = |next: &InFlight| {
                     next.bytes >= full / 4 && budget.allows(next.bytes as u64 + MESSAGE_BYTES)
                 };
@@ -151,9 +152,6 @@ impl<T: Tablet> Syncer<T> {
             std::future::pending().await
         };
         tokio::select! { biased; () = &mut reply => {} () = follow => {} }
-        if let Some(next) = &mut uploads.follower {
-            next.ahead_ended.get_or_insert_with(Instant::now);
-        }
 
         match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(reply) if batch.end.is_some() => {
@@ -165,7 +163,7 @@ impl<T: Tablet> Syncer<T> {
                 uploads.pace.answered(Sample {
                     bytes,
                     took: start.elapsed().saturating_sub(connecting),
-                    after_ahead: ahead_ended.map(|ended| ended.elapsed()),
+                    is_follower,
                     logging_time: self.link.logging_time(),
                     is_all_logged: batch.is_logged(&reply),
                 });
@@ -262,15 +260,18 @@ impl<T: Tablet> Syncer<T> {
                 |reply: &UploadReply| reply.nonce == plan.nonce && reply.marks.len() == streams;
             Some(open(bytes)?).filter(is_fresh).ok_or(STALE)
         };
-        let reply = maybe_done(async move { link.ask(request, read).await }.boxed());
-        Ok(InFlight {
-            region: region.name().clone(),
-            batch,
-            bytes,
-            start: Instant::now(),
-            ahead_ended: None,
-            reply,
-        })
+        let body = request.body.clone().unwrap_or_default();
+        let reply = async move {
+            let reply = link.ask(request, read).await?;
+            // Such a write stays pending, where a refusal would give it up.
+            if reply.refused.as_ref().is_some_and(|refusal| is_outdated(refusal, &body)) {
+                link.rotate(purpose);
+                return Err(Failure::Outdated);
+            }
+            Ok(reply)
+        };
+        let reply = maybe_done(reply.boxed());
+        Ok(InFlight { region: region.name().clone(), batch, bytes, start: Instant::now(), reply })
     }
 }
 

@@ -28,6 +28,10 @@ const LEAST_ALLOWANCE_IF_ALIVE: Duration = Duration::from_secs(5);
 const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
 /// How much longer than another a live node may take to answer a probe.
 const PROBE_SPREAD: Duration = Duration::from_millis(400);
+/// How much less a deferred reply's next byte is allowed than its first. No upload queues ahead of it.
+const QUEUEING_TIME: Duration = Duration::from_millis(300);
+/// An upload whose reply takes this long to begin is part of a backlog.
+const LONG_UPLOAD: Duration = Duration::from_millis(1300);
 
 impl Link {
     /// Sends a request until some node has answered it, and makes `visit` the one to that node.
@@ -43,6 +47,9 @@ impl Link {
             is_oldest.cancel();
             pending().await
         };
+        if self.is_deferred(purpose) && purpose.sending_time() > LONG_UPLOAD {
+            self.prepare_probes(&visit.url, purpose);
+        }
         let answered = async {
             loop {
                 let reply = self.first_reply(visit, request, patience, &is_oldest).await?;
@@ -99,13 +106,20 @@ impl Link {
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
+                // The request ahead has found its node lost.
+                let current = self.urls(purpose).current().url;
+                let is_left = earlier == 0 && self.moves.load(Relaxed) != moves && current != url;
                 let if_alive = if self.is_deferred(purpose) {
                     LEAST_ALLOWANCE_IF_ALIVE
                 } else {
                     Duration::ZERO
                 };
-                let other =
-                    self.until_lost(&url, purpose, due, 1 << earlier.min(8), if_alive).await;
+                let other = match is_left && self.is_deferred(purpose) {
+                    true => (current, Duration::ZERO),
+                    false => {
+                        self.until_lost(&url, purpose, due, 1 << earlier.min(8), if_alive).await
+                    }
+                };
                 if request.budget.allows(request.body_bytes()) { other } else { pending().await }
             };
             let check = async {
@@ -119,9 +133,8 @@ impl Link {
                 (other, took) = overdue => {
                     if other == visit.url {
                         is_link_slow = true;
-                    } else if earlier == 0 {
-                        let first = visit.url.clone();
-                        let probe = async move { is_healthy(&*self.transport, &first).await };
+                    } else if earlier == 0 && self.moves.load(Relaxed) == moves {
+                        let probe = is_healthy(&self.transport, &visit.url);
                         checks.push(timeout(took + PROBE_SPREAD, probe));
                     }
                     url = other;
@@ -130,16 +143,15 @@ impl Link {
             };
             let reply = Reply::new(reply?, patience, None);
             // The due time allows for the cloud's own. If that is deferred, a delay counts only once
-            // it has led to a needless copy, or each handshake would put off the next failover.
-            let (allowed, was_copied) = (self.allowed_delay(purpose), !copies.is_empty());
-            self.allowance(purpose).answered(match self.is_deferred(purpose) {
+            // a live node has been sent a copy, or each handshake would put off the next failover.
+            let allowed = self.allowed_delay(purpose);
+            let defers = matches!(purpose, Purpose::Upload { .. }) && reply.features().defer;
+            self.allowance(purpose).answered(match self.is_deferred(purpose) || defers {
                 // A paused node answers late too, which says nothing of the link or the next node.
                 _ if !is_copy && self.moves.load(Relaxed) != moves => Duration::ZERO,
                 false => due.elapsed().saturating_sub(reply.logging_time()),
                 true if !is_copy && is_link_slow => due.elapsed(),
-                true if (!is_copy && was_copied) || allowed > LEAST_ALLOWANCE_IF_DEFERRED => {
-                    due.elapsed().min(allowed)
-                }
+                true if allowed > self.least_delay(purpose) => due.elapsed().min(allowed),
                 true => Duration::ZERO,
             });
             if is_copy {
@@ -159,7 +171,7 @@ impl Link {
     ) -> Attempt<Option<MessageBytes>> {
         let (mut body, mut message) = (reply.into_body(), MessageBytes::default());
         loop {
-            let due = Instant::now() + Deferred::INTERVAL;
+            let due = Instant::now() + Deferred::INTERVAL - QUEUEING_TIME;
             let overdue = async {
                 is_oldest.cancelled().await;
                 self.until_lost(&visit.url, purpose, due, 1, Duration::ZERO).await
@@ -194,21 +206,23 @@ impl Link {
         }
         let (least, latest) = (factor * self.least_delay(purpose), overdue.max(due + if_alive));
         let (mut late, mut limit) = ((due + least).max(Instant::now()), overdue);
+        let mut has_answered = false;
         while late <= latest {
             sleep_until(late - PROBE_TIME).await;
             let asked = Instant::now();
             let only_others = async {
                 let (other, took) = self.until_overdue(silent, purpose, late).await;
-                // Its own probe may need a handshake where theirs didn't.
-                sleep_until(limit.min(asked + 2 * took + PROBE_SPREAD)).await;
+                // Its first probe may need a handshake where theirs didn't.
+                let handshake = if has_answered { Duration::ZERO } else { took };
+                sleep_until(limit.min(asked + took + handshake + PROBE_SPREAD)).await;
                 (other, took)
             };
             tokio::select! {
                 biased;
                 other = only_others => return other,
-                true = is_healthy(&*self.transport, silent) => {}
+                true = is_healthy(&self.transport, silent) => {}
             }
-            (late, limit) = (Instant::now() + PROBE_TIME + least / 2, latest);
+            (late, limit, has_answered) = (Instant::now() + PROBE_TIME + least / 2, latest, true);
         }
         self.until_overdue(silent, purpose, latest).await
     }
@@ -223,10 +237,20 @@ impl Link {
     ) -> (String, Duration) {
         sleep_until(overdue - PROBE_TIME).await;
         let mut urls = self.urls(purpose).after(silent);
-        let (healthy, took) = Box::pin(first_healthy(&*self.transport, &urls)).await;
+        let (healthy, took) = Box::pin(first_healthy(&self.transport, &urls)).await;
         // A slow probe shows a slow link, on which the reply may still be on its way.
         sleep_until(overdue.max(Instant::now() + took.saturating_sub(USUAL_PROBE_TIME))).await;
         (urls.swap_remove(healthy), took)
+    }
+
+    /// Opens connections for probes of `own` and of the URL after it, once after each cut. The uploads
+    /// then need handshakes of their own, which leaves no time for those of a failover.
+    fn prepare_probes(&self, own: &str, purpose: Purpose) {
+        let reconnects = self.reconnects.load(Relaxed);
+        if self.url_count() > 1 && self.prepared_after.swap(reconnects, Relaxed) != reconnects {
+            let next = self.urls(purpose).after(own).swap_remove(0);
+            drop([own, &next].map(|url| is_healthy(&self.transport, url)));
+        }
     }
 
     fn move_to(&self, url: &str, visit: &mut Visit, purpose: Purpose) {

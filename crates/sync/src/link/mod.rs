@@ -50,6 +50,8 @@ pub struct Link {
     reconnects: AtomicU32,
     /// How often a silent node has been left.
     moves: AtomicU32,
+    /// What `reconnects` was when connections were last opened for probes.
+    prepared_after: AtomicU32,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     /// Wakes whoever watches those counts.
@@ -144,6 +146,7 @@ impl Link {
             stalls: 0.into(),
             moves: 0.into(),
             reconnects: 0.into(),
+            prepared_after: 0.into(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
             moved: Notify::new(),
@@ -260,8 +263,7 @@ impl Link {
         reply.check(request.nonce.as_deref()).await?;
         // A cache may have stored a download's headers long ago.
         if request.body.is_some() {
-            let named = reply.header(routes::FEATURES_HEADER).unwrap_or_default();
-            *self.features.lock() = Features::parse(named.as_bytes());
+            *self.features.lock() = reply.features();
         }
         let mut unwanted = reply.bytes_before(request.skip)?;
         let mut taken = 0;

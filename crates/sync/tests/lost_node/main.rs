@@ -57,7 +57,8 @@ fn every_url() -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn most_tablets_that_have_every_url_stall_for_under_five_seconds() {
-    drain_through_a_loss(&every_url()).await;
+    let worst = drain_through_a_loss(&every_url()).await;
+    assert!(worst <= Duration::from_secs(6), "a tablet stalled for {worst:?}");
 }
 
 #[tokio::test(start_paused = true)]

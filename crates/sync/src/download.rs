@@ -7,7 +7,7 @@ use std::time::Duration;
 use cellsync_protocol::{Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
 use cellsync_replica::Provenance;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::budget::Budget;
 use crate::decide::{Answer, Decision};
@@ -20,6 +20,10 @@ use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
 
 /// How often the cloud is asked whether it still has the writes to former regions.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3600);
+/// How long a step may keep another region waiting. Giving way costs it a connection.
+const TURN_TIME: Duration = Duration::from_secs(30);
+/// What a turn gets in any case, so that it gains ground however slow the link or the cloud is.
+const LEAST_TURN_BYTES: u64 = 16 << 10;
 
 /// The steps that are between two turns, by region.
 pub type Downloads<R> = BTreeMap<Arc<str>, (Step, <R as Region>::Download)>;
@@ -29,6 +33,8 @@ pub type Downloads<R> = BTreeMap<Arc<str>, (Step, <R as Region>::Download)>;
 struct Turn<R: Region> {
     lane: Option<OwnedMutexGuard<Lane<Downloads<R>>>>,
     budget: Budget,
+    /// Whether its caller has another region to see to.
+    is_awaited: bool,
 }
 
 impl<R: Region> Turn<R> {
@@ -113,14 +119,16 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Takes a turn at a region: more of its unfinished step, or else a poll and the step that it names.
+    /// If it `is_awaited`, the caller has another region to see to.
     pub(crate) async fn download(
         &self,
         region: &Arc<T::Region>,
         held: Option<HeldReply<T::Region>>,
         budget: &Budget,
+        is_awaited: bool,
     ) -> Attempt<Outcome> {
         let lane = Some(self.downloads.clone().lock_owned().await);
-        let mut turn = Turn { lane, budget: budget.clone() };
+        let mut turn = Turn { lane, budget: budget.clone(), is_awaited };
         if !self.tablet.regions().assigned().iter().any(|assigned| Arc::ptr_eq(assigned, region)) {
             return Ok(Outcome::default());
         }
@@ -342,8 +350,21 @@ impl<T: Tablet> Syncer<T> {
         answer
     }
 
-    /// Downloads and installs one part of a step, and says whether that was the last. Other regions
-    /// get their turns between the parts of a first download, which may take hours.
+    /// Resolves once a download has had its turn, and another region wants one.
+    async fn until_turn_is_over(&self, is_awaited: bool) {
+        let least = self.traffic().received + LEAST_TURN_BYTES;
+        // Beside this and the turn, each that waits for the lane has a reference to it.
+        let has_queue = || Arc::strong_count(&self.downloads) > 2;
+        let is_wanted =
+            || is_awaited || (has_queue() && self.tablet.regions().assigned().len() > 1);
+        sleep(TURN_TIME).await;
+        while !is_wanted() || self.traffic().received < least {
+            sleep(TURN_TIME / 30).await;
+        }
+    }
+
+    /// Downloads and installs one part of a step, and says whether that was the last. A part may take
+    /// hours, so it gives way to other regions.
     async fn take_step(
         &self,
         turn: &mut Turn<T::Region>,
@@ -366,6 +387,10 @@ impl<T: Tablet> Syncer<T> {
             order = Box::pin(self.until_order(region, budget)) => {
                 turn.lane().work.insert(region.name().clone(), (step, download));
                 return self.obey(turn, region, order).await.map(|()| false);
+            }
+            () = self.until_turn_is_over(turn.is_awaited) => {
+                turn.lane().work.insert(region.name().clone(), (step, download));
+                return Ok(false);
             }
         };
         let part = match downloaded {

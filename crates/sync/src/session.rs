@@ -183,11 +183,12 @@ impl<T: Tablet> Session<'_, T> {
         while was_drained || !self.is_drained() {
             let regions = syncer.tablet.regions();
             let due = regions.assigned().iter().filter(|region| !has_reached(&***region, &heads));
-            let Some(region) = turns.among(&Vec::from_iter(due)) else {
+            let due = Vec::from_iter(due);
+            let Some(region) = turns.among(&due) else {
                 return turns.outcome(regions.assigned().iter());
             };
             let received = syncer.traffic().received;
-            match syncer.download(region, None, budget).await {
+            match syncer.download(region, None, budget, due.len() > 1).await {
                 Ok(Outcome { head, in_step, must_wait }) => {
                     turns.note_progress(&**region);
                     turns.pass();

@@ -223,7 +223,7 @@ impl<T: Tablet> Syncer<T> {
                 None => {}
             }
             let received = self.traffic().received;
-            let outcome = self.download(region, held, &Budget::default()).await;
+            let outcome = self.download(region, held, &Budget::default(), false).await;
             settings = outcome.as_ref().ok().and_then(|outcome| outcome.in_step.clone());
             match outcome {
                 _ if !is_current() => {}

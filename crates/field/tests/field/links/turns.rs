@@ -79,3 +79,37 @@ async fn a_restore_has_a_running_tablet_offer_its_former_regions_captures_again(
     tablet.sync().await;
     assert_eq!(site.feed("r").await, [100, 101, 102]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_download_gives_way_to_another_regions_delete() {
+    // The larger takes a comparison, and the smaller a pack.
+    for (in_background, records) in [(true, 900), (false, 900), (true, 10_000), (false, 10_000)] {
+        let site = Site::new("hold").await;
+        site.insert("s", [500]).await;
+        let tablet = site.tablet_of(&["r", "s"]).await;
+        let before = tablet.sync().await.received_bytes;
+        tablet.link.throttle();
+        site.insert_large(1000..1000 + records).await;
+        let delete = || site.call("POST", "regions/s/changes", json!({"delete": ["r500"]}));
+        if in_background {
+            tablet.run_in_background();
+            tokio::time::sleep(5 * SECOND).await;
+            delete().await;
+            tokio::time::sleep(35 * SECOND).await;
+        } else {
+            tablet.try_sync(5 * SECOND).await.unwrap_err();
+            delete().await;
+            // A sync begins at either region.
+            for seed in 0..4 {
+                let copy = tablet.copy(seed);
+                copy.link.throttle();
+                copy.try_sync(35 * SECOND).await.unwrap_err();
+                assert_eq!(copy.found_in(Scope::Region("s")), set([]));
+            }
+            tablet.try_sync(35 * SECOND).await.unwrap_err();
+        }
+        assert_eq!(tablet.found_in(Scope::Region("s")), set([]), "{in_background}, {records}");
+        let bytes = tablet.try_sync(DAY).await.unwrap().received_bytes - before;
+        assert!(bytes < records * 4300, "{records} records took {bytes} bytes");
+    }
+}

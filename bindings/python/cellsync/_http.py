@@ -27,6 +27,9 @@ _RUNNING = 202
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
 _CHECKED_END = "cellsync-checked-end"
 _END_MARK = b"cellsync-end"
+_STREAM_TYPES = ("application/jsonl", "application/octet-stream")
+# A bundle's bytes differ between releases. A request with this header promises to check for that.
+LAYOUT = "cellsync-layout"
 
 
 class Connection:
@@ -74,6 +77,12 @@ class Connection:
         response = self._send("GET", path, None, stream=True)
         if response.status != 200:
             self._decode(response)
+        # A 0.1.0 node marks no end. A login page has another type, and a cut head no length.
+        has_end = response.chunked or "Content-Length" in response.headers
+        is_old_node = has_end and response.headers.get("Content-Type") in _STREAM_TYPES
+        if _CHECKED_END not in response.headers and not is_old_node:
+            response.close()
+            raise CloudError(f"what answered at {self.url} is not a cellsync node, or broke off")
         return response
 
     def _decode(self, response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
@@ -94,7 +103,8 @@ class Connection:
         self, method: str, path: str, body: bytes | None, *, stream: bool = False
     ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
-        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex, _CHECKED_END: "1"}
+        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
+        headers |= {_CHECKED_END: "1", LAYOUT: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn

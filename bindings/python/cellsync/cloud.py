@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._convert import as_column, as_matrix, as_names, as_vector, to_json
-from ._http import Connection, save_stream
+from ._http import LAYOUT, Connection, save_stream
 from .errors import CloudError, InvalidError
 
 _VERSION = "cellsync-version"
@@ -224,8 +224,8 @@ class Cloud:
         path = _path("regions", region, "bundle")
         with _whole_file(file) as out:
             response, fruitless = self._http.stream(path), 0
-            version = response.headers.get(_VERSION)
-            while response.headers.get(_VERSION) == version:
+            version, layout = map(response.headers.get, (_VERSION, LAYOUT))
+            while [*map(response.headers.get, (_VERSION, LAYOUT))] == [version, layout]:
                 before = out.tell()
                 if save_stream(response, out):
                     return

@@ -7,6 +7,11 @@ use crate::harness::{Site, npy, vectors};
 
 /// Starts a proxy that speaks HTTP/1.0 to the cloud, and ends each reply after `limit` bytes.
 fn cutting_proxy(site: &Site, limit: u64) -> String {
+    editing_proxy(site, limit, |_, _| {})
+}
+
+/// The same, which first has `edit` see each request's head and change its reply.
+fn editing_proxy(site: &Site, limit: u64, edit: fn(&str, &mut Vec<u8>)) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let cloud = site.cloud().url.replace("http://", "");
@@ -16,7 +21,10 @@ fn cutting_proxy(site: &Site, limit: u64) -> String {
             let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\r\n");
             let mut node = TcpStream::connect(&cloud).unwrap();
             write!(node, "{}\r\n\r\n", head.replacen("HTTP/1.1", "HTTP/1.0", 1)).unwrap();
-            std::io::copy(&mut node.take(limit), &mut client).unwrap();
+            let mut reply = Vec::new();
+            node.take(limit).read_to_end(&mut reply).unwrap();
+            edit(&head, &mut reply);
+            _ = client.write_all(&reply);
         }
     });
     url
@@ -38,4 +46,39 @@ fn an_export_that_breaks_off_fails_and_a_bundle_goes_on() {
     site.run(&format!("bundle --region north resumed --url {cutting}"));
     site.run("bundle --region north direct");
     assert!(read("direct").len() > 15_000 && read("resumed") == read("direct"));
+
+    // The rest comes from a release that names no layout.
+    let mixed = editing_proxy(&site, 5000, |request, reply| {
+        let name = reply.windows(15).position(|bytes| bytes == b"cellsync-layout");
+        name.filter(|_| request.contains("offset=")).inspect(|&at| reply[at] = b'x');
+    });
+    site.refuses(&format!("bundle --region north mixed --url {mixed}"), &["broke off"]);
+    assert!(!site.path("mixed").exists());
+}
+
+#[test]
+fn a_login_page_is_no_success_and_replaces_no_file() {
+    let site = Site::with_cloud();
+    let portal = editing_proxy(&site, u64::MAX, |_, reply| {
+        *reply = b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n<p>Sign in</p>".into();
+    });
+    site.write("good", "earlier");
+    for command in ["export", "bundle"] {
+        site.refuses(
+            &format!("{command} --region north good --url {portal}"),
+            &["not a cellsync node"],
+        );
+        assert_eq!(std::fs::read(site.path("good")).unwrap(), b"earlier");
+    }
+    let writes = [
+        "revoke t",
+        "keys revoke k",
+        "reassign t --region north",
+        "region north --delete",
+        "region north --captures hold",
+        "ack --region north 1-1-00000000",
+    ];
+    for command in writes {
+        site.refuses(&format!("{command} --url {portal}"), &["not from a cellsync cloud"]);
+    }
 }

@@ -10,6 +10,16 @@ pub const CHECKED_END_HEADER: &str = "cellsync-checked-end";
 /// A header of a bundle's reply: its version, by which a download that was cut can be resumed.
 pub const VERSION_HEADER: &str = "cellsync-version";
 
+/// A header of a bundle's reply that names how its bytes are laid out, which differs between releases.
+/// A download may be resumed only by a reply with the same value. A request has it, with any value,
+/// if its client sees to that.
+pub const LAYOUT_HEADER: &str = "cellsync-layout";
+
+/// The content type of an export.
+pub const EXPORT_TYPE: &str = "application/jsonl";
+/// The content type of a bundle, and of its hint.
+pub const BUNDLE_TYPE: &str = "application/octet-stream";
+
 /// The length of [`stream_end`].
 pub const STREAM_END_BYTES: usize = 20;
 

@@ -16,6 +16,11 @@ impl Cluster {
         alive.map(|peer| peer.format).min().unwrap_or(Format::NEWEST)
     }
 
+    /// Whether a node that can't read `format` is running, or has died a short while ago.
+    pub fn knows_node_lacking(&self, format: Format) -> bool {
+        self.peers().iter().any(|peer| peer.format < format)
+    }
+
     /// Whether `region` should be written by a node that can't read `format`.
     pub fn writer_lacks(&self, region: &str, format: Format) -> bool {
         self.writer(region).is_some_and(|peer| peer.format < format)

@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cellsync_protocol::exported_payload;
+use cellsync_protocol::{Digest, exported_payload};
 use cellsync_replica::Bundle;
 use cellsync_server::{ApiError, Query};
 use futures::stream::{self, BoxStream};
@@ -26,14 +26,17 @@ use tokio::time::timeout;
 use super::auth::Access;
 use super::regions::existing;
 use super::{Answer, RegionName, Shared};
-use crate::api::{CHECKED_END_HEADER, Record, VERSION_HEADER, stream_end};
+use crate::api::{
+    BUNDLE_TYPE, CHECKED_END_HEADER, EXPORT_TYPE, LAYOUT_HEADER, Record, VERSION_HEADER, stream_end,
+};
 use crate::audit::KeyId;
 use crate::node::{Cloud, Served};
 use crate::publisher::Published;
 use crate::region::history::RawRecord;
+use crate::store::Format;
 use crate::{Error, Result};
 
-/// How many streams a node makes at once. Each takes about 40 MB.
+/// How many streams a node makes at once. Each takes about 10 MB.
 const MAX_STREAMS: usize = 24;
 /// One key's share, which leaves some for the others.
 const MAX_STREAMS_OF_KEY: usize = 16;
@@ -61,7 +64,7 @@ pub(super) async fn export(
             served.publication.clone().export().and_then(lines).boxed()
         }
     };
-    Ok(([(CONTENT_TYPE, "application/jsonl")], send(&cloud, &headers, lines)?).into_response())
+    Ok(([(CONTENT_TYPE, EXPORT_TYPE)], send(&cloud, &headers, lines)?).into_response())
 }
 
 fn json_lines(records: Vec<RawRecord>) -> Result<Bytes> {
@@ -106,17 +109,21 @@ pub(super) async fn bundle(
     let version = manifest.version;
     let collection = served.replay.collection.clone();
     let sections = Bundle::sections(collection, region, manifest, served.publication.clone());
-    // A version's bundle is always the same bytes, so resuming is only skipping some.
-    let rest = sections.map_err(Error::from).map_ok(move |section| {
+    let mut sections = sections.map_err(Error::from).boxed();
+    let head = sections.try_next().await?.unwrap_or_default();
+    let layout = Digest::of(&head).to_string();
+    // After the same head a version's bundle is the same bytes, so resuming is only skipping some.
+    let rest = stream::iter([Ok(head)]).chain(sections).map_ok(move |section| {
         let skipped = offset.min(section.len() as u64);
         offset -= skipped;
         section.slice(skipped as usize..)
     });
-    let described = [
-        (CONTENT_TYPE.as_str(), "application/octet-stream"),
-        (VERSION_HEADER, &version.to_string()),
-    ];
-    Ok((described, send(&cloud, &headers, rest.boxed())?).into_response())
+    // An older client would join these bytes to an older node's. Without a version it gives up.
+    let may_resume =
+        headers.contains_key(LAYOUT_HEADER) || !cloud.cluster.knows_node_lacking(Format::Third);
+    let version = may_resume.then(|| [(VERSION_HEADER, version.to_string())]);
+    let described = [(CONTENT_TYPE.as_str(), BUNDLE_TYPE), (LAYOUT_HEADER, &layout)];
+    Ok((described, version, send(&cloud, &headers, rest.boxed())?).into_response())
 }
 
 /// What may be appended to a bundle. It is empty if there is no hint.
@@ -131,7 +138,7 @@ pub(super) async fn leaves(
     caught_up(&served, &region).await?;
     let hint = stream::iter(served.publication.leaf_hint().await?).map(|hint| Ok(hint.into()));
     let body = send(&cloud, &headers, hint.boxed())?;
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+    Ok(([(CONTENT_TYPE, BUNDLE_TYPE)], body).into_response())
 }
 
 async fn caught_up(served: &Arc<Served>, region: &str) -> Answer<Published> {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqwest::{Method, StatusCode};
 
-use super::{Result, decode, escape};
+use super::{Result, decode, done, escape};
 use crate::api::*;
 
 impl Client {
@@ -16,13 +16,13 @@ impl Client {
     /// Gives a device other regions.
     pub async fn reassign(&self, device: &str, regions: Vec<String>) -> Result<()> {
         let path = format!("devices/{}", escape(device));
-        self.json(Method::PUT, &path, &Assignment { regions }).await.map(drop)
+        done(self.json(Method::PUT, &path, &Assignment { regions }).await?).await
     }
 
     /// Revokes a device's token, on every node at once.
     pub async fn revoke(&self, device: &str) -> Result<()> {
         let path = format!("devices/{}", escape(device));
-        self.send(Method::DELETE, &path, Bytes::new()).await.map(drop)
+        done(self.send(Method::DELETE, &path, Bytes::new()).await?).await
     }
 
     /// Revokes a device's token, and has the tablet erase all but its unconfirmed captures at its
@@ -63,6 +63,6 @@ impl Client {
 
     /// Revokes any key but this client's own, by its id or name.
     pub async fn revoke_key(&self, id: &str) -> Result<()> {
-        self.send(Method::DELETE, &format!("keys/{}", escape(id)), Bytes::new()).await.map(drop)
+        done(self.send(Method::DELETE, &format!("keys/{}", escape(id)), Bytes::new()).await?).await
     }
 }

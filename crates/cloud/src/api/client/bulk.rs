@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, Response, StatusCode};
 use tokio::time::{sleep, timeout};
 
-use super::{Result, TIMEOUT, decode, region_path};
+use super::{NOT_A_NODE, Result, TIMEOUT, decode, region_path};
 use crate::api::*;
 
 /// How often in a row a bundle is resumed without getting any further. The first pause is a
@@ -74,7 +75,8 @@ impl Client {
     async fn bundle_without_hint(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
         let path = region_path(region, "/bundle");
         let mut response = self.send(Method::GET, &path, Bytes::new()).await?;
-        let version = version_of(&response);
+        let layout_of = |response: &Response| response.headers().get(LAYOUT_HEADER).cloned();
+        let (version, layout) = (version_of(&response), layout_of(&response));
         let (mut written, mut fruitless) = (0, 0);
         loop {
             let before = written;
@@ -89,8 +91,8 @@ impl Client {
             sleep(Duration::from_secs((1 << fruitless) / 2)).await;
             let rest = format!("{path}?version={version}&offset={written}");
             response = self.send(Method::GET, &rest, Bytes::new()).await?;
-            // A 0.1.0 node would start from the beginning.
-            if version_of(&response) != Some(version) {
+            // A 0.1.0 node would start from the beginning, and any other release may have other bytes.
+            if version_of(&response) != Some(version) || layout_of(&response) != layout {
                 return Err(cut);
             }
         }
@@ -109,13 +111,17 @@ fn version_of(response: &Response) -> Option<u64> {
 }
 
 /// Writes a streamed body without its [`stream_end`], adds its length to `written`, and fails unless
-/// it is whole. A 0.1.0 node marks no end.
+/// it is whole. A 0.1.0 node marks no end, so only its content type tells it from a login page.
 async fn save(
     mut response: Response,
     out: &mut (dyn Write + Send),
     written: &mut u64,
 ) -> Result<()> {
     let is_checked = response.headers().contains_key(CHECKED_END_HEADER);
+    let kind = response.headers().get(CONTENT_TYPE);
+    if !is_checked && !kind.is_some_and(|kind| kind == EXPORT_TYPE || kind == BUNDLE_TYPE) {
+        return Err(ClientError::Refused { status: response.status(), message: NOT_A_NODE.into() });
+    }
     let end_bytes = if is_checked { STREAM_END_BYTES } else { 0 };
     let (start, mut tail) = (*written, Vec::new());
     while let Some(chunk) = timeout(TIMEOUT, response.chunk()).await.or(Err(ClientError::Cut))?? {

@@ -22,9 +22,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use url::Url;
 
-use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
+use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, LAYOUT_HEADER, PREFER, RESPOND_ASYNC};
 use crate::serve::http_client;
 
+const NOT_A_NODE: &str = "what answered is not a cellsync node";
 const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -138,7 +139,7 @@ impl Client {
             let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
-            let request = request.header(CHECKED_END_HEADER, "1");
+            let request = request.header(CHECKED_END_HEADER, "1").header(LAYOUT_HEADER, "1");
             async move {
                 if !patience::is_long(path) {
                     return Ok(request.timeout(TIMEOUT).send().await?);
@@ -180,13 +181,18 @@ async fn check(response: Response) -> Result<Response> {
             "a proxy in front of the cloud limits the size of a request's body".into()
         }
         Err(_) if status.is_server_error() => "a proxy got no answer from the cloud".into(),
-        Err(_) => "what answered is not a cellsync node".into(),
+        Err(_) => NOT_A_NODE.into(),
     };
     Err(ClientError::Refused { status, message })
 }
 
 async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
     Ok(serde_json::from_slice(&body_of(response).await?)?)
+}
+
+/// Reads an answer that says nothing, as a proxy's login page has status 200 too.
+async fn done(response: Response) -> Result<()> {
+    decode::<serde_json::Map<_, _>>(response).await.map(drop)
 }
 
 async fn body_of(response: Response) -> Result<Bytes> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 
-use super::{Result, escape, region_path};
+use super::{Result, done, escape, region_path};
 use crate::api::*;
 
 impl Client {
@@ -15,12 +15,12 @@ impl Client {
 
     /// Sets the collection's settings.
     pub async fn put_collection(&self, settings: &CollectionSettings) -> Result<()> {
-        self.json(Method::PUT, "collection", settings).await.map(drop)
+        done(self.json(Method::PUT, "collection", settings).await?).await
     }
 
     /// Creates a region, or changes its settings.
     pub async fn put_region(&self, region: &str, settings: &RegionSettings) -> Result<()> {
-        self.json(Method::PUT, &region_path(region, ""), settings).await.map(drop)
+        done(self.json(Method::PUT, &region_path(region, ""), settings).await?).await
     }
 
     /// A region, with every write confirmed so far.
@@ -49,7 +49,7 @@ impl Client {
     /// Lets the captures before a page's `next` cursor expire.
     pub async fn ack(&self, region: &str, cursor: &str) -> Result<()> {
         let ack = Acknowledgement { cursor: cursor.into() };
-        self.json(Method::POST, &region_path(region, "/captures/ack"), &ack).await.map(drop)
+        done(self.json(Method::POST, &region_path(region, "/captures/ack"), &ack).await?).await
     }
 
     /// Makes records of those of `ids` that are held captures and have not been deleted.
@@ -64,7 +64,7 @@ impl Client {
 
     /// Deletes a region that has no devices, and no held captures that are not acknowledged.
     pub async fn delete_region(&self, region: &str) -> Result<()> {
-        self.send(Method::DELETE, &region_path(region, ""), Bytes::new()).await.map(drop)
+        done(self.send(Method::DELETE, &region_path(region, ""), Bytes::new()).await?).await
     }
 
     /// A record as it was given, if the region has it.

@@ -1,0 +1,61 @@
+"""Exports and bundles whose replies are not one node's whole ones."""
+
+import socketserver
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+import cellsync
+from cellsync.cloud import Cloud
+
+OK = b"HTTP/1.1 200 OK\r\n"
+BUNDLE = OK + b"Content-Type: application/octet-stream\r\n"
+RESUMABLE = BUNDLE + b"cellsync-version: 1\r\ncellsync-checked-end: 1\r\n"
+REST = b"\r\nrestcellsync-end" + (4).to_bytes(8, "little")
+
+
+@contextmanager
+def answering(*replies: bytes) -> Iterator[Cloud]:
+    """A cloud that gives these replies, one for each connection."""
+    left = list(replies)
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self) -> None:
+            while self.rfile.readline().strip():
+                pass
+            self.wfile.write(left.pop(0))
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield Cloud(f"http://127.0.0.1:{server.server_address[1]}", "k" * 32)
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("call", [Cloud.export, Cloud.bundle])
+@pytest.mark.parametrize(
+    "reply", [OK + b"Content-Type: text/html\r\nContent-Length: 2\r\n\r\nhi", OK + b"con", BUNDLE]
+)
+def test_a_login_page_or_a_cut_head_replaces_no_file(
+    call: Callable[[Cloud, str, Path], None], reply: bytes, tmp_path: Path
+) -> None:
+    (file := tmp_path / "good").write_text("earlier")
+    with answering(reply) as cloud, pytest.raises(cellsync.CloudError):
+        call(cloud, "north", file)
+    assert file.read_text() == "earlier"
+
+
+def test_a_bundle_of_the_first_release_needs_no_end_mark(tmp_path: Path) -> None:
+    with answering(BUNDLE + b"Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n") as cloud:
+        cloud.bundle("north", tmp_path / "bundle")
+    assert (tmp_path / "bundle").read_text() == "hi"
+
+
+def test_a_bundle_is_not_resumed_in_another_layout(tmp_path: Path) -> None:
+    replies = RESUMABLE + b"\r\n" + b"x" * 30, RESUMABLE + b"cellsync-layout: a\r\n" + REST
+    with answering(*replies) as cloud, pytest.raises(cellsync.CloudError, match="broke off"):
+        cloud.bundle("north", tmp_path / "bundle")

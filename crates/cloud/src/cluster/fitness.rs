@@ -47,7 +47,8 @@ pub(super) struct Condition {
 /// What a node knows of its own condition.
 #[derive(Default)]
 pub(super) struct Fitness {
-    stands_aside: bool,
+    /// Why it stands aside, if it does.
+    aside_for: Option<&'static str>,
     absence: Absence,
     lateness: VecDeque<Duration>,
     starved_since: Option<Instant>,
@@ -82,7 +83,11 @@ impl Fitness {
 impl Cluster {
     /// Whether this node has left its regions to the others.
     pub fn stands_aside(&self) -> bool {
-        self.fitness.lock().stands_aside
+        self.reason_to_stand_aside().is_some()
+    }
+
+    pub fn reason_to_stand_aside(&self) -> Option<&'static str> {
+        self.fitness.lock().aside_for
     }
 
     /// Notes that this node is short of processor time, as when it turns a device away.
@@ -106,7 +111,7 @@ impl Cluster {
         let fitness = self.fitness.lock();
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
-            stands_aside: fitness.stands_aside,
+            stands_aside: fitness.aside_for.is_some(),
             is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved(),
             is_starved: fitness.is_starved(),
             has_trouble: self.store.trouble().is_some(),
@@ -227,7 +232,7 @@ impl Cluster {
         let is_slowest = 2 * prompt >= alive.len().max(1);
         if self.stands_aside() {
             if heirs.is_empty() || (is_mended && !is_slowest) {
-                self.set_aside(false);
+                self.set_aside(None);
                 tracing::info!("this node takes its regions back");
             }
             return;
@@ -241,21 +246,21 @@ impl Cluster {
         }
     }
 
-    fn stand_aside(&self, reason: &str) {
+    fn stand_aside(&self, reason: &'static str) {
         if !self.stands_aside() {
             {
                 let mut fitness = self.fitness.lock();
                 fitness.absence.begin(self.beats(BEATS_AWAY));
                 fitness.left = Some(Instant::now());
             }
-            self.set_aside(true);
+            self.set_aside(Some(reason));
             tracing::warn!("this node leaves its regions to the others for now: {reason}");
         }
     }
 
-    fn set_aside(&self, stands_aside: bool) {
-        self.fitness.lock().stands_aside = stands_aside;
-        self.store.set_unfit(stands_aside);
+    fn set_aside(&self, reason: Option<&'static str>) {
+        self.fitness.lock().aside_for = reason;
+        self.store.set_unfit(reason.is_some());
     }
 
     fn is_quick_elsewhere(&self, bytes: u64) -> bool {

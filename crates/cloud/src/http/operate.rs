@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use cellsync_server::{Json, MAX_BODY_BYTES, Query, parse, read_body};
+use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, parse, read_body};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -24,7 +24,11 @@ use crate::requests::{Attempt, Scope};
 pub(super) async fn health(State(cloud): Shared) -> Response {
     match cloud.context.store.is_reachable().await {
         true => Json(serde_json::json!({"status": "ok"})).into_response(),
-        false => ([(CONNECTION, "close")], cut_off()).into_response(),
+        false => {
+            let aside = |reason| ApiError::unavailable(format!("this node stands aside: {reason}"));
+            let error = cloud.cluster.reason_to_stand_aside().map_or_else(cut_off, aside);
+            ([(CONNECTION, "close")], error).into_response()
+        }
     }
 }
 

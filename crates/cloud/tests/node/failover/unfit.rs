@@ -275,7 +275,9 @@ async fn a_writer_that_turns_devices_away_loses_its_regions_to_nodes_with_time()
         }
     })
     .await;
-    assert_eq!(health(writer).await, 503);
+    let (status, answer) = writer.ask("GET /healthz", serde_json::Value::Null).await;
+    let reason = "this node stands aside: it is far slower than the others";
+    assert_eq!((status, answer["error"]["message"].as_str()), (503, Some(reason)));
     // Its own devices are not told to wait for it.
     let refusals = join_all((0..500).map(|_| tablet.send(writer, Tablet::body(&[1], &[])))).await;
     assert!(refusals.iter().all(|refusal| refusal.headers()["retry-after"] == "1"));

@@ -37,7 +37,7 @@ pub struct Args {
     /// Accept a bucket with versioning on, which keeps erased records until its own rules expire them
     #[arg(long)]
     allow_versioning: bool,
-    /// Memory for writes under way; past it the node refuses more [default: 2048]
+    /// Memory for writes under way; past it the node refuses more [default: 1536]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u16).range(128..))]
     write_buffer_mb: Option<u16>,
     /// Memory for cached blocks of published regions [default: 512]

@@ -15,6 +15,8 @@ pub const MAX_BODY_BYTES: usize = 128 << 20;
 /// The most records or ids in one request.
 pub const MAX_RECORDS: usize = 10_000;
 
+/// How many times what has arrived of a body is set aside for it, within its stated length.
+const GROWTH: usize = 16;
 const STALL: Duration = Duration::from_secs(60);
 const DISCARD_FOR: Duration = Duration::from_secs(5);
 
@@ -57,6 +59,11 @@ pub async fn read_body_while(
             return Ok(chunk);
         }
         pace.moved(chunk.len());
+        // Doubling alone could take twice the length for which there is room.
+        let needed = whole.len() + chunk.len();
+        if (whole.capacity() + 1..=declared).contains(&needed) {
+            whole.reserve_exact(declared.min(GROWTH * needed) - whole.len());
+        }
         whole.extend_from_slice(&chunk);
     };
     drop(whole);

@@ -16,6 +16,8 @@ use crate::{ApiError, MAX_BODY_BYTES, read_body};
 const NON_FINITE: [&str; 2] = ["NaN", "Infinity"];
 /// A message quotes the request, so it needs a bound of its own.
 const MAX_MESSAGE_CHARS: usize = 600;
+/// A longer string fits no payload however it is written, so it isn't worth three more copies.
+const MAX_UNESCAPED_BYTES: usize = 64 << 10;
 
 /// A JSON body of at most [`MAX_BODY_BYTES`], whatever its `Content-Type`; or a JSON answer.
 #[derive(Clone, Debug)]
@@ -143,7 +145,8 @@ pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String
         });
         let end = length.map_or(text.len(), |length| open + length + 2);
         let literal = &text[open..end];
-        match literal.contains("\\u").then(|| serde_json::from_str::<String>(literal)) {
+        let is_escaped = literal.len() <= MAX_UNESCAPED_BYTES && literal.contains("\\u");
+        match is_escaped.then(|| serde_json::from_str::<String>(literal)) {
             Some(Ok(string)) => out.push_str(&serde_json::Value::String(string).to_string()),
             _ => out.push_str(literal),
         }

@@ -10,6 +10,7 @@ use cellsync_protocol::{Digest, Token};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::audit::KeyId;
 use crate::control::Control;
 use crate::log::Tip;
 use crate::node::Cloud;
@@ -52,10 +53,17 @@ impl Caller {
         }
     }
 
-    /// Refuses a write if this task works for a caller whose revocation has returned.
-    pub async fn confirm_current() -> Result<()> {
-        let Some(caller) = Caller::current() else { return Ok(()) };
-        if caller.has_access().await? { Ok(()) } else { Err(revoked()) }
+    /// The key that this task works for, if any. It is refused if its revocation has returned.
+    pub async fn confirm_current_key() -> Result<Option<KeyId>> {
+        let Some(caller) = Caller::current() else { return Ok(None) };
+        let Credential::Key(hash) = caller.0.1 else { return Ok(None) };
+        if caller.has_access().await? { Ok(Some(KeyId::of_hash(hash))) } else { Err(revoked()) }
+    }
+
+    /// How many tokens the device that this task works for has had. An older node doesn't name it.
+    pub fn tokens_given() -> Option<usize> {
+        let (cloud, Credential::Token(token)) = &*Caller::current()?.0 else { return None };
+        Some(cloud.control.seen()?.state.tokens_of(&token.device))
     }
 
     /// It is false if the caller's revocation returned before this call.
@@ -96,7 +104,7 @@ impl Caller {
 }
 
 /// It is no 4xx, as an earlier step of the request, or an earlier copy, may have taken effect.
-fn revoked() -> Error {
+pub(crate) fn revoked() -> Error {
     Error::Unavailable("the key or token was revoked while its write waited".into())
 }
 

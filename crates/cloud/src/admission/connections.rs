@@ -13,6 +13,10 @@ use super::exchange::{Connection, Totals};
 
 /// It bounds their memory, where there are files to spare.
 const MOST_IDLE: usize = 1 << 14;
+/// Idle ones give way to those in use beyond this many in all, which is three for each of 8,192 tablets.
+const ROOMY_UP_TO: usize = 3 << 13;
+/// But so many may always stay, or a tablet would need a handshake for each request.
+const LEAST_IDLE: usize = 1 << 12;
 /// A quarter of the files are kept for the store, the cache and the other nodes, up to this many.
 const MOST_KEPT_FILES: usize = 1024;
 /// Going through all connections takes a while, so room is made for up to this many at once.
@@ -65,9 +69,11 @@ impl Connections {
         let open = state.all.iter().filter_map(Weak::upgrade);
         let mut idle = Vec::from_iter(open.filter_map(|open| Some((open.idle_since()?, open))));
         let batch = (most_open / 16).clamp(1, MOST_BATCH);
+        let in_use = self.totals.open().saturating_sub(idle.len());
+        let most_idle = ROOMY_UP_TO.saturating_sub(in_use).clamp(LEAST_IDLE, MOST_IDLE);
         let excess = |more: usize| {
             let of_all = (self.totals.open() + more).saturating_sub(most_open);
-            of_all.max((idle.len() + more).saturating_sub(MOST_IDLE))
+            of_all.max((idle.len() + more).saturating_sub(most_idle))
         };
         let (has_room, excess) = (excess(1) == 0, excess(batch));
         state.room = if has_room { batch } else { 0 };
@@ -111,5 +117,20 @@ mod tests {
             assert!(strangers.iter().map(|open| open.strong_count() > 0).is_sorted());
             assert!(!peer.is_closed() && !tablet.is_closed());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_give_their_memory_to_those_in_use() {
+        let (connections, requests) = (Connections::default(), ConcurrencyLimit::default());
+        for _ in 0..MOST_IDLE {
+            serve(connections.admit(1 << 20).await);
+        }
+        let mut polls = Vec::new();
+        for _ in 0..ROOMY_UP_TO - LEAST_IDLE {
+            let poll = Exchange::begin(connections.admit(1 << 20).await);
+            poll.claim(Arc::new(requests.enter("t", usize::MAX).unwrap()), None);
+            polls.push(poll);
+        }
+        assert!(connections.totals.open() <= ROOMY_UP_TO + MOST_BATCH);
     }
 }

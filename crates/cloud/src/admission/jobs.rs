@@ -4,12 +4,18 @@
 
 use tokio::sync::Semaphore;
 
+use super::{ByteLimit, bounds};
+
 /// One node's permits, by kind of job.
 #[derive(Debug)]
 pub(crate) struct JobLimits {
     /// Decoding, checking or searching for a request. More would only take the processors from the
     /// commits and heartbeats.
     pub computing: Semaphore,
+    /// The memory in which changes are parsed.
+    pub parsing: ByteLimit,
+    /// The memory in which pages of feeds are put together.
+    pub feed_pages: ByteLimit,
     /// Putting together a page of a feed or of the status, which takes tens of megabytes.
     pub pages: Semaphore,
     /// Publishing an import, an epoch or anything else that goes through a whole region.
@@ -38,6 +44,8 @@ impl Default for JobLimits {
     fn default() -> JobLimits {
         JobLimits {
             computing: Semaphore::new(8),
+            parsing: ByteLimit::new(bounds::PARSING),
+            feed_pages: ByteLimit::new(bounds::FEED_PAGES),
             pages: Semaphore::new(8),
             large_publishes: Semaphore::new(1),
             rollouts: Semaphore::new(1),

@@ -10,6 +10,7 @@
 //! | processor time | [`LoadShedder`] | is refused |
 //! | calls of the store a second | [`RateLimiter`] | waits |
 //! | jobs of one kind at once | [`JobLimits`] | waits |
+//! | their memory, where sizes differ | [`ByteLimit`] | waits |
 
 mod budget;
 mod caller;
@@ -18,16 +19,18 @@ mod connections;
 mod download_cache;
 mod exchange;
 mod jobs;
+mod memory;
 mod rate;
 mod revocation;
 mod shedder;
 
 pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
-pub(crate) use caller::{Caller, Credential, Reply};
+pub(crate) use caller::{Caller, Credential, Reply, revoked};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use jobs::JobLimits;
+pub(crate) use memory::{ByteLimit, bounds};
 pub(crate) use rate::{DeviceRateLimiter, RateLimiter};
 pub(crate) use shedder::{LoadShedder, Urgency};

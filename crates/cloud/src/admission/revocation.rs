@@ -16,9 +16,19 @@ use crate::{Error, Result};
 const REGIONS_AT_ONCE: usize = 64;
 
 impl Cloud {
-    /// Completes the revocation of a key, which `control` has.
-    pub async fn shut_out_key(&self, control: &Control) -> Result<()> {
-        self.shut_out(control.regions.iter().cloned().collect()).await
+    /// Completes the revocation of the key with this id or name, which `control` has.
+    pub async fn shut_out_key(&self, control: &Control, id_or_name: &str) -> Result<()> {
+        self.shut_out(control.regions.iter().cloned().collect()).await?;
+        for key in control.revoked_keys(id_or_name).filter(|_| control.collection().is_some()) {
+            match self.vectors(control)?.publisher.overtake_proposal(key).await {
+                Ok(()) | Err(Error::Damaged(_)) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "a revocation could not stop a retrain under way");
+                    return Err(may_still_land("a retrain"));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The same for the retired tokens of `devices`.
@@ -41,9 +51,13 @@ impl Cloud {
             stream::iter(regions).map(overtake).buffered(REGIONS_AT_ONCE).collect().await;
         match failed.into_iter().flatten().next() {
             None => Ok(()),
-            Some(region) => Err(Error::Unavailable(format!(
-                "the revocation holds, but a write to {region} that was under way may still land: ask again"
-            ))),
+            Some(region) => Err(may_still_land(&format!("a write to {region}"))),
         }
     }
+}
+
+fn may_still_land(write: &str) -> Error {
+    Error::Unavailable(format!(
+        "the revocation holds, but {write} that was under way may still land: ask again"
+    ))
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::PublishTuning;
+use crate::admission::bounds;
 
 /// The defaults suit production. A simulator shrinks them, to cross every threshold quickly.
 #[derive(Clone, Debug)]
@@ -33,6 +34,8 @@ pub struct Tuning {
     pub health_interval: Duration,
     /// Streams of a device whose marks stay in a log's state. Older ones move to an archive.
     pub recent_streams: usize,
+    /// How many streams a device may start in a region, for each token that it has been given.
+    pub streams_per_token: usize,
     /// Back-office writes to a region whose request ids are remembered.
     pub recent_requests: usize,
     /// The mean time between a busy node's reads for polls, and between its commits of uploads.
@@ -81,6 +84,7 @@ impl Default for Tuning {
             heartbeat_interval: Duration::from_millis(500),
             health_interval: Duration::from_secs(20),
             recent_streams: 8,
+            streams_per_token: 1 << 20,
             recent_requests: 1024,
             pace: Duration::from_millis(20),
             commit_bytes: 64 << 20,
@@ -92,8 +96,8 @@ impl Default for Tuning {
             upload_object_bytes: 4 << 20,
             upload_object_delay: Duration::from_millis(100),
             crowded_region_devices: 500,
-            write_buffer_bytes: 2 << 30,
-            download_buffer_bytes: 512 << 20,
+            write_buffer_bytes: bounds::WRITES,
+            download_buffer_bytes: bounds::DOWNLOADS,
             publish: PublishTuning::default(),
         }
     }

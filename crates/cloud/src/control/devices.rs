@@ -244,6 +244,11 @@ impl Control {
         (self.devices.get(name) != Some(&device)).then(|| Edit::Device(name.into(), device))
     }
 
+    /// How many tokens a device has been given, counting one that works now in any case.
+    pub fn tokens_of(&self, name: &str) -> usize {
+        self.retired(name).len() + 1
+    }
+
     fn retired(&self, name: &str) -> &[RetiredToken] {
         self.retired_tokens.get(name).map_or(&[], Vec::as_slice)
     }

@@ -27,6 +27,14 @@ impl Control {
         working.map(|(&hash, _)| hash).find(|&hash| is_named(hash))
     }
 
+    /// The revoked keys that have this id or name.
+    pub fn revoked_keys(&self, id_or_name: &str) -> impl Iterator<Item = KeyId> {
+        let revoked = self.keys.iter().filter(|(_, role)| role.is_none());
+        revoked.map(|(&hash, _)| KeyId::of_hash(hash)).filter(move |&id| {
+            id.to_string() == id_or_name || self.key_name(id).is_some_and(|own| own == id_or_name)
+        })
+    }
+
     /// Whether any key has this name, though it may be revoked.
     pub fn has_key_name(&self, name: &str) -> bool {
         self.key_names.values().any(|own| own == name)

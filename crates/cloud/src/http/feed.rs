@@ -52,15 +52,19 @@ pub(super) async fn captures(
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
     let _turn = cloud.context.jobs.pages.acquire().await;
-    cloud.existing_region(access.control(), &region).await?;
+    let head = cloud.existing_region(access.control(), &region).await?;
+    let mut memory = None;
     let (page, next) = match access.control().collection() {
         Some(collection) => {
+            let capture_bytes = collection.dim * VALUE_BYTES + OTHER_BYTES;
+            let replay = &cloud.served(access.control(), &region)?.replay;
+            let unread = head.state.captures.saturating_sub(after.unwrap_or_default().passed());
+            limit = replay.page_len(limit).min(unread.max(1) as usize);
+            memory = cloud.context.jobs.feed_pages.take(limit * capture_bytes).await;
             // Readers that have stalled then slow the others down, but can't stop them.
             if room.is_full() {
-                limit =
-                    limit.min(SMALL_BYTES / (collection.dim * VALUE_BYTES + OTHER_BYTES)).max(1);
+                limit = limit.min(SMALL_BYTES / capture_bytes).max(1);
             }
-            let replay = &cloud.served(access.control(), &region)?.replay;
             if skip == 0 {
                 replay.feed_entries(after, limit).await?
             } else {
@@ -83,9 +87,12 @@ pub(super) async fn captures(
     };
     let captures =
         Captures { captures: page.into_iter().map(capture).collect(), next: next.to_string() };
-    let encode = move || match encoding {
-        Encoding::Float => Json(captures).into_response(),
-        Encoding::Base64 => Json(captures.map(Base64)).into_response(),
+    let encode = move || {
+        let _memory = memory;
+        match encoding {
+            Encoding::Float => Json(captures).into_response(),
+            Encoding::Base64 => Json(captures.map(Base64)).into_response(),
+        }
     };
     Ok(cloud.compute(encode).await)
 }

@@ -24,6 +24,8 @@ use crate::node::Cloud;
 
 /// A body up to this long is let in whatever the load, so that large writes never crowd out reads.
 const SMALL_BYTES: usize = 16 << 10;
+/// How many times its length a body takes in addition while it is parsed, or its fault is explained.
+pub(super) const PARSING_FACTOR: usize = 3;
 
 /// What all routes share.
 #[derive(Clone)]
@@ -107,9 +109,8 @@ pub(super) async fn take_in(
     };
     // Boxed, so that a held poll carries no room for it.
     let body = Box::pin(read).await?;
-    if parts.uri.path().ends_with("/changes") && reservation.is_some() {
-        // A number may take two bytes as text.
-        let unpacked = body.iter().filter(|&&byte| byte == b',').count() * size_of::<f32>();
+    if matches!(need, Need::Role(Role::Admin)) && reservation.is_some() {
+        let unpacked = unpacked_bytes(parts.uri.path(), &body);
         if unpacked > body.len() {
             drop(reservation);
             reservation = Some(admit(unpacked)?);
@@ -119,6 +120,16 @@ pub(super) async fn take_in(
     parts.extensions.insert(room.clone());
     parts.extensions.insert(Account(account));
     Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+/// What an admin's body takes once it is parsed.
+fn unpacked_bytes(path: &str, body: &[u8]) -> usize {
+    match path.rsplit('/').next() {
+        // A number may take two bytes as text. The parsing itself waits for memory of its own.
+        Some("changes") => body.iter().filter(|&&byte| byte == b',').count() * size_of::<f32>(),
+        Some("parts") => body.len(),
+        _ => (1 + PARSING_FACTOR) * body.len(),
+    }
 }
 
 fn has_token(headers: &HeaderMap) -> bool {

@@ -107,7 +107,7 @@ pub(super) async fn revoke(
     };
     let once = repeats.of(Action::RevokeKey, Scope::Control, &[]);
     let control = cloud.once_unkept(once, |attempt| cloud.edit_once(attempt, revoke)).await?;
-    cloud.shut_out_key(&control).await?;
+    cloud.shut_out_key(&control, &id_or_name).await?;
     tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))
 }

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::auth::Access;
+use super::intake::PARSING_FACTOR;
 use super::relay::Repeats;
 use super::replies::ReplyRoom;
 use super::{Answer, RegionName, Shared};
@@ -141,8 +142,12 @@ pub(super) async fn change(
 ) -> Answer<Json<Written>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let (node, control) = (cloud.clone(), access.control().clone());
+    let room = cloud.context.jobs.parsing.take(PARSING_FACTOR * body.len()).await;
     let check = move || -> Answer<_> {
+        // Here, as parsing goes on if the client leaves.
+        let _room = room;
         let changes: Changes = parse(&body)?;
+        let once = repeats.of_records(Action::Change, "", &{ body });
         check_count(changes.upsert.len())?;
         check_count(changes.patch.len())?;
         check_count(changes.delete.len())?;
@@ -153,7 +158,6 @@ pub(super) async fn change(
             draft.space().map_err(|cause| fault("upsert", 0, &first.id, cause))
         });
         let space: Option<Space> = space.transpose()?;
-        let once = repeats.of_records(Action::Change, "", &body);
         // A refusal is kept like any other, as the collection's settings may yet change.
         Ok((Batch::new(changes, space.as_ref()), draft, once))
     };

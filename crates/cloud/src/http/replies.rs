@@ -14,8 +14,6 @@ use super::Answer;
 use super::intake::Account;
 use crate::admission::{Budget, Reservation};
 
-/// The memory of all such replies. No one route or key can take it all.
-pub(super) const CAPACITY_BYTES: usize = 512 << 20;
 /// A connection buffers as much anyway, so a reply of this size is never refused.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
 

@@ -14,7 +14,6 @@ use super::publish::OUTGROWN;
 use super::snapshot::floats;
 use super::storage::{Blobs, Tree};
 use super::{Publisher, Shared};
-use crate::admission::Caller;
 use crate::log::{Body, Piece, State, Tip};
 use crate::{Error, Result};
 
@@ -133,6 +132,7 @@ impl Publisher {
     /// Deletes old epochs. A region keeps its own copy of the centroids that it follows.
     pub async fn collect_epochs(&self) -> Result<()> {
         let newest = self.shared.epochs.refresh().await?.slot;
+        self.collect_proposals(newest).await?;
         if newest > KEPT_EPOCHS {
             self.shared.epochs.collect(newest + 1 - KEPT_EPOCHS).await?;
         }
@@ -209,20 +209,17 @@ impl Publisher {
             return Ok(Training::Worse { canary: canary.region.clone(), factor });
         }
 
-        let mut body = Body::default();
+        let centres: &[u8] = bytemuck::cast_slice(new.centres());
         let epoch = Epoch {
             number: last.slot as u32 + 1,
             trained_unix_ms: shared.context.steady_unix_ms(),
             canary: canary.region.clone(),
             records,
-            centres: body.push([Bytes::copy_from_slice(bytemuck::cast_slice(new.centres()))]),
+            centres: Body::default().push([Bytes::copy_from_slice(centres)]),
         };
         // If another node has just trained one, that does as well.
-        Caller::confirm_current().await?;
-        let newest = match shared.epochs.append(last, epoch, body).await? {
-            Some(tip) => tip,
-            None => shared.epochs.refresh().await?,
-        };
+        self.propose(last, epoch, centres.into()).await?;
+        let newest = shared.epochs.refresh().await?;
         newest.state.clone().map(Training::Trained).ok_or_else(|| shared.epochs.contended())
     }
 }

@@ -22,6 +22,7 @@ mod jump;
 mod leaf_hint;
 mod merged_packs;
 mod metadata;
+mod proposals;
 mod publish;
 mod receipts;
 mod resources;

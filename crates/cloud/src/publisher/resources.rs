@@ -278,7 +278,9 @@ impl Publication {
             let mut scan = match scan {
                 Some(scan) => scan,
                 None => {
-                    this.refresh().await?.trees.originals.scan(0, this.shared.tuning.blob_bytes)
+                    // As text they take three times as much.
+                    let bytes = this.shared.tuning.blob_bytes / 4;
+                    this.refresh().await?.trees.originals.scan(0, bytes)
                 }
             };
             let Some(originals) = scan.next(&this.blobs).await? else { return Ok(None) };

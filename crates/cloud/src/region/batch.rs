@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cellsync_codec::Space;
 use cellsync_protocol::{RecordError, check_id, check_payload};
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Changes, Patch};
@@ -35,8 +36,11 @@ struct Stored {
 
 impl From<Stored> for Batch {
     fn from(stored: Stored) -> Batch {
+        // A buffer that grew would take up to twice as much.
+        let size = postcard::serialize_with_flavor(&stored, Size::default());
+        let bytes = size.and_then(|size| postcard::to_extend(&stored, Vec::with_capacity(size)));
         Batch {
-            bytes: postcard::to_stdvec(&stored).expect("writing to memory can't fail").into(),
+            bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
             count: stored.upserts.len() + stored.deletes.len() + stored.patches.len(),
             patched: stored.patches.into_iter().map(|(id, _)| id).collect(),

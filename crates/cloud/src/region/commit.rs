@@ -160,7 +160,7 @@ impl Region {
                 }
                 group => self.plan(&head, group.iter().map(|(write, _)| write)),
             };
-            if entry.ops.is_empty() && entry.verdicts.is_empty() {
+            if entry.ops.is_empty() && entry.verdicts.is_empty() && entry.acknowledged.is_none() {
                 if fresh {
                     return Ok((head, versions));
                 }
@@ -187,6 +187,7 @@ impl Region {
             ops: Vec::new(),
             authors: Vec::new(),
             verdicts: Vec::new(),
+            acknowledged: None,
         };
         let slot = head.slot + 1;
         let decide = |write: &Write| {
@@ -200,6 +201,10 @@ impl Region {
                     let named = unnamed.take_if(|_| op.request().is_some());
                     entry.authors.extend(named.map(|ticket| ticket.author));
                     entry.ops.push(op);
+                    Some(state.version)
+                }
+                Decision::Acknowledge(cursor) => {
+                    (state.acknowledged, entry.acknowledged) = (cursor, Some(cursor));
                     Some(state.version)
                 }
                 Decision::Done(version) => Some(version),

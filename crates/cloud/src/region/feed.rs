@@ -45,7 +45,7 @@ impl Cursor {
         Cursor { passed, slot, check: u32::from_be_bytes([a, b, c, d]) }
     }
 
-    pub(super) fn passed(self) -> u64 {
+    pub fn passed(self) -> u64 {
         self.passed
     }
 
@@ -96,6 +96,11 @@ impl Replay {
         }
     }
 
+    /// The most captures that a page with this `limit` has.
+    pub fn page_len(&self, limit: usize) -> usize {
+        limit.min(MAX_PAGE_VALUES / self.collection.dim)
+    }
+
     /// The cursor `count` captures further on, or else at the end, and whether there were that many.
     pub async fn skip(&self, after: Option<Cursor>, count: u64) -> Result<(Cursor, bool)> {
         let head = self.region.head().await?;
@@ -109,7 +114,7 @@ impl Replay {
     async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<FeedEntry>, Cursor)> {
         let head = self.region.head().await?;
         let (cursor, slots) = self.resume(&head, after).await?;
-        let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
+        let limit = self.page_len(limit) as u64;
         let end = head.state.captures.min(cursor.passed + limit);
         let noted = self.region.note_page(cursor.passed, end);
         Ok(tokio::try_join!(biased; self.read_on(&head, cursor, slots, end), noted)?.0)

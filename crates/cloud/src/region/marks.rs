@@ -6,7 +6,8 @@
 //! state doesn't have: about once for each open.
 //!
 //! An archive is rewritten whole, so a device with a long one may start streams only at a set pace.
-//! A limit on their number would one day keep an honest device's captures out for good.
+//! Their number has a limit too, which each new token raises: a stolen token can't, and an honest
+//! device is never kept out for good.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use super::state::RegionState;
 use super::{Head, Region, Write};
+use crate::admission::Caller;
 use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
@@ -87,6 +89,13 @@ impl Region {
         let (head, Archive { mut marks, .. }) = self.read_archive(head, device).await?;
         let mut moved = recent(&head);
         marks.extend(moved.iter().copied());
+        let most =
+            Caller::tokens_given().map(|tokens| tokens * self.context.tuning.streams_per_token);
+        if let Some(most) = most.filter(|&most| marks.len() > most) {
+            return Err(Error::Overloaded(format!(
+                "{device} has written in over {most} opens: give it a new token, which keeps its captures"
+            )));
+        }
         moved.truncate(moved.len().saturating_sub(keep));
         // Its content follows from the log up to that slot, so rival writers store the same bytes.
         self.context.store.put_value(&self.archive_path(device, head.slot), &marks).await?;

@@ -12,7 +12,6 @@ use object_store::path::Path;
 
 use super::state::{Entry, Op};
 use super::{Cursor, Head, Region, Ticket, Write};
-use crate::admission::Caller;
 pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
 use crate::store::Format;
@@ -57,9 +56,8 @@ impl Region {
         Ok(())
     }
 
-    /// Notes that the back office has every capture before `cursor`, so that they may expire. Of
-    /// two calls at once the earlier cursor may win, which only keeps captures for longer.
-    pub async fn acknowledge(&self, cursor: Cursor) -> Result<()> {
+    /// Notes that the back office has every capture before `cursor`, so that they may expire.
+    pub async fn acknowledge(self: &Arc<Self>, cursor: Cursor) -> Result<()> {
         let head = self.head().await?;
         let is_foreign = cursor.slot() > head.slot
             || cursor.passed() > head.state.captures
@@ -67,15 +65,13 @@ impl Region {
         if is_foreign {
             return Err(Error::Gone("the cursor is not from this history".into()));
         }
-        let (earlier, path) = (self.acknowledged().await?, self.acknowledged_path());
-        if cursor.passed() > earlier.passed() {
-            Caller::confirm_current().await?;
-            self.context.store.put_value(&path, &cursor).await?;
-            // It is no slot, so a revocation can't overtake it.
-            if let Err(refusal) = Caller::confirm_current().await {
-                self.context.store.put_value(&path, &earlier).await?;
-                return Err(refusal);
-            }
+        if cursor.passed() > self.acknowledged().await?.passed() {
+            // A slot is what a revocation can overtake. The copy is for earlier releases.
+            let head = self.submit(Write::Acknowledge(cursor)).await?.head;
+            self.context
+                .store
+                .put_value(&self.acknowledged_path(), &head.state.acknowledged)
+                .await?;
         }
         Ok(())
     }
@@ -153,10 +149,20 @@ impl Region {
 
     /// The acknowledged cursor, or the feed's start if that isn't in this history's kept slots.
     pub(super) async fn acknowledged(&self) -> Result<Cursor> {
-        let read = async {
-            let stored = self.context.store.get_value(&self.acknowledged_path()).await?;
-            let cursor: Cursor = stored.unwrap_or_default();
+        let if_kept = async |cursor: Cursor| {
             Ok(self.kept_slot(cursor.slot()).await?.filter(|s| cursor.is_in(s)).map(|_| cursor))
+        };
+        let read = async {
+            let logged = self.seen().await?.state.acknowledged;
+            let stored =
+                match self.context.store.get_value::<Cursor>(&self.acknowledged_path()).await {
+                    Err(Error::Damaged(_)) => None,
+                    stored => stored?.filter(|stored| stored.passed() > logged.passed()),
+                };
+            match if_kept(stored.unwrap_or_default()).await? {
+                None => if_kept(logged).await,
+                further => Ok(further),
+            }
         };
         match read.await {
             Err(Error::Damaged(_)) => Ok(Cursor::default()),

@@ -9,6 +9,7 @@ use cellsync_protocol::{Digest, Position, StreamId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+use super::Cursor;
 use super::bodies::Source;
 use super::carried::{Carried, LogEnd};
 use super::id_index::Fingerprint;
@@ -37,6 +38,9 @@ pub(crate) struct Entry {
     /// What became of the requests that no op names. An entry may have nothing else.
     #[serde(deserialize_with = "appended")]
     pub verdicts: Vec<Verdict>,
+    /// How far the back office has the feed from here on. As no op, this needs no later format.
+    #[serde(deserialize_with = "appended")]
+    pub acknowledged: Option<Cursor>,
 }
 
 /// What one write did.
@@ -265,6 +269,9 @@ pub(crate) struct RegionState {
     /// The generation of each device that has raised its own.
     #[serde(deserialize_with = "appended")]
     generations: OrdMap<String, u64>,
+    /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
+    #[serde(deserialize_with = "appended")]
+    pub acknowledged: Cursor,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -305,6 +312,7 @@ impl Default for RegionState {
             carried: Vec::new(),
             is_new: true,
             last_held_slot: None,
+            acknowledged: Cursor::default(),
             generations: OrdMap::new(),
             verdicts: Verdicts::default(),
         }
@@ -420,6 +428,7 @@ impl State for RegionState {
         }
         let last_held = self.last_held_slot.unwrap_or(slot - 1);
         self.last_held_slot = Some(if entry.holds_captures_past(0) { slot } else { last_held });
+        self.acknowledged = entry.acknowledged.unwrap_or(self.acknowledged);
         self.verdicts.note(slot, entry.verdicts.iter().copied());
         self.verdicts.keep_newest(entry.recent_requests);
         while self.requests.len() > entry.recent_requests

@@ -7,7 +7,7 @@ use cellsync_protocol::{Digest, StreamId};
 use super::marks::Archive;
 use super::promote::PendingPromotion;
 use super::state::{Op, RegionState};
-use super::{Batch, Upload};
+use super::{Batch, Cursor, Upload};
 use crate::api::RegionSettings;
 use crate::audit::Author;
 use crate::log::Body;
@@ -63,6 +63,7 @@ pub(crate) enum Write {
         moved: Vec<(StreamId, u64)>,
     },
     Pad,
+    Acknowledge(Cursor),
     Fence {
         period: u64,
         floor: u64,
@@ -79,6 +80,8 @@ pub(crate) enum Write {
 /// What a [`Write`] comes to.
 pub(super) enum Decision {
     Log(Op),
+    /// The feed is acknowledged up to here.
+    Acknowledge(Cursor),
     /// It changes nothing, or took effect earlier. Either way it is in this version.
     Done(u64),
     /// What it was prepared against has changed.
@@ -184,6 +187,10 @@ impl Write {
                 Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
             }
             Write::Pad => Op::Pad,
+            Write::Acknowledge(cursor) if cursor.passed() <= state.acknowledged.passed() => {
+                return Ok(nothing);
+            }
+            Write::Acknowledge(cursor) => return Ok(Decision::Acknowledge(*cursor)),
             Write::Fence { period, .. } if *period <= state.uploads_fence => return Ok(nothing),
             &Write::Fence { period, floor } => Op::Fence { period, floor },
             Write::Promote(_) => unreachable!("its commit has made a change of it"),

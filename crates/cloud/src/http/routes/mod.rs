@@ -20,7 +20,7 @@ use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::replies::{self, ReplyRoom};
 use super::{Answer, RegionName, refuse, relay};
-use crate::admission::Budget;
+use crate::admission::{Budget, bounds};
 use crate::api::Role;
 use crate::node::Cloud;
 
@@ -32,8 +32,7 @@ const READ: Need = Need::Role(Role::ReadOnly);
 const ADMIN: Need = Need::Role(Role::Admin);
 
 pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
-    let serve =
-        RouteBuilder(cloud, Budget::new(replies::CAPACITY_BYTES), Intake::new(cloud.clone()));
+    let serve = RouteBuilder(cloud, Budget::new(bounds::REPLIES), Intake::new(cloud.clone()));
     let tables = [admin::table, bulk::table, sync::table, peer::table];
     let routes = tables.into_iter().flat_map(|table| table(&serve));
     routes.fold(Router::new(), |all, (entry, route)| {

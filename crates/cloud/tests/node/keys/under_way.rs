@@ -228,41 +228,52 @@ async fn a_revocation_that_cannot_shut_out_writes_under_way_holds_but_reports_no
     node.ok("DELETE /v1/keys/leaked", Value::Null).await;
 }
 
-/// The status of a region's deletion, `after_s` into an acknowledgement whose key is revoked meanwhile.
-/// That takes 10 s to reach the store, and so does each later write of its node.
-async fn deletion_after_a_late_acknowledgement(after_s: u64) -> u16 {
-    let cluster = Cluster::new(Tuning::default());
-    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
-    let (leaked, tablet) =
-        (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
-    slow.hold("north").await;
-    tablet.capture(&slow, 1).await;
-    other.ok("DELETE /v1/devices/t", Value::Null).await;
-    let cursor = json!({"cursor": slow.get("/v1/regions/north/captures").await["next"]});
-    let ack = leaked.ask("POST /v1/regions/north/captures/ack", cursor);
-    let slow_down = async {
-        // The request's earlier writes go through, up to the acknowledgement itself.
-        *slow.link.mishap.lock() =
-            Some(("north/ack", Mishap::Frozen(Instant::now() + seconds(10))));
-        wait(2).await;
+#[tokio::test(start_paused = true)]
+async fn an_acknowledgement_that_is_on_its_way_to_the_store_never_counts_after_the_revocation() {
+    // It has either taken effect by the revocation, or never does.
+    for (held_up, deletion) in [("north/slots", 409), ("north/ack", 200)] {
+        for after_s in [3, 12, 40] {
+            let cluster = Cluster::new(Tuning::default());
+            let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+            let (leaked, tablet) =
+                (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
+            slow.hold("north").await;
+            tablet.capture(&slow, 1).await;
+            other.ok("DELETE /v1/devices/t", Value::Null).await;
+            let cursor = json!({"cursor": slow.get("/v1/regions/north/captures").await["next"]});
+            let frozen = Mishap::Frozen(Instant::now() + seconds(10));
+            *slow.link.mishap.lock() = Some((held_up, frozen));
+            let ack = leaked.ask("POST /v1/regions/north/captures/ack", cursor);
+            let (_, (status, _)) = tokio::join!(ack, async {
+                wait(2).await;
+                other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+                *slow.link.mishap.lock() = None;
+                *slow.link.write_delay.lock() = seconds(10);
+                wait(after_s - 2).await;
+                other.ask("DELETE /v1/regions/north", Value::Null).await
+            });
+            assert_eq!(status, deletion, "{held_up}, after {after_s} s");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retrain_that_is_on_its_way_to_the_store_does_not_land_after_the_revocation() {
+    for (held_up, epoch) in [("epochs/slots", 1), ("epochs/proposed", 0)] {
+        let cluster = Cluster::new(Tuning::default());
+        let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        let ids = Vec::from_iter((0..200).map(|n| n.to_string()));
+        slow.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+        let leaked = with_leaked_key(&slow).await;
+        *slow.link.mishap.lock() = Some((held_up, Mishap::Frozen(Instant::now() + seconds(20))));
+        let (_, at_revocation) = tokio::join!(leaked.ask("POST /v1/retrain", json!({})), async {
+            wait(10).await;
+            other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+            other.get("/v1/status").await["epoch"].take()
+        });
         other.ok("DELETE /v1/keys/leaked", Value::Null).await;
-        *slow.link.mishap.lock() = None;
-        *slow.link.write_delay.lock() = seconds(10);
-    };
-    let delete = async {
-        wait(after_s).await;
-        other.ask("DELETE /v1/regions/north", Value::Null).await.0
-    };
-    tokio::join!(biased; slow_down, ack, delete).2
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_acknowledgement_that_lands_after_its_keys_revocation_is_taken_back() {
-    assert_eq!(deletion_after_a_late_acknowledgement(40).await, 409);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it counted for a moment")]
-async fn an_acknowledgement_that_lands_after_its_keys_revocation_never_counts() {
-    assert_eq!(deletion_after_a_late_acknowledgement(12).await, 409, "it counted for a moment");
+        assert_eq!(other.get("/v1/status").await["epoch"], at_revocation, "{held_up}");
+        assert_eq!(at_revocation, epoch);
+        assert_eq!(other.ok("POST /v1/retrain", json!({})).await["epoch"], epoch + 1);
+    }
 }

@@ -224,3 +224,25 @@ async fn a_token_that_invents_streams_is_slowed_down_and_loses_no_mark() {
     wait(256 * 5).await;
     assert_eq!(invent(258).await, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_new_token_lets_a_device_start_more_streams_than_the_limit() {
+    let tuning = Tuning { recent_streams: 1, streams_per_token: 20, ..Tuning::default() };
+    let node = Cluster::new(tuning).start_idle().await;
+    let start = async |tablet: &Tablet, stream: u8| {
+        let frame = Tablet::frame((stream, 1), None, &[add("k")]);
+        tablet.send(&node, Tablet::body(&[], &[frame])).await.status()
+    };
+    let (mut tablet, mut next) = (Tablet::enroll(&node, "other", "north").await, 1);
+    for most in [20, 40] {
+        let device = json!({"name": "t", "regions": ["north"], "replace": true});
+        let tokens = node.ok("POST /v1/devices", json!({"devices": [device]})).await;
+        tablet.token = tokens["tokens"][0].as_str().unwrap().into();
+        while start(&tablet, next).await == 200 {
+            next += 1;
+            assert!(next <= most + 3);
+        }
+        assert!(next > most && start(&tablet, next).await == 429);
+        assert_eq!(tablet.upload(&node, &[1], &[]).await.marks, [1]);
+    }
+}

@@ -61,7 +61,12 @@ pub(crate) async fn back_up(
         }
     }
     copier.folder(REQUESTS).await?;
-    with_retries(async || to.store.delete(&UNFINISHED.into()).await).await
+    let mark = Path::from(UNFINISHED);
+    if with_retries(|| to.store.get(&mark)).await?.is_none() {
+        with_retries(|| to.store.put_value(&mark, &None::<u64>)).await?;
+        return Err(Error::Unavailable("the copy was emptied meanwhile: run this again".into()));
+    }
+    with_retries(|| to.store.delete(&mark)).await
 }
 
 impl Node {
@@ -363,6 +368,28 @@ mod tests {
         let has_name = read_control(&to).await.unwrap().regions.contains("new");
         let has_log = !names(&to.store, "regions/new").await.unwrap().is_empty();
         assert_eq!(has_name, has_log);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_is_emptied_on_the_way_is_not_finished() {
+        let (cloud, to) = (written(1, 400).await, empty(2));
+        let (copied, halfway) = (AtomicU64::new(0), Notify::new());
+        let count = |_| {
+            if copied.fetch_add(1, Relaxed) == 50 {
+                halfway.notify_one();
+            }
+        };
+        let empty_it = async {
+            halfway.notified().await;
+            to.store.delete_all(Vec::from_iter(names(&to.store, "").await?)).await
+        };
+        let (emptied, outcome) =
+            tokio::join!(biased; empty_it, back_up(&cloud.context, &to, &count));
+        assert!(emptied.is_ok() && outcome.is_err());
+        assert!(check_not_unfinished(&to.store).await.is_err());
+        back_up(&cloud.context, &to, &|_| ()).await.unwrap();
+        let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
+        assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
     }
 
     #[tokio::test(start_paused = true)]

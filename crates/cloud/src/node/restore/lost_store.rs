@@ -55,7 +55,14 @@ impl Cloud {
         let now_ms = self.context.host.clock.unix_ms();
         let restored = histories.iter().map(|(_, history)| history.restored_ms);
         let restored_ms = restored.filter(|&date| date <= now_ms).max().unwrap_or(0);
-        let edited = faults.check("tokens", self.edited_since(common, restored_ms).await)?;
+        let edited = match common {
+            Some(common) => faults.check("tokens", self.edited_since(common, restored_ms).await)?,
+            None => {
+                let too_old = Error::Gone("the backup is older than the logs' retention".into());
+                faults.check::<()>("tokens", Err(too_old))?;
+                faults.check("tokens", self.edited_after_end_of(lost, tip.slot).await)?
+            }
+        };
         let edited = edited.unwrap_or_else(|| Edited::all_of(own));
         let versions = histories.iter().map(|(_, history)| history.head.state.version);
         let highest_version = versions.max().unwrap_or(0);
@@ -92,10 +99,9 @@ impl Cloud {
 
     /// What operators have changed here after the `common` slot. Edits from before the lost store
     /// was restored are the backup's.
-    async fn edited_since(&self, common: Option<u64>, restored_ms: u64) -> Result<Edited> {
-        let too_old = || Error::Gone("the backup is older than the logs' retention".into());
+    async fn edited_since(&self, common: u64, restored_ms: u64) -> Result<Edited> {
         let mut edited = Edited::default();
-        for number in common.ok_or_else(too_old)? + 1..=self.control.refresh().await?.slot {
+        for number in common + 1..=self.control.refresh().await?.slot {
             let slot = self.control.read(number, number).await?.remove(0);
             let is_carried = slot.entry.author.is_some_and(|by| by.action == Action::Restore);
             if !is_carried && slot.unix_ms >= restored_ms {
@@ -103,6 +109,15 @@ impl Cloud {
             }
         }
         Ok(edited)
+    }
+
+    /// The same by the date of the `lost` control log's `last` slot, if the two logs no longer meet.
+    async fn edited_after_end_of(&self, lost: &Cloud, last: u64) -> Result<Edited> {
+        let (floor, lost_floor) = (self.control.floor().await?, lost.control.floor().await?);
+        if floor > lost_floor {
+            return Err(Error::Gone("the restored store has run past its log's retention".into()));
+        }
+        self.edited_since(floor - 1, lost.control.read(last, last).await?[0].unix_ms).await
     }
 
     /// Reads a region's lost history, and checks that its rollbacks can be made.

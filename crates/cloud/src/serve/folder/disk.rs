@@ -38,6 +38,8 @@ const ONCE_OPEN: [&str; 12] = [
 pub(super) struct Root {
     path: PathBuf,
     has_had_identity: AtomicBool,
+    /// Which folder it was at first. That alone tells a backup, which has no identity, from another.
+    inode: Option<(u64, u64)>,
     /// The folders whose names this process has synced.
     durable: Mutex<HashSet<PathBuf>>,
     /// How a folder is synced. No real disk fails on demand, so tests put their own here.
@@ -48,7 +50,14 @@ impl Root {
     /// `path` must be canonical.
     pub fn new(path: PathBuf) -> Root {
         let (has_had_identity, durable) = Default::default();
-        Root { path, has_had_identity, durable, sync: |folder| File::open(folder)?.sync_all() }
+        let inode = inode_of(&path);
+        Root {
+            path,
+            has_had_identity,
+            inode,
+            durable,
+            sync: |folder| File::open(folder)?.sync_all(),
+        }
     }
 
     /// Closes what an earlier release left open.
@@ -69,7 +78,9 @@ impl Root {
     pub fn check_present(&self) -> io::Result<()> {
         let has_identity = self.path.join(IDENTITY).try_exists()?;
         let had_identity = self.has_had_identity.fetch_or(has_identity, Relaxed);
-        match has_identity || (!had_identity && self.path.is_dir()) {
+        match has_identity
+            || (!had_identity && inode_of(&self.path).is_some_and(|now| Some(now) == self.inode))
+        {
             true => Ok(()),
             false => Err(io::Error::other(format!("the store in {:?} has gone", self.path))),
         }
@@ -172,6 +183,10 @@ impl Root {
     }
 }
 
+fn inode_of(folder: &Path) -> Option<(u64, u64)> {
+    folder.metadata().ok().map(|found| (found.dev(), found.ino()))
+}
+
 /// Otherwise `file` holds the lock until it is closed, if its file system has locks.
 fn is_locked_by_another(file: &File) -> bool {
     matches!(file.try_lock(), Err(TryLockError::WouldBlock))
@@ -182,6 +197,19 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn a_backup_is_away_while_another_folder_has_its_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, volume) = (dir.path().join("backup"), dir.path().join("volume"));
+        fs::create_dir(&path).unwrap();
+        let root = Root::new(path.clone());
+        fs::rename(&path, &volume).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert!(root.put(&path.join("1"), &"".into(), true).is_err());
+        fs::rename(&volume, &path).unwrap();
+        root.check_present().unwrap();
+    }
 
     #[test]
     fn a_wrong_calendar_sweeps_no_draft_that_is_being_written() {

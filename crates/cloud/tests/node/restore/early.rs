@@ -207,3 +207,35 @@ async fn of_one_enrolment_only_the_tablets_that_name_regions_keep_them() {
     let tablet = Tablet { token: token.as_str().unwrap().into(), region: "south".into() };
     tablet.capture(&restored, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_since() {
+    let lost = Cluster::new(Tuning::tiny());
+    let node = lost.start().await;
+    let set = async |node: &Member, name: &str, region: &str| {
+        node.ok(&format!("PUT /v1/regions/{region}"), json!({})).await;
+        node.ok(&format!("PUT /v1/devices/{name}"), json!({"regions": [region]})).await;
+    };
+    node.ok("PUT /v1/collection", json!({"captures": "share"})).await;
+    for name in ["t", "u"] {
+        Tablet::enroll(&node, name, "north").await;
+    }
+    let backup = lost.backup();
+    for name in ["v", "w"] {
+        Tablet::enroll(&node, name, "north").await;
+    }
+    wait(600).await;
+    set(&node, "t", "south").await;
+    set(&node, "u", "south").await;
+    node.ok("PUT /v1/collection", json!({"captures": "hold"})).await;
+    lost.kill(&node);
+    wait(1).await;
+
+    let restored = backup.start_idle().await;
+    set(&restored, "u", "west").await;
+    assert!(restore(&restored, &lost, false).await.is_err());
+    restore(&restored, &lost, true).await.unwrap();
+    assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
+    assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["west"]));
+    assert_eq!(restored.get("/v1/collection").await["captures"], "hold");
+}

@@ -93,3 +93,59 @@ async fn a_token_that_was_revoked_under_a_wrong_date_stays_revoked() {
     restore(&restored, &lost, false).await.unwrap();
     assert_eq!(tablet.poll(&restored, &Poll::default()).await, Err(401));
 }
+
+/// Restores that stop and say why, though the lost store is sound.
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the rollbacks of north")]
+    async fn a_lost_rollback_to_a_version_that_the_backup_jumped_over_is_carried_over() {
+        let first = Cluster::new(Tuning::default());
+        let node = first.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let monday = first.backup();
+        let (version, tuesday) = (node.upsert("north", &["b"]).await, first.backup());
+        let second = monday.start_idle().await;
+        restore(&second, &first, false).await.unwrap();
+        second.upsert("north", &["c"]).await;
+
+        wait(600).await;
+        let third = tuesday.start_idle().await;
+        restore(&third, &monday, false).await.unwrap();
+        third.upsert("north", &["d"]).await;
+        roll_back(&third, version).await;
+        wait(600).await;
+        let fourth = monday.backup().start_idle().await;
+        restore(&fourth, &tuesday, false).await.unwrap();
+        assert_eq!(present(&fourth, "a c d").await, "a");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a calendar was wrong")]
+    async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calendar() {
+        let first = Cluster::new(Tuning::default());
+        let node = first.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let monday = first.backup();
+        node.upsert("north", &["b"]).await;
+        let second = monday.start_idle().await;
+        second.calendar.set_error_days(400);
+        restore(&second, &first, false).await.unwrap();
+        restore(&first.backup().start_idle().await, &monday, false).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a new copy of the backup")]
+    async fn a_second_restore_takes_back_a_delete_that_the_lost_store_has_rolled_back_since() {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        let good = node.upsert("north", &["a"]).await;
+        let restored = lost.backup().start_idle().await;
+        node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        restore(&restored, &lost, false).await.unwrap();
+        roll_back(&node, good).await;
+        restore(&restored, &lost, false).await.unwrap();
+        assert_eq!(present(&restored, "a").await, "a");
+    }
+}

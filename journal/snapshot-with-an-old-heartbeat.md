@@ -8,5 +8,8 @@
 
 **Test.** `the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node`.
 
-**Cost.** A few seconds for such a snapshot. An earlier release's node that is alone rests for two minutes between beats, so it passes for dead too. If one is left running
-against the manual, the restore switches the format under it, and it answers 500 until it is upgraded.
+**That took running nodes for dead.** An independent tester of the operator's tools ran the restore beside healthy nodes of an earlier release. Those rest for two minutes between beats, so it switched the format under them,
+and they answered 500. The command now waits until each such heartbeat is older than a rest, by the store's dates, and is refused if one changes. Pinging the nodes would be quicker, but would have a drill call the addresses in a snapshot,
+perhaps with no certificate for them. `a_node_that_beats_only_every_two_minutes_does` tests it, and the tester's script failed before.
+
+**Cost.** Up to 130 s for a store in an earlier format whose old heartbeat has a recent date, as after a kill or a plain copy.

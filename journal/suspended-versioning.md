@@ -10,8 +10,12 @@ that found none began, so later starts look only at newer objects. The error now
 Refusing every suspended bucket would be simpler, but would turn away the clean ones that followed the old advice. Two samples came first. The first 200 names missed a spell of versioning late in a store's life. Then 200 that
 were spread by age missed a short spell, and anything past a folder's first 10,000 names.
 
-**Still open.** A version whose object was deleted or replaced before the node started is in no listing of objects. Only `ListObjectVersions` shows it, which the S3 library lacks, and which needs a permission that the documented policy doesn't give.
-Nor does a running node notice that versioning is turned on.
+**Deleted objects.** A version whose object was deleted or replaced before the node started is in no listing of objects. Only `ListObjectVersions` shows it. The S3 library lacks that call, but can sign it, so a node now tries it first
+(`serve/hidden_versions.rs`). `the_version_of_a_deleted_object_is_found_if_the_bucket_lists_it` tests it on a mock. A trial on moto showed that a store may name no version at all while
+versioning is suspended, and passed a dirty bucket, so the node then asks for the bucket's setting. Neither mock checks signatures.
+
+**Still open.** The documented policy doesn't give that permission, so refusing a bucket without it would stop clean clouds at their upgrade. Each delete also leaves a marker in the listing, so it is given up after 30 s.
+In both cases the node warns, and looks at current objects only. Nor does a running node notice that versioning is turned on.
 
 **Tests.** In `storage::absence`, `a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, `so_is_one_that_had_versioning_on_for_a_while_late_in_its_life` and
 `so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once` each failed before its step. `a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted` is expected to fail. They use a mock: no real bucket was tried.

@@ -19,7 +19,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::fitness::Condition;
 use super::forward::BEATS_OF_SILENCE;
-use super::{Cluster, Peer};
+use super::{BEATS_TO_DEATH, Cluster, Peer};
+use crate::Result;
+use crate::store::{Format, date_ms};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
 /// On a ping, the URL of the node that sends it. Release 0.1.0 doesn't say.
@@ -112,6 +114,42 @@ impl Cluster {
             }
             sleep(self.beats(1) / 4).await;
         }
+    }
+
+    /// The URL of a running node that can't read `format`, for a command that pings nobody. A node
+    /// at rest looks like a dead one, so it waits until each such heartbeat is older than any rest.
+    pub async fn find_resting_node_lacking(&self, format: Format) -> Result<Option<String>> {
+        let lacking = || {
+            let peers = self.peers.lock().clone().unwrap_or_default();
+            Vec::from_iter(peers.into_iter().filter(|(_, peer)| peer.format < format))
+        };
+        self.read_heartbeats(0).await?;
+        let mut newest_ms = None;
+        for (path, _) in lacking() {
+            newest_ms = newest_ms.max(self.store.written_ms(&path).await?);
+        }
+        let Some(newest_ms) = newest_ms else { return Ok(None) };
+        let now_ms =
+            self.store.new_object(self.context.host.random()).await?.map_or(0, |new| date_ms(&new));
+        let age = Duration::from_millis(now_ms.saturating_sub(newest_ms));
+        let rest = self.beats(BEATS_BETWEEN_IDLE_WRITES + 4 * BEATS_TO_DEATH).saturating_sub(age);
+        if !rest.is_zero() {
+            tracing::warn!(
+                "waiting up to {} s to see whether a node of an earlier release is running",
+                rest.as_secs()
+            );
+        }
+        let deadline = Instant::now() + rest;
+        while !lacking().is_empty() && Instant::now() < deadline {
+            sleep(self.beats(2)).await;
+            self.read_heartbeats(2).await?;
+            if let Some((_, peer)) =
+                lacking().into_iter().find(|(_, peer)| peer.liveness.lock().proven)
+            {
+                return Ok(Some(peer.info.url.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// The answer to a ping. A node that is new waits to see this one beat in the store.

@@ -2,6 +2,7 @@
 
 mod cache;
 mod folder;
+mod hidden_versions;
 mod offline;
 mod sockets;
 mod stores;
@@ -96,10 +97,16 @@ pub async fn serve(
         // The feed and the audit would show its dates.
         return Err(Error::invalid("this machine's clock is not set"));
     }
-    let tuning = Tuning { store_has_own_clock: stores::has_own_clock(&store), ..tuning };
+    let mut tuning = Tuning { store_has_own_clock: stores::has_own_clock(&store), ..tuning };
     let (location, store) = (&store, stores::open(&store, instance_credentials)?);
     let before_start = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
     cache::check(&cache, location, &before_start).await?;
+    if let Some(bucket) = stores::bucket_at(location, instance_credentials)
+        && !tuning.allow_versioning
+    {
+        // That spares the node its own look at each object.
+        tuning.allow_versioning = hidden_versions::rule_out(&before_start, bucket, &host).await?;
+    }
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;

@@ -10,6 +10,7 @@ use super::stores;
 use crate::api::{Restore, Restored, Verified};
 use crate::context::Context;
 use crate::node::{Cloud, back_up, check_not_unfinished, with_retries};
+use crate::store::Format;
 use crate::{Error, Result, Tuning};
 
 /// Where a store is, as in [`Config`](super::Config).
@@ -39,6 +40,7 @@ impl StoreAt<'_> {
     /// and this one lacks. It only reads that store.
     pub async fn restore_after(self, lost: StoreAt<'_>, restore: Restore) -> Result<Restored> {
         let restore = async |cloud: &Cloud| {
+            check_no_old_node_rests(cloud).await?;
             lost.as_lone_node(async |lost| restore_and_mark(cloud, restore, Some(lost)).await).await
         };
         self.as_lone_node(restore).await
@@ -72,6 +74,20 @@ impl StoreAt<'_> {
             true => Err(absent()),
             false => Ok(context),
         }
+    }
+}
+
+/// Carrying a history over switches the format, which would shut such a node out for good.
+async fn check_no_old_node_rests(cloud: &Cloud) -> Result<()> {
+    cloud.control.refresh().await?;
+    if cloud.has_format(Format::Third) {
+        return Ok(());
+    }
+    match cloud.cluster.find_resting_node_lacking(Format::Third).await? {
+        Some(url) => Err(Error::Conflict(format!(
+            "the node {url} runs an earlier release on this store: stop or upgrade it first"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use url::{Host, Url};
@@ -21,6 +22,7 @@ pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn
         None => folder(location.as_ref()),
         Some(url) if url.scheme() == "s3" => {
             s3(&url, AmazonS3Builder::from_env(), instance_credentials)
+                .map(|(bucket, prefix)| Arc::new(PrefixStore::new(bucket, prefix)) as _)
         }
         Some(url)
             if url.scheme() == "file"
@@ -31,6 +33,12 @@ pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn
         Some(_) => Err("it must be a folder or s3://BUCKET/PREFIX".into()),
     }
     .map_err(|cause| unusable(cause.to_string()))
+}
+
+/// The bucket and prefix of a store that has been opened, unless it is a folder.
+pub(super) fn bucket_at(location: &str, instance_credentials: bool) -> Option<(AmazonS3, Path)> {
+    let url = Url::parse(location).ok().filter(|url| url.scheme() == "s3")?;
+    s3(&url, AmazonS3Builder::from_env(), instance_credentials).ok()
 }
 
 /// The canonical path of a store that has been opened, if it is a folder.
@@ -64,13 +72,13 @@ fn is_loopback(url: &str) -> bool {
     })
 }
 
-type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
+type Opened<T = Arc<dyn ObjectStore>> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 fn folder(path: &std::path::Path) -> Opened {
     Ok(Arc::new(Folder::open(path)?))
 }
 
-fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened {
+fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened<(AmazonS3, Path)> {
     // With no keys, the client would ask the instance metadata address for some.
     if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() && !instance_credentials
     {
@@ -90,8 +98,7 @@ fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
     let retry = RetryConfig { backoff, max_retries: 3, retry_timeout: Duration::from_secs(10) };
     let bucket = builder.with_bucket_name(url.host_str().unwrap_or_default()).with_retry(retry);
-    let prefix = object_store::path::Path::from_url_path(url.path())?;
-    Ok(Arc::new(PrefixStore::new(bucket.build()?, prefix)))
+    Ok((bucket.build()?, Path::from_url_path(url.path())?))
 }
 
 #[cfg(test)]

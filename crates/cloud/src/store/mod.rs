@@ -37,6 +37,7 @@ pub(crate) use probe::probe;
 use progress::Progress;
 use trouble::Trouble;
 pub(crate) use trouble::{MOST_TRIAL_BYTES, usual_time};
+pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
@@ -412,7 +413,7 @@ pub(crate) fn leading_number(path: &Path) -> Option<u64> {
     path.filename()?.split('-').next()?.parse().ok()
 }
 
-fn date_ms(object: &ObjectMeta) -> u64 {
+pub(crate) fn date_ms(object: &ObjectMeta) -> u64 {
     object.last_modified.timestamp_millis().try_into().unwrap_or(0)
 }
 

@@ -4,13 +4,24 @@
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
+use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use super::date_ms;
+use super::{Store, date_ms, versions_are_kept};
 use crate::context::Context;
 use crate::{Error, Result};
 
 const RACERS: u8 = 4;
+
+impl Store {
+    /// What the store says of an object that it has only just stored, under a random `name`.
+    pub async fn new_object(&self, name: [u8; 16]) -> Result<Option<ObjectMeta>> {
+        let path = Path::from_iter(["probes", &Digest(name).to_string()]);
+        self.put_value(&path, &()).await?;
+        let object = self.head(&path).await?;
+        self.delete(&path).await.map(|()| object)
+    }
+}
 
 /// Races for one name, then tries it once more. The first winner's bytes must be what is read.
 ///
@@ -27,12 +38,7 @@ pub(crate) async fn probe(context: &Context) -> Result<Option<u64>> {
     if let Some(object) = object.as_ref().filter(|_| !context.tuning.allow_versioning)
         && store.keeps_versions(object).await?
     {
-        return Err(Error::invalid(
-            "the bucket has versioning on, or had when some of the store was written, so it would \
-             keep the records that are erased: copy the store with `cellsync backup` to a bucket \
-             without versioning, or add a lifecycle rule that expires old versions and pass \
-             --allow-versioning",
-        ));
+        return Err(versions_are_kept());
     }
 
     // A winner whose request was repeated reports a loss, so there may seem to be none.

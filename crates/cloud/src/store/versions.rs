@@ -8,15 +8,25 @@ use super::{LIST_PAGE, Store, date_ms};
 use crate::{Error, Result};
 
 /// The id that S3 gives what is written while versioning is suspended. A delete erases that.
-const UNVERSIONED: &str = "null";
+pub(crate) const UNVERSIONED: &str = "null";
 /// When the last search that found no version began, by the bucket's clock.
 const CHECKED: &str = "versions-checked";
 /// A write that was under way then may be dated earlier.
 const SLACK_MS: u64 = 3_600_000;
 /// The folders whose objects are promised to be erased.
-const ERASED: [&str; 8] =
+pub(crate) const ERASED: [&str; 8] =
     ["regions", "published", "uploads", "epochs", "requests", "control", "audit", "health"];
 const PARALLEL_LOOKS: usize = 128;
+
+/// The refusal of a bucket that has such objects.
+pub(crate) fn versions_are_kept() -> Error {
+    Error::invalid(
+        "the bucket has versioning on, or had when some of the store was written, so it would \
+         keep the records that are erased: copy the store with `cellsync backup` to a bucket \
+         without versioning, or add a lifecycle rule that expires old versions and pass \
+         --allow-versioning",
+    )
+}
 
 impl Store {
     /// Whether a delete would leave the bytes of any object. `newest` has only just been written.

@@ -65,7 +65,7 @@ async fn its_backup_is_restored_with_what_the_lost_store_knew() {
     assert_tokens_are_ended(&cloud).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node() {
     let (backup, lost) = (RELEASE.copy_of("backup"), RELEASE.copy_of("lost"));
     assert!(backup.path().join("nodes").read_dir().unwrap().next().is_some());
@@ -73,6 +73,25 @@ async fn the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node() {
         .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
     let restored = backup.restore_after(lost, Default::default()).await.unwrap();
     assert!(restored.carried.unwrap().deletes > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_beats_only_every_two_minutes_does() {
+    let (backup, lost) = (RELEASE.copy_of("backup"), RELEASE.copy_of("lost"));
+    let heartbeat = backup.path().join("nodes").read_dir().unwrap().next().unwrap().unwrap().path();
+    // However slow this machine is, it has only just been written.
+    let later =
+        heartbeat.metadata().unwrap().modified().unwrap() + std::time::Duration::from_hours(1);
+    std::fs::File::open(&heartbeat).unwrap().set_modified(later).unwrap();
+    let [backup, lost] = [&backup, &lost]
+        .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
+    let beat = async {
+        tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+        let new = heartbeat.with_file_name("../beat");
+        std::fs::copy(&heartbeat, &new).and_then(|_| std::fs::rename(&new, &heartbeat)).unwrap();
+    };
+    let (outcome, ()) = tokio::join!(biased; backup.restore_after(lost, Default::default()), beat);
+    assert!(outcome.unwrap_err().to_string().contains("https://cloud.example"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,7 @@ async fn a_later_start_looks_only_at_what_was_written_since_the_last() {
     cluster.start_on(suspended(&cluster, Some("regions/north"))).await.unwrap();
 }
 
-/// A known bug: no listing of a bucket's objects shows the versions that a delete has left.
+/// A known bug in a bucket that won't list its versions: nothing else shows those that a delete has left.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "hidden versions")]
 async fn a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted() {

@@ -7,6 +7,7 @@ use cellsync_protocol::capture_id;
 
 use crate::log::{Line, Log, Segment};
 use crate::region::READ_WRITES;
+use crate::{Error, Result};
 
 /// Where they lay when a view was made.
 #[derive(Debug)]
@@ -19,6 +20,16 @@ pub struct Unloaded {
 impl Unloaded {
     pub fn count(&self) -> usize {
         self.segments.iter().map(|(_, lines)| lines.len()).sum()
+    }
+
+    /// [`Unloaded::visit`] for an answer that has no way to say that it is incomplete.
+    pub fn visit_all(
+        &self,
+        is_wanted: impl Fn(Key) -> bool,
+        visit: impl FnMut(&Original),
+    ) -> Result<()> {
+        let unreadable = || Error::Damaged("the disk doesn't give some captures for now".into());
+        self.visit(is_wanted, visit).then_some(()).ok_or_else(unreadable)
     }
 
     /// Passes on each whose key is wanted, and says whether all could be read. It takes no lock, so

@@ -66,7 +66,12 @@ impl RegionView {
         self.is_complete() && !self.lacks_captures
     }
 
+    /// The record with this id, as far as it can be read.
     pub fn get(&self, id: &str) -> Option<Record> {
+        self.try_get(id).ok().flatten()
+    }
+
+    pub fn try_get(&self, id: &str) -> Result<Option<Record>> {
         let payload = match self.unindexed().find(|original| original.id == id) {
             Some(original) => original.payload.clone(),
             None => match self.snapshots().find_map(|snapshot| snapshot.get(id)) {
@@ -74,12 +79,15 @@ impl RegionView {
                 None => {
                     let (key, mut payload) = (Key::of(id), None);
                     let take = |read: &Original| payload = Some(read.payload.clone());
-                    self.unloaded.as_ref()?.visit(|other| other == key, take);
-                    payload?
+                    if let Some(unloaded) = &self.unloaded {
+                        unloaded.visit_all(|other| other == key, take)?;
+                    }
+                    let Some(payload) = payload else { return Ok(None) };
+                    payload
                 }
             },
         };
-        Some(record(&self.name, id.into(), payload))
+        Ok(Some(record(&self.name, id.into(), payload)))
     }
 
     fn unindexed(&self) -> impl Iterator<Item = &Original> {
@@ -87,7 +95,7 @@ impl RegionView {
     }
 
     /// The first `limit` matches after the id `after`, in the order of [`Snapshot::list`].
-    pub fn list(&self, filter: &Filter, after: Option<&str>, limit: usize) -> Vec<Record> {
+    pub fn list(&self, filter: &Filter, after: Option<&str>, limit: usize) -> Result<Vec<Record>> {
         let indexed = self.snapshots().flat_map(|snapshot| snapshot.list(filter, after, limit));
         let after = after.map(|id| (Key::of(id), id));
         let unindexed = self.unindexed().filter(|Original { id, payload, .. }| {
@@ -101,7 +109,7 @@ impl RegionView {
             .collect();
         if let Some(unloaded) = &self.unloaded {
             let is_later = |key| after.is_none_or(|(after, _)| key > after);
-            unloaded.visit(is_later, |Original { id, payload, .. }| {
+            unloaded.visit_all(is_later, |Original { id, payload, .. }| {
                 found.extend(
                     filter.matches(payload).then(|| (Key::of(id), id.clone(), payload.clone())),
                 );
@@ -109,14 +117,11 @@ impl RegionView {
                     found.sort_unstable();
                     found.truncate(limit);
                 }
-            });
+            })?;
         }
         found.sort_unstable();
-        found
-            .into_iter()
-            .take(limit)
-            .map(|(_, id, payload)| record(&self.name, id, payload))
-            .collect()
+        let first = found.into_iter().take(limit);
+        Ok(first.map(|(_, id, payload)| record(&self.name, id, payload)).collect())
     }
 }
 

@@ -1,5 +1,7 @@
 //! One record by its id.
 
+use std::sync::Arc;
+
 use cellsync_codec::Key;
 
 use super::Core;
@@ -18,7 +20,12 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
         let (view, slot) = (core.context.view.load(), state.table.capture(Key::of(id)).copied());
         drop(state);
         let Some(shown) = view.region(&region.name) else { return Ok(None) };
-        let Some(found) = shown.get(id) else { return Ok(None) };
+        let found = match shown.try_get(id) {
+            // Compaction may have moved it.
+            Err(_) if !Arc::ptr_eq(&view, &core.context.view.load()) => continue,
+            found => found?,
+        };
+        let Some(found) = found else { return Ok(None) };
         // Without its version's receipts, a shared capture may have been overwritten.
         let Some(slot) = slot.filter(|slot| slot.is_live() || shown.version.is_some()) else {
             return Ok(Some(found));

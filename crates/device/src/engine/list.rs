@@ -4,6 +4,7 @@
 //! from the memtable to an index and on into its region, so paging gives each record once.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_index::Filter;
@@ -12,13 +13,25 @@ use cellsync_protocol::{capture_id, check_name};
 use super::Core;
 use crate::log::Fault;
 use crate::region::{READ_WRITES, Region};
-use crate::view::record;
+use crate::view::{View, record};
 use crate::{Error, List, MAX_LIST, Page, Record, Result};
 
 /// How many times as many pending captures are read when too few of the last have matched.
 const ROUND_GROWTH: usize = 32;
 
-pub fn list(core: &Core, List { filter, scope, pending, after, limit }: List<'_>) -> Result<Page> {
+pub fn list(core: &Core, list: List<'_>) -> Result<Page> {
+    loop {
+        let view = core.context.view.load_full();
+        match list_in(core, &view, list) {
+            // Compaction may have moved the captures that this view reads from the log.
+            Err(Error::Damaged(_)) if !Arc::ptr_eq(&view, &core.context.view.load_full()) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
+    let List { filter, scope, pending, after, limit } = list;
     if !(1..=MAX_LIST).contains(&limit) {
         return Err(Error::Invalid(format!("limit is {limit}, but must be from 1 to {MAX_LIST}")));
     }
@@ -28,7 +41,7 @@ pub fn list(core: &Core, List { filter, scope, pending, after, limit }: List<'_>
         Some((region, id)) if check_name(region).is_ok() => (region, id),
         _ => return Err(Error::Invalid("after is not the next of an earlier page".into())),
     };
-    let (view, regions) = (context.view.load_full(), core.regions.load_full());
+    let regions = core.regions.load_full();
     let filter = scope.narrow(filter, &context.device).unwrap_or_default();
     let mut records = Vec::new();
     for region in view.regions_in(scope)?.iter().filter(|region| *region.name >= *last_region) {
@@ -37,7 +50,7 @@ pub fn list(core: &Core, List { filter, scope, pending, after, limit }: List<'_>
         if room == 0 {
             break;
         } else if !pending {
-            records.extend(region.list(&filter, after, room));
+            records.extend(region.list(&filter, after, room)?);
         } else if let Some(region) = regions.all.iter().find(|open| open.name == region.name) {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
@@ -81,7 +94,7 @@ fn list_pending(
             records.extend(matches.map(|read| record(&region.name, id(&read.key), read.payload)));
         }
     }
-    records.extend(list_from_index(core, region, filter, after, &unread));
+    records.extend(list_from_index(core, region, filter, after, &unread)?);
     records.sort_by_cached_key(|record| Key::of(&record.id));
     records.truncate(limit);
     Ok(records)
@@ -101,16 +114,18 @@ fn list_from_index(
     filter: &Filter,
     after: Option<&str>,
     keys: &BTreeSet<Key>,
-) -> Vec<Record> {
+) -> Result<Vec<Record>> {
     let view = core.context.view.load_full();
     let (Some(shown), Some(&last)) = (view.region(&region.name), keys.last()) else {
-        return Vec::new();
+        return Ok(Vec::new());
     };
     let own = filter.clone().owned_by(&core.context.device);
-    let next_page = |page: &Vec<Record>| {
-        let end = page.last().filter(|record| Key::of(&record.id) < last)?;
-        Some(shown.list(&own, Some(&end.id), MAX_LIST))
-    };
-    let pages = std::iter::successors(Some(shown.list(&own, after, MAX_LIST)), next_page);
-    pages.flatten().filter(|record| keys.contains(&Key::of(&record.id))).collect()
+    let (mut records, mut after) = (Vec::new(), after.map(String::from));
+    while after.as_deref().is_none_or(|id| Key::of(id) < last) {
+        let page = shown.list(&own, after.as_deref(), MAX_LIST)?;
+        let Some(end) = page.last() else { break };
+        after = Some(end.id.clone());
+        records.extend(page.into_iter().filter(|record| keys.contains(&Key::of(&record.id))));
+    }
+    Ok(records)
 }

@@ -65,6 +65,11 @@ fn captures_that_fit_neither_the_index_nor_the_memtable_are_read_from_the_log() 
         (listed, after) = (listed + records.len(), next);
     }
     assert_eq!((listed, engine.status().count), (2100, 2100));
+
+    // These calls can't say that they are incomplete, so they fail if they can't read them.
+    disk.fail_reads(u32::MAX);
+    assert_eq!(engine.get("local/0").unwrap_err().kind(), ErrorKind::Storage);
+    assert_eq!(engine.list(List::default()).unwrap_err().kind(), ErrorKind::Storage);
 }
 
 #[test]

@@ -201,3 +201,19 @@ async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
         assert!(is_ordered_to_wipe(&stolen, &restored).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_reaches_more_tokens_of_one_name_than_the_status_remembers() {
+    let node = Cluster::lone().await;
+    let mut tablets = vec![Tablet::enroll(&node, "t", "north").await];
+    for at in 0..9 {
+        tablets.push(replace(&node, &tablets[at]).await);
+    }
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    for tablet in &tablets {
+        assert!(condition(&node).await.starts_with("revoked: will be wiped at its next contact"));
+        wait(1).await;
+        assert!(is_ordered_to_wipe(tablet, &node).await);
+    }
+    assert_eq!(condition(&node).await, "revoked: was sent the order to wipe");
+}

@@ -3,6 +3,7 @@
 
 mod admin;
 mod audit;
+mod counts;
 mod devices;
 mod failover;
 mod feed;

@@ -72,3 +72,19 @@ async fn recall_holds_as_a_region_grows_onto_new_topics_with_no_retrain() {
         assert!(right >= 950, "{right} of 1,000 among {size} records");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_catches_up_with_more_rollbacks_than_a_region_remembers() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    for round in 0..17 {
+        let good = site.insert("r", [100 + round]).await;
+        site.delete(&[&format!("r{round}")]).await;
+        site.insert("r", 200..220).await;
+        site.call("GET", "regions/r", Value::Null).await;
+        site.call("POST", "regions/r/rollback", json!({"version": good})).await;
+    }
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(100..117)));
+}

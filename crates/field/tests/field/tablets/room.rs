@@ -59,3 +59,36 @@ async fn a_tablet_that_has_lost_its_indexes_opens_on_a_full_disk() {
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain(100..120)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region() {
+    for reserve_bytes in [16 << 10, cellsync::Tuning::default().reserve_bytes] {
+        for story in 0..16 {
+            let [names_need_room, was_tried, is_own, restarts] =
+                [1, 2, 4, 8].map(|it| story & it > 0);
+            let site = Site::new("hold").await;
+            site.call("PUT", "regions/e", json!({"captures": "hold"})).await;
+            let tablet = site.tablet_of(&["e"]).await;
+            let mut tablet =
+                tablet.restart(|_, options| options.tuning.reserve_bytes = reserve_bytes);
+            tablet.add([100]);
+            tablet.sync().await;
+            if restarts {
+                tablet = tablet.restart(|_, _| {});
+            }
+            tablet.finish_upkeep();
+            tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+            if names_need_room {
+                tablet.disk.need_room_for_names();
+            }
+            site.insert("e", [1]).await;
+            if was_tried {
+                _ = tablet.try_sync(MINUTE).await;
+            }
+            let id = if is_own { "t/100" } else { "r1" };
+            site.call("POST", "regions/e/changes", json!({"delete": [id]})).await;
+            tablet.sync().await;
+            assert_eq!(tablet.found(), set([if is_own { 1 } else { 100 }]), "{story}");
+        }
+    }
+}

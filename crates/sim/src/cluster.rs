@@ -22,6 +22,9 @@ use crate::model::Backup;
 use crate::payload::Payload;
 use crate::world::{ADMIN_KEY, REGIONS, World};
 
+/// Longer than a node goes without considering a switch of format.
+const LOOK_AT_FORMAT: Duration = Duration::from_secs(40);
+
 pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
@@ -58,6 +61,7 @@ impl Cluster {
             store_timeout: world.sim.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
+            format_switch_delay: world.sim.millis(1000..40_000),
             recent_requests: world.recent_requests,
             publish: PublishTuning {
                 rollback_window: world.rollback_window,
@@ -149,6 +153,13 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Waits until healthy nodes have given the store the current format, if it started without.
+    pub async fn finish_upgrade(&self) {
+        if self.world.sim.has_injected(Fault::StoreInOldFormat) {
+            tokio::time::sleep(self.tuning.format_switch_delay + LOOK_AT_FORMAT).await;
+        }
     }
 
     /// Lets every retention pass, and checks that no replaced record is left in the store.

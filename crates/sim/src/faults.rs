@@ -50,6 +50,8 @@ faults! {
     LogBitFlipped: "a bit flips in a tablet's capture log",
     LogSectorUnreadable: "a sector of a tablet's capture log can no longer be read",
     LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
+    LogOutage: "a tablet works on while a file of its capture log is away or can't be read",
+    ReadsFail: "a tablet's next reads fail, of whatever file",
     IndexFileRemoved: "a file of an open index is removed",
     BundleGone: "the bundle that an app names is gone",
     BundleDamaged: "the bundle that an app names is cut short, or has a flipped bit",
@@ -98,7 +100,7 @@ faults! {
 }
 
 /// Which kinds of fault a run has, where its seed isn't to decide.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 pub struct Mix {
     /// Leave these kinds of fault out, to see whether a failure needs them
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]

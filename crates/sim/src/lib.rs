@@ -20,7 +20,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 pub use faults::{Fault, Mix, Tally};
 use run::Run;
 use world::World;
@@ -73,12 +73,8 @@ fn play(world: impl FnOnce() -> World, story: impl AsyncFnOnce(&mut Run) -> Resu
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resource");
     let world = runtime.block_on(async { Arc::new(world()) });
     let play = async {
-        let mut run = Run::new(&world);
-        tokio::select! {
-            biased;
-            verdict = story(&mut run) => verdict,
-            () = world.sim.run_out_of(TIME_LIMIT) => Err(anyhow!("the run is stuck")),
-        }
+        let played = tokio::time::timeout(TIME_LIMIT, story(&mut Run::new(&world))).await;
+        played.context("the run is stuck")?
     };
     let played = std::panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(play)));
     let verdict = match (PANIC.take(), played) {

@@ -39,7 +39,7 @@ struct Args {
 
 fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
-    let expects_every_fault = args.count >= SEEDS_FOR_EVERY_FAULT && args.mix.without.is_empty();
+    let expects_every_fault = args.count >= SEEDS_FOR_EVERY_FAULT && args.mix == Mix::default();
     if args.count == 1 {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
         let trace = tracing_subscriber::fmt().with_env_filter(filter);

@@ -22,8 +22,6 @@ pub(crate) struct Sim(Arc<Mutex<State>>);
 struct State {
     rng: ChaCha8Rng,
     start: Instant,
-    /// The time that has been spent waiting on purpose.
-    rested: Duration,
     /// Scales each fault's odds. Runs that lack some faults reach states that the rest would hide.
     weights: BTreeMap<Fault, f64>,
     mix: Mix,
@@ -40,7 +38,6 @@ impl Sim {
         let state = State {
             rng,
             start,
-            rested: Duration::ZERO,
             weights: BTreeMap::new(),
             mix: mix.clone(),
             tally: Tally::new(),
@@ -116,23 +113,6 @@ impl Sim {
 
     pub fn elapsed(&self) -> Duration {
         self.0.lock().start.elapsed()
-    }
-
-    /// Lets time pass that doesn't count against the run's limit.
-    pub async fn rest(&self, time: Duration) {
-        self.0.lock().rested += time;
-        tokio::time::sleep(time).await;
-    }
-
-    /// Returns once the run has taken `limit`, apart from its rests.
-    pub async fn run_out_of(&self, limit: Duration) {
-        let deadline = || {
-            let state = self.0.lock();
-            state.start + state.rested + limit
-        };
-        while Instant::now() < deadline() {
-            tokio::time::sleep_until(deadline()).await;
-        }
     }
 
     /// The faults so far, and a hash of the trace.

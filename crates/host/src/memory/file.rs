@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
 
 use bytes::Bytes;
@@ -19,6 +19,8 @@ pub(super) struct MemoryFile {
     life: u64,
     inode: SharedInode,
     lender: Arc<Lender>,
+    /// From [`File::close_descriptor`] until the next write.
+    is_closed: AtomicBool,
 }
 
 impl fmt::Debug for MemoryFile {
@@ -30,11 +32,26 @@ impl fmt::Debug for MemoryFile {
 impl MemoryFile {
     pub fn new(disk: MemoryDisk, inode: SharedInode) -> MemoryFile {
         let life = disk.0.lock().life;
-        MemoryFile { disk, life, inode, lender: Arc::default() }
+        MemoryFile { disk, life, inode, lender: Arc::default(), is_closed: false.into() }
     }
 
     fn running(&self) -> io::Result<MutexGuard<'_, State>> {
         Some(self.disk.0.lock()).filter(|state| state.life == self.life).ok_or_else(dead)
+    }
+
+    /// Whether a real file would fail to open itself again, which counts as having bad sectors.
+    fn finds_itself_removed(&self) -> bool {
+        let is_removed = self.is_closed.load(Relaxed) && self.is_removed();
+        self.lender.has_bad_sectors.fetch_or(is_removed, Relaxed);
+        is_removed
+    }
+
+    fn reopen_to_write(&self) -> io::Result<()> {
+        if self.finds_itself_removed() {
+            return Err(crate::disk::unreadable());
+        }
+        self.is_closed.store(false, Relaxed);
+        Ok(())
     }
 
     /// The size that the file can grow to.
@@ -51,6 +68,7 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.finds_itself_removed();
         let mut state = self.running()?;
         if let Some(left) = state.failing_reads.checked_sub(1) {
             state.failing_reads = left;
@@ -67,6 +85,7 @@ impl File for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.reopen_to_write()?;
         let mut state = self.running()?;
         self.inode.lock().check_not_lent(offset as usize, &self.lender)?;
         self.inode.lock().check_writable(offset as usize..offset as usize + bytes.len())?;
@@ -82,6 +101,7 @@ impl File for MemoryFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
+        self.reopen_to_write()?;
         self.inode.lock().check_not_lent(size as usize, &self.lender)?;
         let resize = |state: &mut State| {
             if size > self.size_limit(state) {
@@ -106,6 +126,10 @@ impl File for MemoryFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(self.inode.lock().lend(range.start as usize..range.end as usize, self.lender.clone()))
+    }
+
+    fn close_descriptor(&self) {
+        self.is_closed.store(true, Relaxed);
     }
 
     fn is_removed(&self) -> bool {

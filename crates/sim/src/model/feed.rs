@@ -14,7 +14,10 @@ impl Model {
         else {
             bail!("the feed has {id} as {tag}, which no tablet added");
         };
-        ensure!(self.feed.insert(tag), "the feed has {id} twice");
+        ensure!(
+            self.feed.insert(tag) || self.may_be_doubled.contains(id),
+            "the feed has {id} twice"
+        );
         self.confirm(batch);
         Ok(())
     }

@@ -67,32 +67,27 @@ impl Model {
         self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
     }
 
-    /// Damage may have destroyed a capture, but never a delete, under any id that `is_near_log_damage`.
-    pub fn damaged(&mut self, is_near_log_damage: impl Fn(&str) -> bool) {
-        for (_, writes) in self.writes.iter().filter(|(id, _)| is_near_log_damage(id)) {
-            let captures = writes.iter().filter(|(_, tag)| tag.is_some());
-            captures.for_each(|(batch, _)| self.outcomes[batch.0].release());
+    /// A disk has gone back to before uploads stepped over its writes to `ids`. So it may take those
+    /// that the cloud lacks for confirmed, and send those again that it has under other names.
+    pub fn forgot_stepping_over(&mut self, tablet: &str, ids: &BTreeSet<String>) {
+        self.may_be_doubled.extend(ids.iter().cloned());
+        for (batch, _) in ids.iter().filter_map(|id| self.writes.get(id)).flatten() {
+            let outcome = &mut self.outcomes[batch.0];
+            let is_in_doubt = outcome.is_on_disk() && !outcome.is_settled();
+            if let Some((_, saved)) =
+                outcome.author.as_mut().filter(|it| is_in_doubt && it.0 == tablet)
+            {
+                *saved = Saved::Maybe;
+            }
         }
     }
 
-    /// The ids that `seen` shows as one of the tablet's `captures`, and whose next deletes its disk
-    /// doesn't have.
-    pub fn undeleted(
-        &self,
-        tablet: &str,
-        captures: &BTreeSet<Tag>,
-        seen: &BTreeMap<String, Tag>,
-    ) -> BTreeSet<String> {
-        let saved = |write: &Write| self.outcomes[write.0.0].saved_on(Some(tablet));
-        let is_undeleted = |(id, tag): &(&String, &Tag)| {
-            let writes = self.writes.get(*id).into_iter().flatten();
-            let mut later = writes.skip_while(|write| write.1 != Some(**tag));
-            later.next().is_some_and(|capture| saved(capture) != Saved::No)
-                && later.clone().any(|write| write.1.is_none())
-                && later.all(|write| saved(write) != Saved::Yes)
-        };
-        let shown = seen.iter().filter(|(_, tag)| captures.contains(tag));
-        shown.filter(is_undeleted).map(|(id, _)| id.clone()).collect()
+    /// Damage may have destroyed these captures. No damage excuses the loss of a delete.
+    pub fn damaged(&mut self, captures: &BTreeSet<Tag>) {
+        let is_hit = |write: &&Write| write.1.is_some_and(|tag| captures.contains(&tag));
+        for (batch, _) in self.writes.values().flatten().filter(is_hit) {
+            self.outcomes[batch.0].release();
+        }
     }
 
     /// Whether the last write to `id` is one that `tablet` made and still has.
@@ -129,18 +124,9 @@ impl Model {
 
     /// Whether a tablet has written to `id` after its capture `tag`, on any of its disks.
     pub fn is_replaced_by_tablet(&self, id: &str, tag: Tag) -> bool {
-        self.tablet_writes_after(id, tag).next().is_some()
-    }
-
-    /// Whether one of those writes is an add.
-    pub fn is_added_again(&self, id: &str, tag: Tag) -> bool {
-        self.tablet_writes_after(id, tag).any(|(_, later)| later.is_some())
-    }
-
-    fn tablet_writes_after(&self, id: &str, tag: Tag) -> impl Iterator<Item = &Write> {
         let writes = self.writes.get(id).into_iter().flatten();
-        let later = writes.skip_while(move |write| write.1 != Some(tag)).skip(1);
-        later.filter(|(batch, _)| self.outcomes[batch.0].author.is_some())
+        let mut later = writes.skip_while(|write| write.1 != Some(tag)).skip(1);
+        later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
     }
 
     /// The part of `seen` whose ids have no write of a tablet's but one of these `captures`, and

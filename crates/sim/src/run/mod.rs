@@ -102,7 +102,7 @@ impl Run {
     pub async fn heal(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().try_for_each(Tablet::heal)?;
-        sleep(SETTLING).await;
+        tokio::join!(biased; sleep(SETTLING), self.cluster.finish_upgrade());
         Ok(())
     }
 

@@ -19,6 +19,7 @@ pub(crate) const SYNC_TIME: Duration = Duration::from_secs(120);
 
 /// By region and id.
 pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
+type Listed = BTreeMap<(Arc<str>, String), Tag>;
 
 impl Tablet {
     /// Checks what a sync claims if it succeeds, which only a run without faults can require.
@@ -28,16 +29,19 @@ impl Tablet {
         time: Duration,
     ) -> Result<cellsync::Result<Status>> {
         let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
+        let may_be_in_old_format =
+            self.world.sim.has_injected(Fault::StoreInOldFormat) && !self.world.have_faults_ended();
         let outcome = engine.sync(SyncOptions::within(time)).await;
         let summary = outcome.as_ref().map(|status| &status.versions);
         self.world.sim.trace(format_args!("{} syncs: {summary:?}", self.name));
         match &outcome {
             Ok(status) => {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
-                (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
+                self.rolled_back_at = None;
                 ensure!(
-                    status.pending <= self.most_unreadable_writes(),
-                    "a sync left {} writes pending",
+                    status.pending <= self.most_writes_left_behind(may_be_in_old_format),
+                    "a sync of {} left {} writes pending",
+                    self.name,
                     status.pending
                 );
                 for (region, sent) in
@@ -79,14 +83,15 @@ impl Tablet {
         let scope = if sim.chance(0.3) { Scope::Captures } else { Scope::All };
         let found = engine.search(Search::new(&query, EVERYTHING).filter(&filter).scope(scope))?;
         world.check_scores(&query, &found.hits)?;
-        let listed =
-            self.list_all(engine, List { filter: Some(&filter), scope, ..List::default() })?;
+        let list = List { filter: Some(&filter), scope, ..List::default() };
+        let Some(listed) = self.list_all(engine, list)? else { return Ok(()) };
+        let may_differ = !found.complete && self.has_unreadable_log();
         let hits = found
             .hits
             .iter()
             .map(|hit| Ok(((hit.region.clone(), hit.id.clone()), tag_in(hit.payload.as_deref())?)));
         ensure!(
-            listed == hits.collect::<Result<_>>()? || self.has_met_damage(engine),
+            listed == hits.collect::<Result<_>>()? || may_differ || self.has_met_damage(engine),
             "a list of {json} in {scope:?} is {listed:?}"
         );
         self.check_pending_list(engine, &contents)?;
@@ -101,7 +106,8 @@ impl Tablet {
                 accepts(tag) && all.get(id).is_none_or(|_| wanted.get(id) == Some(&tag))
             };
             let is_part = || seen.iter().all(fits);
-            let is_right = seen == wanted || (self.has_met_damage(engine) && is_part());
+            let is_right =
+                seen == wanted || ((may_differ || self.has_met_damage(engine)) && is_part());
             ensure!(is_right, "{json} in {scope:?} shows {seen:?}, not {wanted:?}");
         }
 
@@ -134,18 +140,23 @@ impl Tablet {
         self.may_have_index_damage && !engine.status().complete
     }
 
-    /// Pages through a list, in which each record must come once. The result is by region and id.
-    fn list_all(
-        &self,
-        engine: &Engine,
-        list: List<'_>,
-    ) -> Result<BTreeMap<(Arc<str>, String), Tag>> {
+    /// Pages through a list, in which each record must come once. The result is by region and id,
+    /// unless the disk refused a part of it.
+    fn list_all(&self, engine: &Engine, list: List<'_>) -> Result<Option<Listed>> {
         let (mut listed, mut after) = (BTreeMap::new(), None);
         loop {
             let limit = self.world.sim.range(1..60) as usize;
-            let page = engine.list(List { after: after.as_deref(), limit, ..list })?;
+            let page = match engine.list(List { after: after.as_deref(), limit, ..list }) {
+                Err(error)
+                    if error.kind() == ErrorKind::Storage
+                        && (self.is_dead() || self.has_unreadable_log()) =>
+                {
+                    return Ok(None);
+                }
+                page => page?,
+            };
             if page.records.is_empty() {
-                return Ok(listed);
+                return Ok(Some(listed));
             }
             for record in page.records {
                 let (key, tag) = ((record.region, record.id), tag_in(record.payload.as_deref())?);
@@ -157,18 +168,18 @@ impl Tablet {
 
     /// The list of pending captures has at least the searched ones that were never sent.
     fn check_pending_list(&self, engine: &Engine, contents: &Contents) -> Result<()> {
-        let listed = match self.list_all(engine, List { pending: true, ..List::default() }) {
-            Err(_) if self.is_dead() => return Ok(()),
-            listed => listed?,
+        let Some(listed) = self.list_all(engine, List { pending: true, ..List::default() })? else {
+            return Ok(());
         };
-        ensure!(listed.len() as u64 <= engine.status().pending, "too many are listed as pending");
+        let (name, pending) = (&self.name, engine.status().pending);
+        ensure!(
+            listed.len() as u64 <= pending,
+            "{name} has {pending} pending, but lists {listed:?}"
+        );
         for (&region, records) in contents {
             for (id, tag) in self.world.model(region).unsent_captures(&self.name) {
                 let is_listed = listed.get(&(region.into(), id.into())) == Some(&tag);
-                let is_excused = records.get(id) != Some(&tag)
-                    || self.is_near_log_damage(id)
-                    || self.may_miss_log
-                    || self.has_met_damage(engine);
+                let is_excused = records.get(id) != Some(&tag) || self.has_met_damage(engine);
                 ensure!(is_listed || is_excused, "{id} isn't listed as pending");
             }
         }
@@ -185,6 +196,10 @@ impl Tablet {
         ));
         self.observer.note_departures();
         self.check_revocation(versions)?;
+        let is_in_repair = self.may_have_index_damage || self.may_miss_log || self.is_dead();
+        let may_lack_some = is_in_repair || self.is_reassigned || self.may_be_wiped();
+        ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
+        self.was_complete = *complete && !is_in_repair;
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -194,9 +209,7 @@ impl Tablet {
                 "{name} went back from {acknowledged}"
             );
             *acknowledged = version.unwrap_or(*acknowledged);
-            // A bundle can't tell a disk that has gone back which of its captures were deleted.
-            let mut excused = model.undeleted(name, &self.forgotten_uploads, seen);
-            excused.retain(|_| self.seeded.contains(&(region.into(), *acknowledged)));
+            let mut excused = BTreeSet::new();
             if self.may_miss_log && !complete {
                 // A capture whose key can't be read can't hide the region's record of that id.
                 let uncovered = model.uncovered(&self.missed, seen);
@@ -213,6 +226,9 @@ impl Tablet {
             if *pending == 0 && (*complete || !self.may_miss_log) {
                 model.drained(name);
             }
+        }
+        if *pending == 0 && !self.may_miss_log {
+            self.stepped_over.clear();
         }
         Ok(contents)
     }
@@ -281,9 +297,7 @@ impl Tablet {
     /// Checks the tablet's own among `lost` captures. Damage to its log excuses those that it hit,
     /// which for a flipped bit is one, if the tablet still reports it.
     pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
-        let is_owed =
-            |(id, tag): &&(String, Tag)| id.starts_with(&self.name) && !self.is_withdrawn(id, *tag);
-        let own: Vec<_> = lost.iter().filter(is_owed).collect();
+        let own = Vec::from_iter(lost.iter().filter(|(id, _)| id.starts_with(&self.name)));
         if own.is_empty() {
             return Ok(());
         }

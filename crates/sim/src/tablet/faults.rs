@@ -1,15 +1,17 @@
 //! The faults of a tablet's process, disk, link and clock.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use cellsync_host::{Disk, MemoryDisk};
 
+use super::outages::Outage;
 use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
 use crate::faults::Fault;
-use crate::model::Batch;
-use crate::payload::MAX_PAYLOAD_BYTES;
+use crate::model::{Batch, Tag};
+use crate::payload::{MAX_PAYLOAD_BYTES, Payload};
 use crate::world::REGIONS;
 
 pub(super) const LOG_FOLDER: &str = "/tablet/captures";
@@ -35,6 +37,9 @@ impl Tablet {
         } else if sim.chance(0.1) {
             self.disk.set_capacity(None);
             self.has_small_disk = false;
+        }
+        if !self.is_dead() {
+            self.inject_outage()?;
         }
         let disk_faults = [
             (Fault::TabletKilled, cellsync_host::Fault::Kill),
@@ -73,8 +78,8 @@ impl Tablet {
         {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(sim.seed()), self.acknowledged.clone());
-            let uploads = &self.uploads() - &self.forgotten_uploads;
-            self.backup = Some(Backup { disk, taken, acknowledged, uploads });
+            self.backup =
+                Some(Backup { disk, taken, acknowledged, stepped_over: self.stepped_over.clone() });
         }
         if sim.chance(0.02) { self.crash() } else { Ok(()) }
     }
@@ -84,7 +89,7 @@ impl Tablet {
         self.offline.store(false, Relaxed);
         self.disk.set_capacity(None);
         self.has_small_disk = false;
-        if self.armed.is_some() || self.has_unlinked_file {
+        if self.armed.is_some() {
             self.stop();
         }
         self.end_outage()
@@ -98,11 +103,18 @@ impl Tablet {
         if sim.chance(0.3) {
             self.disk.lose_power();
         }
+        if matches!(self.outage, Some(Outage::LooseContact)) {
+            self.end_outage()?;
+        }
+        self.note_stepped_over();
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
+            for region in REGIONS {
+                world.model(region).forgot_stepping_over(&self.name, &backup.stepped_over);
+            }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
+            (self.was_complete, self.stepped_over) = (false, backup.stepped_over);
             self.rolled_back_at = Some(sim.elapsed());
-            self.forgotten_uploads = &self.uploads() - &backup.uploads;
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
             self.empty_disk();
         } else if self.has_opened && sim.plans(Fault::LogOutOfReach, 0.1) {
@@ -113,7 +125,7 @@ impl Tablet {
             self.backup.as_ref().filter(|_| sim.injects(Fault::IndexOld, 0.1))
         {
             replace_indexes(&self.disk, &backup.disk)?;
-            self.acknowledged = backup.acknowledged.clone();
+            (self.acknowledged, self.was_complete) = (backup.acknowledged.clone(), false);
             REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
         } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
             self.damage_index(Fault::IndexBitFlipped)?;
@@ -147,24 +159,39 @@ impl Tablet {
         world.sim.record(fault);
         let unreadable = (fault == Fault::LogSectorUnreadable).then_some(path);
         (self.log_damage, self.backup) = (Some(LogDamage { fault, around, unreadable }), None);
-        REGIONS
-            .iter()
-            .for_each(|region| world.model(region).damaged(|id| self.is_near_log_damage(id)));
+        if fault == Fault::LogBitFlipped {
+            self.release_damaged_captures();
+        } else {
+            self.may_miss_log = true;
+            self.missed.extend(self.captures_near_log_damage());
+        }
         Ok(())
+    }
+
+    pub(super) fn captures_near_log_damage(&self) -> BTreeSet<Tag> {
+        self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around)).collect()
+    }
+
+    pub(super) fn release_damaged_captures(&self) {
+        let near = self.captures_near_log_damage();
+        REGIONS.iter().for_each(|region| self.world.model(region).damaged(&near));
     }
 
     /// Whether a write to `id` lay around the damage in the capture log.
     pub fn is_near_log_damage(&self, id: &str) -> bool {
+        self.log_damage.as_ref().is_some_and(|damage| self.has_key(&damage.around, id))
+    }
+
+    /// Whether these bytes of its log have a write to `id`.
+    pub(super) fn has_key(&self, bytes: &[u8], id: &str) -> bool {
         let Some(key) = id.strip_prefix(&format!("{}/", self.name)) else { return false };
         // The log has each key after its length.
         let key = [&[key.len() as u8], key.as_bytes()].concat();
-        self.log_damage
-            .iter()
-            .flat_map(|damage| damage.around.windows(key.len()))
-            .any(|window| window == key)
+        bytes.windows(key.len()).any(|window| window == key)
     }
 
-    pub(super) fn lose_indexes(&self) -> Result<()> {
+    pub(super) fn lose_indexes(&mut self) -> Result<()> {
+        self.was_complete = false;
         replace_indexes(&self.disk, &MemoryDisk::new(0))
     }
 
@@ -172,7 +199,7 @@ impl Tablet {
         self.forget_writes([Batch::FIRST; _]);
         (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
         self.acknowledged.clear();
-        (self.has_opened, self.outage) = (false, None);
+        (self.has_opened, self.was_complete, self.outage) = (false, false, None);
         self.log_damage.iter_mut().for_each(|damage| damage.unreadable = None);
     }
 
@@ -196,7 +223,6 @@ impl Tablet {
         }
         self.world.sim.record(fault);
         self.may_have_index_damage = true;
-        self.has_unlinked_file |= fault == Fault::IndexFileRemoved;
         Ok(())
     }
 }

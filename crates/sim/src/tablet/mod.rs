@@ -48,22 +48,22 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub may_have_index_damage: bool,
-    /// A file of the open index has lost its name, which a simulated disk's handles don't notice.
-    has_unlinked_file: bool,
     log_damage: Option<LogDamage>,
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
     may_miss_log: bool,
     /// The captures that have been out of reach.
     missed: BTreeSet<Tag>,
+    /// The ids whose writes uploads may have stepped over, and may still owe.
+    stepped_over: BTreeSet<String>,
     pub token: String,
     /// When, in each region, the cloud confirmed that it had revoked `token`.
     revoked_at: Option<[Batch; REGIONS.len()]>,
     pub observer: Arc<LinkObserver>,
     /// When its disk last went back, unless it has synced since.
     pub rolled_back_at: Option<Duration>,
-    /// The captures that were sent, though a disk that has gone back doesn't know it.
-    pub forgotten_uploads: BTreeSet<Tag>,
+    /// Its last answer covered everything, and it still has the same disk.
+    was_complete: bool,
     /// The regions and versions of the bundles that it has been given.
     pub seeded: BTreeSet<(String, u64)>,
     /// Its disk has been short of space, so it may have dropped the originals of ended captures.
@@ -99,8 +99,8 @@ struct Backup {
     /// In each of the regions.
     taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,
-    /// The captures that it knows to have been sent.
-    uploads: BTreeSet<Tag>,
+    /// The ids whose writes uploads owed then, or may have stepped over since.
+    stepped_over: BTreeSet<String>,
 }
 
 impl Tablet {
@@ -119,15 +119,15 @@ impl Tablet {
             is_reassigned: false,
             acknowledged: BTreeMap::new(),
             may_have_index_damage: false,
-            has_unlinked_file: false,
             log_damage: None,
             outage: None,
             may_miss_log: false,
             missed: BTreeSet::new(),
+            stepped_over: BTreeSet::new(),
             token,
             revoked_at: None,
             rolled_back_at: None,
-            forgotten_uploads: BTreeSet::new(),
+            was_complete: false,
             seeded: BTreeSet::new(),
             has_been_full: false,
             bundle: None,
@@ -160,7 +160,9 @@ impl Tablet {
                 Err(error) => {
                     // A folder that was never set up has nothing to search or to send.
                     let has_no_room = error.kind() == ErrorKind::DiskFull && !self.has_opened;
-                    let is_excused = has_no_room || self.disk.counters().faults > faults;
+                    let is_loose = matches!(self.outage, Some(Outage::LooseContact));
+                    let is_excused =
+                        has_no_room || is_loose || self.disk.counters().faults > faults;
                     ensure!(is_excused, "{} doesn't open: {error}", self.name);
                 }
             }
@@ -208,7 +210,7 @@ impl Tablet {
             connections: Default::default(),
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
-        self.may_miss_log = self.outage.is_some();
+        self.may_miss_log = self.has_unreadable_log();
         self.seed(&engine).unwrap_or_else(|error| sim.fail(error));
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
@@ -248,7 +250,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        (self.armed, self.has_unlinked_file) = (None, false);
+        self.armed = None;
         self.observer.note_departures();
         self.observer.engine.lock().take();
         if let Some((_, process)) = self.running.take() {

@@ -1,7 +1,6 @@
 //! Files of the capture log that are out of reach for a while, and whose writes must not be lost.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::ErrorKind;
@@ -11,18 +10,16 @@ use cellsync_host::files::if_found;
 use super::faults::LOG_FOLDER;
 use super::{SYNC_TIME, Tablet};
 use crate::faults::Fault;
-use crate::model::Tag;
 use crate::payload::Payload;
 use crate::world::REGIONS;
-
-/// An add waits for an hour behind an unreadable add of its key, which the feed is owed first.
-const WAIT_FOR_EARLIER_ADD: Duration = Duration::from_secs(3601);
 
 pub(super) enum Outage {
     /// The file has another name.
     Away(PathBuf),
-    /// A sector of the file gives read errors.
-    Unreadable(PathBuf),
+    /// A sector of the file gives read errors. These were its bytes.
+    Unreadable(PathBuf, Vec<u8>),
+    /// Some reads of any file fail, as through a loose contact.
+    LooseContact,
 }
 
 fn away(path: &Path) -> PathBuf {
@@ -30,58 +27,98 @@ fn away(path: &Path) -> PathBuf {
 }
 
 impl Tablet {
+    /// Begins or ends an outage under the running device.
+    pub(super) fn inject_outage(&mut self) -> Result<()> {
+        let sim = self.world.sim.clone();
+        if let Some(outage) = &self.outage {
+            if matches!(outage, Outage::LooseContact) || sim.chance(0.15) {
+                self.end_outage()?;
+            }
+        } else if self.armed.is_some() || self.bad_sector().is_some() {
+        } else if sim.plans(Fault::LogOutage, 0.02) {
+            self.begin_outage(Fault::LogOutage)?;
+        } else if sim.injects(Fault::ReadsFail, 0.01) {
+            self.disk.fail_reads(1 << sim.range(0..7));
+            self.outage = Some(Outage::LooseContact);
+            (self.may_miss_log, self.may_have_index_damage) = (true, true);
+        }
+        Ok(())
+    }
+
     /// Says whether there was a file to take. The disk must have no fault waiting.
-    pub(super) fn begin_outage(&mut self, fault: Fault) -> Result<bool> {
+    fn begin_outage(&mut self, fault: Fault) -> Result<bool> {
         let world = self.world.clone();
         if self.outage.is_some() || self.bad_sector().is_some() {
             return Ok(false);
         }
         let is_away = world.sim.chance(0.5);
+        let segments = self.disk.files().into_iter().map(|(path, _)| path);
+        let segments = Vec::from_iter(segments.filter(|it| it.extension() == Some("log".as_ref())));
+        // The newest may go without a trace, and then no tablet could tell that it lacks anything.
+        let closed = segments.windows(2).filter(|pair| pair[0].parent() == pair[1].parent());
+        let is_closed = |path: &str| closed.clone().any(|pair| pair[0] == Path::new(path));
         let is_target = |path: &str| match is_away {
+            true if fault == Fault::LogOutage => is_closed(path),
             true => path.ends_with(".log"),
             false => path.starts_with(LOG_FOLDER),
         };
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);
         self.may_miss_log = true;
-        self.note_missed(&path)?;
+        self.missed.extend(Payload::tags_in(&self.bytes_of(&path)));
         self.outage = Some(if is_away {
             self.rename(&path, &away(&path))?;
             Outage::Away(path)
         } else {
+            let bytes = self.bytes_of(&path);
             self.disk.break_sector(&path, bit / 8)?;
-            Outage::Unreadable(path)
+            Outage::Unreadable(path, bytes)
         });
         Ok(true)
     }
 
     pub(super) fn end_outage(&mut self) -> Result<()> {
-        if self.armed.is_some() {
+        if self.armed.is_some() && matches!(self.outage, Some(Outage::Away(_))) {
             // That fault is meant for the device's own calls.
             return Ok(());
         }
+        self.note_stepped_over();
         let Some(outage) = self.outage.take() else { return Ok(()) };
         self.world.sim.trace(format_args!("{} can read its log again", self.name));
         match &outage {
             Outage::Away(path) => self.rename(&away(path), path)?,
             // Upkeep may have removed a file of which it needed nothing.
-            Outage::Unreadable(path) => _ = if_found(self.disk.mend_sectors(path))?,
-        }
-        let (Outage::Away(path) | Outage::Unreadable(path)) = outage;
-        self.note_missed(&path)
-    }
-
-    fn note_missed(&mut self, path: &Path) -> Result<()> {
-        if let Some(file) = if_found(self.disk.open(path))? {
-            self.missed.extend(Payload::tags_in(&file.map(0..file.size()?)?));
+            Outage::Unreadable(path, _) => _ = if_found(self.disk.mend_sectors(path))?,
+            Outage::LooseContact => {
+                self.disk.fail_reads(0);
+                self.may_have_index_damage = true;
+            }
         }
         Ok(())
     }
 
-    /// Whether the app has deleted a capture that has been out of reach, and has used its key again.
-    pub(super) fn is_withdrawn(&self, id: &str, tag: Tag) -> bool {
-        let is_replaced = |region: &&str| self.world.model(region).is_added_again(id, tag);
-        self.missed.contains(&tag) && REGIONS.iter().any(is_replaced)
+    /// Tells the model of the writes that uploads may be stepping over, where that has a price.
+    pub(super) fn note_stepped_over(&mut self) {
+        let world = self.world.clone();
+        if !self.has_unreadable_log() {
+            return;
+        }
+        for region in REGIONS {
+            let mut model = world.model(region);
+            let ids = Vec::from_iter(model.ids().filter(|id| self.may_be_unreadable(id)).cloned());
+            if world.sim.has_injected(Fault::StoreInOldFormat) {
+                // Such a store can't void an earlier request that is still on its way.
+                model.may_be_doubled.extend(ids.iter().cloned());
+            }
+            self.backup.iter_mut().for_each(|backup| backup.stepped_over.extend(ids.clone()));
+            self.stepped_over.extend(ids);
+        }
+    }
+
+    /// Empty if the file is gone, or the process is.
+    fn bytes_of(&self, path: &Path) -> Vec<u8> {
+        let bytes = self.disk.open(path).and_then(|file| file.map(0..file.size()?));
+        bytes.unwrap_or_default().to_vec()
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {
@@ -105,21 +142,35 @@ impl Tablet {
         self.log_damage.as_ref()?.unreadable.as_ref()
     }
 
+    /// Whether the disk may refuse some of the log just now.
+    pub(super) fn has_unreadable_log(&self) -> bool {
+        self.outage.is_some() || self.bad_sector().is_some()
+    }
+
     /// Whether the disk may refuse a write to `id` just now.
     pub(super) fn may_be_unreadable(&self, id: &str) -> bool {
-        self.outage.is_some() || (self.bad_sector().is_some() && self.is_near_log_damage(id))
-    }
-
-    /// How many writes a sync may leave pending, because the disk doesn't give them.
-    pub(super) fn most_unreadable_writes(&self) -> u64 {
-        if self.outage.is_some() {
-            return u64::MAX;
+        match &self.outage {
+            Some(Outage::Away(path)) => self.has_key(&self.bytes_of(&away(path)), id),
+            Some(Outage::Unreadable(path, bytes)) => {
+                self.has_key(bytes, id) || self.has_key(&self.bytes_of(path), id)
+            }
+            Some(Outage::LooseContact) => id.starts_with(&self.name),
+            None => self.bad_sector().is_some() && self.is_near_log_damage(id),
         }
-        let is_hit = |id: &str| self.may_be_unreadable(id);
-        REGIONS.iter().map(|region| self.world.model(region).count_writes(is_hit) as u64).sum()
     }
 
-    /// A sector that stays bad may fail one sync, and holds up no write of another key.
+    /// How many writes a sync may leave pending. A store in an old format takes no add that a later
+    /// one of its key has overtaken.
+    pub(super) fn most_writes_left_behind(&self, may_be_in_old_format: bool) -> u64 {
+        let is_hit = |id: &str| {
+            self.may_be_unreadable(id) || (may_be_in_old_format && self.stepped_over.contains(id))
+        };
+        let writes = REGIONS.iter().map(|region| self.world.model(region).count_writes(is_hit));
+        // An end of the log that can't be read counts as one, whatever it has.
+        writes.sum::<usize>() as u64 + u64::from(self.has_unreadable_log())
+    }
+
+    /// A sector that stays bad may fail one sync, and holds up no capture that lies elsewhere.
     pub async fn sync_past_a_bad_sector(&mut self) -> Result<()> {
         if self.bad_sector().is_none() {
             return Ok(());
@@ -129,51 +180,34 @@ impl Tablet {
             ensure!(error.kind() == ErrorKind::Storage, "{} fails to sync: {error}", self.name);
         }
         self.catch_up().await.context("past a bad sector")?;
-        let unsent = self.unsent_ids();
-        if !unsent.is_empty() && unsent.iter().all(|id| self.follows_an_unreadable_add(id)) {
-            self.finish_upkeep(&engine)?;
-            self.world.sim.rest(WAIT_FOR_EARLIER_ADD).await;
-            self.finish_upkeep(&engine)?;
-            self.catch_up().await.context("an hour past a bad sector")?;
-        }
-        let unsent = self.unsent_ids();
-        ensure!(unsent.is_empty(), "a bad sector holds up {unsent:?}");
-        self.end_bad_sector()
-    }
-
-    /// Whether an add of `id` lay around the bad sector, and the app has used its key again since.
-    fn follows_an_unreadable_add(&self, id: &str) -> bool {
-        let mut near = self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around));
-        near.any(|tag| {
-            REGIONS.iter().any(|region| self.world.model(region).is_added_again(id, tag))
-        })
-    }
-
-    fn unsent_ids(&self) -> Vec<String> {
-        let mut ids = Vec::new();
+        let near = self.captures_near_log_damage();
         for region in REGIONS {
             let model = self.world.model(region);
-            ids.extend(model.unsent_captures(&self.name).map(|(id, _)| id.to_owned()));
+            let held_up = model.unsent_captures(&self.name).find(|(_, tag)| !near.contains(tag));
+            ensure!(held_up.is_none(), "a bad sector holds up {held_up:?}");
         }
-        ids
+        self.end_bad_sector()
     }
 
     /// The sector can be read again, and then nothing in it may be lost. Or the drive puts a blank
     /// one in its place.
     pub fn end_bad_sector(&mut self) -> Result<()> {
+        self.note_stepped_over();
         let Some(damage) = &mut self.log_damage else { return Ok(()) };
         let Some(path) = damage.unreadable.take() else { return Ok(()) };
-        let Some(file) = if_found(self.disk.open(&path))? else { return Ok(()) };
-        if self.world.sim.chance(0.5) {
-            self.missed.extend(Payload::tags_in(&std::mem::take(&mut damage.around)));
-            return Ok(self.disk.mend_sectors(&path)?);
+        if let Some(file) = if_found(self.disk.open(&path))? {
+            let mut bytes = vec![0; file.size()? as usize];
+            file.salvage_at(0, &mut bytes)?;
+            if file.has_bad_sectors() && self.world.sim.chance(0.5) {
+                self.world.sim.trace(format_args!("{}'s bad sector is blanked", self.name));
+                file.write_at(0, &bytes)?;
+                file.sync()?;
+                self.release_damaged_captures();
+                return Ok(());
+            }
+            self.disk.mend_sectors(&path)?;
         }
-        let mut bytes = vec![0; file.size()? as usize];
-        file.salvage_at(0, &mut bytes)?;
-        if file.has_bad_sectors() {
-            file.write_at(0, &bytes)?;
-            file.sync()?;
-        }
+        self.log_damage = None;
         Ok(())
     }
 }

@@ -198,8 +198,7 @@ impl Tablet {
             left.extend(Payload::tags_in(&self.disk.open(&path)?.map(0..size)?));
         }
         // A capture that damage kept from being sent is unconfirmed too, and may have no other copy.
-        let damaged = self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around));
-        let unsent = &BTreeSet::from_iter(damaged) - &self.uploads();
+        let unsent = &self.captures_near_log_damage() - &self.uploads();
         left.retain(|tag| !unsent.contains(tag));
         let kept = left.split_off(&first_unconfirmed);
         let shown = contents.values().flat_map(|all| all.values());

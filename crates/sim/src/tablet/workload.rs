@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cellsync::{Capture, Engine, ErrorKind, SyncOptions};
 
 use super::Tablet;
+use super::outages::Outage;
 use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::{Model, Saved, Tag};
@@ -141,9 +142,9 @@ impl Tablet {
             (tag.is_none() && model.is_last_writer(&self.name, id) && !model.is_being_promoted(id))
                 || (model.has_only_admin_writes(id) && is_unseen(id))
         };
-        // A tablet that can't tell whether a key is free may refuse it.
-        let reuse = if self.may_miss_log { 0. } else { reuse };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
+        // A tablet that can't tell whether a key is free may refuse it.
+        let may_refuse = self.may_miss_log && reused.is_some();
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -159,8 +160,18 @@ impl Tablet {
             .collect();
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
-        let mut is_saved = self.attempt(|| engine.add(&captures))?;
-        if sim.chance(0.2) && (!is_saved || self.outage.is_none()) {
+        let mut is_refused = false;
+        let mut is_saved = self.attempt(|| match engine.add(&captures) {
+            Err(error) if may_refuse && error.kind() == ErrorKind::Conflict => {
+                is_refused = true;
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        })?;
+        if is_refused {
+            return Ok(());
+        }
+        if sim.chance(0.2) && !may_refuse && (!is_saved || self.outage.is_none()) {
             is_saved |= self.attempt(|| engine.add(&captures))?;
         }
         let writes: Vec<_> =
@@ -233,7 +244,9 @@ impl Tablet {
             while !engine.scrub(4096)? {}
         }
         self.finish_upkeep(engine)?;
-        (self.may_have_index_damage, self.may_miss_log) = (false, self.outage.is_some());
+        self.was_complete &= !self.may_have_index_damage && !self.may_miss_log;
+        self.may_have_index_damage = matches!(self.outage, Some(Outage::LooseContact));
+        self.may_miss_log = self.has_unreadable_log();
         Ok(())
     }
 

@@ -1,0 +1,24 @@
+# The simulator allowed more than the promises do
+
+**The problem.** A second reading of each of the simulator's exceptions found several that were wider than the promises, and faults that
+it left out. A seed that passes proves little if its check excuses the bug.
+
+| It allowed or lacked | Now | What that found |
+| --- | --- | --- |
+| An outage of the log lasted for one open | Tablets add, reuse keys and sync through it | captures lost or doubled by a disk that goes back; a confirmed capture deleted by an earlier delete of its key; endless polls after late captures |
+| No read failed and then succeeded | Up to 64 in a row fail, of any file | a ledger taken for lost; a list that left captures out |
+| An hour's wait behind an unreadable add, and the loss of that add | removed | nothing more |
+| Any number of pending writes during an outage | only those whose keys are in that file | a sync that succeeded on a full disk with readable adds pending |
+| Captures near a bad sector were never required again | only if the sector is blanked | nothing |
+| Once a reader of the feed had met a gap, no capture was missed | only those older than the retention | a capture that a wrong calendar expired early |
+| Two lost captures of one id counted as one | each counts | nothing |
+| An answer could be incomplete at any time | only for a reason | that a simulated file didn't notice its removal, as a real one does |
+| A rolled-back disk with a bundle could show deleted captures | removed | nothing |
+| Seeding was imitated | it uses the call that `Device::open` makes | nothing |
+
+**What failed.** I tried to require every rollback whose version is younger than both the window and the log's retention. That is wrong:
+a rollback also reads the slots before that version that were not yet published, and where the retention is two seconds those may be gone.
+With a retention of 30 days they are not, so the exception stays for runs with a short one.
+
+**Not found.** A delete from the cloud was once refused on a full disk, behind the first record of an empty region. Its seed was not kept.
+It came back neither in 32 staged forms, which `a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region` keeps, nor in 1,500 seeds that all played a full disk.

@@ -5,8 +5,8 @@ it left out. A seed that passes proves little if its check excuses the bug.
 
 | It allowed or lacked | Now | What that found |
 | --- | --- | --- |
-| An outage of the log lasted for one open | Tablets add, reuse keys and sync through it | captures lost or doubled by a disk that goes back; a confirmed capture deleted by an earlier delete of its key; endless polls after late captures |
-| No read failed and then succeeded | Up to 64 in a row fail, of any file | a ledger taken for lost; a list that left captures out |
+| An outage of the log lasted for one open | Tablets add, reuse keys and sync through it | captures lost or doubled by a disk that goes back; a confirmed capture gone after an earlier delete of its key; endless polls after late captures |
+| No read failed and then succeeded | Up to 64 in a row fail, of any file | a list that left captures out |
 | An hour's wait behind an unreadable add, and the loss of that add | removed | nothing more |
 | Any number of pending writes during an outage | only those whose keys are in that file | a sync that succeeded on a full disk with readable adds pending |
 | Captures near a bad sector were never required again | only if the sector is blanked | nothing |
@@ -19,6 +19,9 @@ it left out. A seed that passes proves little if its check excuses the bug.
 **What failed.** I tried to require every rollback whose version is younger than both the window and the log's retention. That is wrong:
 a rollback also reads the slots before that version that were not yet published, and where the retention is two seconds those may be gone.
 With a retention of 30 days they are not, so the exception stays for runs with a short one.
+
+The first failing reads made ledgers count as lost, and I reported that as a bug of the product. It was the simulated disk's: a real file
+remembers a failed read, and the open relies on that.
 
 **Not found.** A delete from the cloud was once refused on a full disk, behind the first record of an empty region. Its seed was not kept.
 It came back neither in 32 staged forms, which `a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region` keeps, nor in 1,500 seeds that all played a full disk.

@@ -72,6 +72,7 @@ impl File for MemoryFile {
         let mut state = self.running()?;
         if let Some(left) = state.failing_reads.checked_sub(1) {
             state.failing_reads = left;
+            self.lender.has_bad_sectors.store(true, Relaxed);
             return Err(super::inode::bad_sector());
         }
         let inode = self.inode.lock();

@@ -17,7 +17,12 @@ While the device is open, time is taken from a clock that includes sleep and can
 between opens, and a step back is made up for before time counts again. The ledger is saved as its clock moves. The
 state counts the open time since the last check.
 
-A calendar that is stepped forward between each of eight opens still looks like eight days.
+A calendar that was stepped forward before each of eight opens still looked like eight days. So each poll's `Date` now
+checks the time since the last: what the tablet counted while it was closed, and the cloud didn't see pass, is taken back.
+A wrong date in the cloud can only keep originals longer.
+
+With no sync between those opens, nothing can help. A tablet that is opened offline once a day reads the same calendar
+and has the same disk, and its originals must expire.
 
 ## Test
 

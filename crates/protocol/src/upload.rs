@@ -72,21 +72,28 @@ pub struct OvertakenHead(pub UploadHead);
 message!(OvertakenHead);
 
 /// An upload that asks whether the cloud has some adds, where their streams' marks can't tell. In
-/// place of each mark, the reply has [`Inquiry::KNOWN`] or [`Inquiry::UNKNOWN`] if the cloud can say.
+/// place of each mark, the reply has one of its three answers if the cloud can say.
 /// An earlier release takes it for a plain [`UploadHead`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     /// It has a generation, and the stream of each add.
     pub head: UploadHead,
-    /// The number and key of each.
-    pub adds: Vec<(u64, String)>,
+    /// The number and key of each, and the [hash](Inquiry::hash) of its vector.
+    pub adds: Vec<(u64, String, u64)>,
 }
 
 impl Inquiry {
-    /// The log has the add, or its id has a record or has been deleted.
+    /// The log has the write, or its id has a record with that vector.
     pub const KNOWN: u64 = u64::MAX;
     /// It never arrived, or it was held and has been erased.
     pub const UNKNOWN: u64 = u64::MAX - 1;
+    /// Neither: its id has another record or has been deleted, before it or after.
+    pub const TOUCHED: u64 = u64::MAX - 2;
+
+    /// Stands for a vector.
+    pub fn hash(vector: &[f32]) -> u64 {
+        xxh3_64(&Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes())))
+    }
 }
 
 impl Message for Inquiry {

@@ -76,11 +76,11 @@ impl BatchPlan {
         Batch { body: [&seal(&OvertakenHead(batch.head.clone())), frames].concat(), ..batch }
     }
 
-    /// Makes a batch that asks about adds, each with its name and key.
-    pub fn inquiry(self, adds: Vec<(Position, String)>, confirmed: u64) -> Batch {
-        let inquired = Vec::from_iter(adds.iter().map(|(name, _)| *name));
+    /// Makes a batch that asks about adds, each with its name, its key and the hash of its vector.
+    pub fn inquiry(self, adds: Vec<(Position, String, u64)>, confirmed: u64) -> Batch {
+        let inquired = Vec::from_iter(adds.iter().map(|(name, ..)| *name));
         let (streams, adds) =
-            adds.into_iter().map(|(name, key)| (name.stream, (name.seq, key))).unzip();
+            adds.into_iter().map(|(name, key, hash)| (name.stream, (name.seq, key, hash))).unzip();
         let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
         Batch { body: seal(&Inquiry { head: batch.head.clone(), adds }), inquired, ..batch }
     }

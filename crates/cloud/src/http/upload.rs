@@ -188,7 +188,7 @@ impl Receiver {
             return Ok(None);
         }
         let (checked, refused) = self.check(&access, frames.to_vec()).await?;
-        if checked.is_empty() {
+        if !checked.has_adds() {
             return Ok(None);
         }
         // Bytes that nothing refers to have no effect, so the token is checked while they travel.
@@ -221,7 +221,10 @@ impl Receiver {
         }
         let (mut checked, refused) = self.check(&access, frames).await?;
         (checked.generation, checked.is_overtaken) = (generation, is_overtaken);
-        if has_frames {
+        checked.leaves_deleted = !checked.has_adds() && self.cloud.has_format(Format::Third);
+        if has_frames
+            && !(checked.leaves_deleted && access.control().regions.contains(&self.region))
+        {
             self.cloud.prepare(access.control(), &self.region, None).await?;
         }
         let (mut marks, generation) =

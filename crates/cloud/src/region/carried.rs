@@ -36,6 +36,7 @@ pub(crate) enum Carried {
     /// The version that the next op made in the history that first had it.
     Origin(u64),
     /// Shared captures whose keys a newer held capture has. They become records, and leave it held.
+    /// With deletes alone it leaves a deleted region deleted, so that is how those are logged there.
     BeforeHeld(LoggedUpload),
     /// Later patches, again, of the records that the op before has written. The body is a
     /// [`Batch`](super::Batch).
@@ -86,7 +87,7 @@ impl Carried {
 
     /// Whether it makes a region exist again that was deleted.
     pub fn revives(&self) -> bool {
-        self.upload().is_some()
+        self.upload().is_some_and(|upload| upload.runs.iter().any(|run| run.adds() > 0))
     }
 
     /// The region's version after it, if that was `version` before.

@@ -52,6 +52,8 @@ pub(crate) struct Checked {
     pub generation: Option<u64>,
     /// Whether they only join the feed.
     pub is_overtaken: bool,
+    /// Whether they leave a deleted region deleted. That needs store format 3.
+    pub leaves_deleted: bool,
 }
 
 /// The same once they are in an object of uploads. It is all that the region's writer needs.
@@ -118,13 +120,20 @@ impl Checked {
         }
         let device = device.into();
         Ok((
-            Checked { device, frames, fingerprints, generation: None, is_overtaken: false },
+            Checked {
+                device,
+                frames,
+                fingerprints,
+                generation: None,
+                is_overtaken: false,
+                leaves_deleted: false,
+            },
             refusal,
         ))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.frames.is_empty()
+    pub fn has_adds(&self) -> bool {
+        !self.fingerprints.is_empty()
     }
 
     /// Stores the frames, of which there must be some. Those that stand or fall together become
@@ -172,10 +181,12 @@ impl Upload {
         }
     }
 
-    /// The generation that it raises its device's to, if it does.
-    fn raises(&self, state: &RegionState) -> Option<u64> {
-        self.generation()
-            .filter(|&it| it > state.generation(self.device()) && self.writes().is_empty())
+    /// The generation that it gives its device, if that is another. A question with none shows that
+    /// the device runs an earlier release, whose uploads must count again.
+    fn new_generation(&self, state: &RegionState) -> Option<u64> {
+        let present = state.generation(self.device());
+        let wanted = self.generation().map_or(0, |named| named.max(present));
+        (wanted != present && self.writes().is_empty()).then_some(wanted)
     }
 
     /// The write that must be logged before any of its own.
@@ -203,11 +214,15 @@ impl Upload {
         archive: &Archive,
         body: &mut Body,
     ) -> Result<Decision> {
-        if let Some(generation) = self.raises(state) {
+        if let Some(generation) = self.new_generation(state) {
             return Ok(Decision::Log(Op::Generation { device: self.device().into(), generation }));
         }
-        if self.generation().is_some_and(|it| it < state.generation(self.device())) {
-            return Ok(Decision::Done(state.version));
+        match (self.generation(), state.generation(self.device())) {
+            (Some(named), present) if named < present => return Ok(Decision::Done(state.version)),
+            (None, 1..) => {
+                return Err(Error::Conflict("ask for the marks before this upload".into()));
+            }
+            _ => {}
         }
         let known = |stream| Some((stream, archive.mark(state, self.device(), stream)?));
         let Some(marks) = self.streams().into_iter().map(known).collect() else {
@@ -236,6 +251,9 @@ impl Upload {
         Ok(Decision::Log(match self {
             Upload::Inline(checked) if checked.is_overtaken => {
                 Op::Carried(Carried::Overtaken(upload))
+            }
+            Upload::Inline(checked) if checked.leaves_deleted && state.is_deleted() => {
+                Op::Carried(Carried::BeforeHeld(upload))
             }
             Upload::Inline(_) => Op::Upload(upload),
             Upload::Stored(Reference { object, fingerprints, .. }, _) => {
@@ -308,7 +326,7 @@ impl Region {
         let streams = Vec::from_iter(upload.streams());
         if streams.is_empty() {
             let head = self.head_in_turn().await?;
-            if upload.raises(&head.state).is_none() {
+            if upload.new_generation(&head.state).is_none() {
                 return Ok(head);
             }
             return Ok(self.submit(Write::Upload(upload.clone(), Archive::default())).await?.head);

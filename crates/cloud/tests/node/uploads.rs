@@ -167,7 +167,10 @@ async fn no_frames_of_a_lower_generation_are_logged_by_any_node_or_route() {
             }
             assert_eq!(standing(&tablet, node, &[&new, &frame]).await, (seq, Some(seq)));
         }
-        // An earlier release names none.
+        // An earlier release names none. Its upload counts only after it has asked for the marks.
+        let late = Tablet::body(&[1], &[Tablet::frame((1, 3), None, &[add("3")])]);
+        assert_eq!(tablet.send(&nodes[0], late).await.status(), 409);
+        assert_eq!(tablet.upload(&nodes[0], &[1], &[]).await.marks, [2]);
         tablet.capture(&nodes[0], 3).await;
     }
 }
@@ -197,8 +200,13 @@ async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passe
     node.upsert("north", &["t/4", "t/70"]).await;
     let seqs = [1, 2, 3, 4, 5, 69, 70];
     let head = UploadHead { streams: vec![StreamId([1; 12]); seqs.len()], ..head(1, 0) };
-    let inquiry = seal(&Inquiry { head, adds: seqs.map(|seq| (seq, seq.to_string())).into() });
+    let inquiry = seal(&Inquiry {
+        head,
+        adds: seqs
+            .map(|seq| (seq, seq.to_string(), Inquiry::hash(&vector(&format!("t/{}", seq.min(5))))))
+            .into(),
+    });
     let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
     let (known, unknown) = (Inquiry::KNOWN, Inquiry::UNKNOWN);
-    assert_eq!(reply.marks, [known, unknown, known, known, unknown, known, 69]);
+    assert_eq!(reply.marks, [known, unknown, known, known, unknown, known, Inquiry::TOUCHED]);
 }

@@ -1,7 +1,5 @@
 //! A sync that a caller waits for, as far as it concerns the capture logs.
 
-use std::sync::Arc;
-
 use cellsync_sync::{SyncOptions, Syncer};
 use tokio::time::Instant;
 
@@ -12,13 +10,16 @@ use crate::{Error, Result};
 /// Syncs, also the writes that can be read again. It fails if one stays behind.
 pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptions) -> Result<()> {
     let regions = engine.core.regions.load_full();
+    let first = engine.core.saved.lock().first_region.name.clone();
+    regions.all.iter().for_each(|region| region.state().table.doubt_lack_of_support());
     engine.offload(recover).await;
     let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
     let (started, traffic) = (Instant::now(), syncer.traffic());
     let mut outcome = syncer.sync(&options).await;
     // The marks may have shown that the cloud lacks writes which were absent, and a new first region
     // may have been given deletes.
-    let has_moved = !Arc::ptr_eq(&regions.all[0], &engine.core.regions.load().all[0]);
+    _ = engine.offload(super::handover::hand_over).await;
+    let has_moved = engine.core.saved.lock().first_region.name != first;
     if outcome.is_ok() && (engine.offload(recover).await || has_moved) {
         let now = syncer.traffic();
         let used = now.sent + now.received - traffic.sent - traffic.received;
@@ -41,9 +42,22 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptio
             return Err(Error::Refused { id: id.into(), reason: reason.into() });
         }
     }
+    // A write that can be read, and that a full disk has kept from being logged again.
+    let retry = |core: &Core| {
+        let regions = core.regions.load();
+        let mut owing =
+            regions.all.iter().filter(|it| it.state().table.to_log_again().next().is_some());
+        owing.try_for_each(|region| region.recover(Retry::Awaited))
+    };
+    engine.offload(retry).await?;
     // A bad sector may never mend, so only one sync fails for it.
+    let overtaken = regions.all.iter().map(|it| it.state().table.waiting_for_upgrade()).sum();
     match regions.all.iter().filter_map(|region| region.newly_awaited()).sum() {
         0_u64 => Ok(()),
+        count if count <= overtaken => Err(Error::Damaged(format!(
+            "{count} adds couldn't be read in their turn, and their keys have been added again: they stay pending \
+             until the cloud's store has format 3, and all else is synced"
+        ))),
         count => Err(Error::Damaged(format!(
             "{count} writes can't be read from the disk for now: they stay pending, and all else is synced"
         ))),

@@ -271,7 +271,10 @@ impl Log {
             // Only a later entry or segment limits which writes the stretch held.
             let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
             let synced = missing..next.min(durable + 1);
-            if !synced.is_empty() && synced.clone().all(|it| deletes.has(it)) && is_torn() {
+            // Any numbers after its deletes were left free by an open that couldn't read it.
+            let rest = synced.clone().find(|&it| !deletes.has(it));
+            let is_copied = rest.is_none_or(|it| it > missing && (known.are_forgotten)(it..next));
+            if !synced.is_empty() && is_copied && is_torn() {
                 // An open has accepted a torn call of deletes, whose copies were whole.
                 continue;
             }

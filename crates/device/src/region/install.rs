@@ -79,7 +79,9 @@ impl Region {
         state.needs_records = are_needed;
         state.table.evict(u64::MAX, 0);
         state.table.edit_ledger().has_left = true;
+        state.table.edit_ledger().evicted_under = None;
         state.records = None;
+        self.revive_unconfirmed(&mut state);
         self.publish(&mut state);
         drop(state);
         // The note keeps half a replica from being opened, but may need the room that it takes.
@@ -88,6 +90,22 @@ impl Region {
         self.context.view.free_replaced();
         remove_replica(&self.context, &self.name)?;
         self.save_ledger()
+    }
+
+    /// Searches all the captures that are pending again, and says whether that takes in any more.
+    pub(super) fn revive_unconfirmed(&self, state: &mut State) -> bool {
+        state.drop_ended();
+        let revived = state.table.revive_unconfirmed();
+        self.show_revived(state, &revived)
+    }
+
+    fn show_revived(&self, state: &mut State, revived: &[u64]) -> bool {
+        state.search_again(revived);
+        let keys = revived.iter().filter_map(|&number| Some(state.table.slot(number)?.key));
+        if let Some(records) = &mut state.records {
+            records.hide(&self.context.device, keys);
+        }
+        !revived.is_empty()
     }
 
     /// Whether [`Region::leave`] would change anything.
@@ -195,8 +213,14 @@ impl Region {
             state.table.edit_ledger().receipts_through = version;
         }
         state.keep_captures = keep_captures;
+        state.drop_ended();
+        let mut revived = state.table.revive_below(keep_captures);
         state.table.evict(confirmed, keep_captures);
-        if is_behind || state.table.live() != live {
+        if state.table.live() < live + revived.len() {
+            state.table.edit_ledger().evicted_under = Some(keep_captures);
+        }
+        revived.retain(|&number| state.table.is_live(number));
+        if self.show_revived(state, &revived) || is_behind || state.table.live() != live {
             self.publish(state);
         }
     }
@@ -239,9 +263,7 @@ impl Region {
         let state = &mut *self.state();
         if retires {
             let revived = state.table.apply_staged();
-            let flushed = state.captures.flushed;
-            state.captures.is_behind |= !revived.is_empty();
-            state.captures.missing.extend(revived.into_iter().filter(|&number| number <= flushed));
+            state.search_again(&revived);
         }
         keys.extend(state.table.after(last).iter().map(|slot| slot.key));
         let mut records = ReplicaState {

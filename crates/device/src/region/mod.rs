@@ -130,6 +130,13 @@ impl State {
         }
     }
 
+    /// Searches captures that are live again.
+    fn search_again(&mut self, revived: &[u64]) {
+        let Captures { flushed, is_behind, missing, .. } = &mut self.captures;
+        *is_behind |= !revived.is_empty();
+        missing.extend(revived.iter().filter(|&number| number <= flushed));
+    }
+
     fn segment_of(&self, number: u64) -> Option<&Segment> {
         self.segments[..self.segments.partition_point(|segment| segment.first <= number)].last()
     }
@@ -220,9 +227,15 @@ impl Region {
     }
 
     /// Durably lists keys as if the log had forgotten adds of them.
-    #[allow(dead_code)]
     pub fn remember_keys(&self, keys: Vec<Key>) -> Result<()> {
         self.state().table.list_as_forgotten(keys);
+        self.save_ledger()
+    }
+
+    /// The same for any key at all.
+    #[allow(dead_code)]
+    pub fn remember_every_key(&self) -> Result<()> {
+        self.state().table.edit_ledger().forgotten_bytes = None;
         self.save_ledger()
     }
 

@@ -52,9 +52,8 @@ impl Search {
         let has_any = lines.any(|line| is_sought(&(line.number..line.number + 1)));
         let mut finds = Finds::new(found);
         let take = |events: &[Event]| finds.events.take(events);
-        // They stay absent for as long as it isn't known what they have missed.
-        let is_known = !has_any || log.read_missed(missed_bytes, take)?;
-        Ok(if is_known { (finds, unproven) } else { Default::default() })
+        finds.lacks_events = has_any && !log.read_missed(missed_bytes, take)?;
+        Ok((finds, unproven))
     }
 }
 

@@ -109,12 +109,16 @@ impl cellsync_sync::Region for Region {
     fn needs_settling(&self) -> bool {
         let State { table, keep_captures, .. } = &*self.state();
         // A tablet at its limit would otherwise poll after every capture.
-        let most = keep_captures.saturating_add(keep_captures / 100);
+        let most = table.limit(*keep_captures).saturating_add(keep_captures / 100);
         table.live() as u64 > most && table.evictable(u64::MAX) as u64 > most
     }
 
     fn note_head(&self, head: u64) {
         self.state().admission.head = head;
+    }
+
+    fn note_date(&self, unix_ms: u64) {
+        self.state().table.check_calendar(unix_ms);
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {

@@ -58,8 +58,9 @@ impl State {
 
     /// Whether a segment must stay as it is, for writes that the disk may yet give.
     fn is_pinned(&self, position: usize) -> bool {
-        self.segments[position].fault == Some(Fault::Unreadable)
-            && self.table.has_unread(&self.span(position))
+        let (is_refused, span) =
+            (self.segments[position].fault == Some(Fault::Unreadable), self.span(position));
+        (is_refused && self.table.has_unread(&span)) || self.table.has_held(&span)
     }
 
     pub fn log_bytes(&self) -> u64 {

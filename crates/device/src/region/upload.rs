@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use cellsync_protocol::{
-    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS, PackedVectors, Position, Refusal,
+    Action, Frame, Inquiry, MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS, PackedVectors, Position, Refusal,
     UploadReply, Write, capture_id, seal,
 };
 use cellsync_sync::{Batch, BatchPlan};
 
-use super::Region;
+use super::{Content, Region};
 use crate::Result;
 use crate::log::Original;
 use crate::table::{Skip, Successor};
@@ -17,20 +17,30 @@ use crate::table::{Skip, Successor};
 /// So that is done only once this many have failed in a row.
 const MAX_FAILED_READS: u32 = 16;
 /// About what an add takes in an inquiry.
-const INQUIRY_BYTES: usize = 48;
+const INQUIRY_BYTES: usize = 56;
 
 /// The unconfirmed writes that requests have carried. The cloud may log a request however late, so
 /// such a write mustn't be stepped over and sent under another name, even if the disk stops giving it.
 #[derive(Debug, Default)]
-pub(super) struct InFlight(BTreeMap<u64, Original>);
+pub(super) struct InFlight {
+    writes: BTreeMap<u64, Original>,
+    /// The last write that the cloud had before this open sent any.
+    logged_before: Option<u64>,
+}
 
 impl InFlight {
     fn forget_upto(&mut self, confirmed: u64) {
-        self.0 = self.0.split_off(&(confirmed + 1));
+        self.writes = self.writes.split_off(&(confirmed + 1));
     }
 }
 
 impl Region {
+    /// The last write that the cloud had before this open sent any, once it has said so.
+    #[allow(dead_code)]
+    pub fn logged_before_open(&self) -> Option<u64> {
+        self.state().in_flight.logged_before
+    }
+
     pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
         if plan.has_frames() && !self.state().table.ledger().offered {
             self.state().table.edit_ledger().offered = true;
@@ -73,7 +83,7 @@ impl Region {
             };
             let frame = self.seal_frame(first, after, &originals);
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
-            self.state().in_flight.0.extend(numbers.into_iter().zip(originals));
+            self.state().in_flight.writes.extend(numbers.into_iter().zip(originals));
             failed_reads = 0;
         }
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.
@@ -112,7 +122,13 @@ impl Region {
             slots.filter_map(|it| Some((it.number, table.name(it)?))).unzip();
         drop(state);
         let read = names.into_iter().zip(self.read(&numbers)?);
-        let adds = Vec::from_iter(read.filter_map(|(name, add)| Some((name, add?.key))));
+        let dtype = self.context.collection.dtype;
+        let describe = |(name, add): (_, Option<Original>)| {
+            let Original { key, vector, .. } = add?;
+            let uploaded = PackedVectors::pack(&vector, dtype).unpack(vector.len(), dtype);
+            Some((name, key, Inquiry::hash(&uploaded.unwrap_or(vector))))
+        };
+        let adds = Vec::from_iter(read.filter_map(describe));
         Ok((!adds.is_empty()).then(|| plan.inquiry(adds, confirmed)))
     }
 
@@ -120,24 +136,27 @@ impl Region {
     fn read_overtaken(&self, plan: BatchPlan, room: usize) -> Result<Option<Batch>> {
         let state = self.state();
         let (table, confirmed) = (&state.table, state.table.ledger().confirmed);
-        let adds = table.overtaken().take(MAX_FRAME_WRITES).filter_map(|slot| {
-            Some((slot.number, table.name(slot)?.overtaken(), table.successor(slot.number)))
-        });
+        let adds = table
+            .overtaken()
+            .take(if table.may_send_overtaken() { MAX_FRAME_WRITES } else { 0 })
+            .filter_map(|slot| {
+                Some((slot.number, table.name(slot)?.overtaken(), table.successor(slot.number)))
+            });
         let adds = Vec::from_iter(adds);
         drop(state);
 
         let (mut streams, mut frames) = (Vec::new(), Vec::new());
         for (number, name, successor) in adds {
             let Some(add) = self.read_one(number)? else { continue };
-            let later = match successor {
+            let is_repeated = match successor {
                 Some(Successor::Kept(later)) => match self.read_one(later)? {
                     None if self.state().table.is_unreadable(later) => continue,
-                    read => read.map(|later| later.digest()),
+                    read => read.is_some_and(|later| Content::of(&later) == Content::of(&add)),
                 },
-                Some(Successor::Forgotten(digest)) => Some(digest),
-                None => None,
+                Some(Successor::Forgotten(digest)) => digest == add.digest(),
+                None => false,
             };
-            if later == Some(add.digest()) {
+            if is_repeated {
                 self.state().table.note_repeated(number);
                 continue;
             }
@@ -153,7 +172,7 @@ impl Region {
 
     /// As many of the first of these writes as the disk or an earlier request can give.
     fn read_to_send(&self, numbers: &[u64]) -> Result<Vec<Original>> {
-        let sent = |number| self.state().in_flight.0.get(number).cloned();
+        let sent = |number| self.state().in_flight.writes.get(number).cloned();
         let read = numbers.iter().zip(self.read(numbers)?);
         Ok(read.map_while(|(number, original)| original.or_else(|| sent(number))).collect())
     }
@@ -182,6 +201,13 @@ impl Region {
             && state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
+        if is_known && state.in_flight.logged_before.is_none() {
+            state.in_flight.logged_before = Some(confirmed);
+            self.context.upkeep_is_due.notify_one();
+        }
+        if confirmed < batch.confirmed() && self.revive_unconfirmed(&mut state) {
+            self.publish(&mut state);
+        }
         drop(state);
         reply.refused.map_or(Ok(()), |refusal| self.step_over(refusal))?;
         // The writes stop being pending with this. If it fails, the cloud can be asked again.

@@ -35,6 +35,12 @@ pub struct Content<'a> {
     pub vector: &'a [f32],
 }
 
+impl Content<'_> {
+    pub(super) fn of(add: &crate::log::Original) -> Content<'_> {
+        Content { payload: &add.payload, vector: &add.vector }
+    }
+}
+
 impl PartialEq for Content<'_> {
     fn eq(&self, other: &Self) -> bool {
         let [bits, others] = [self.vector, other.vector].map(bytemuck::cast_slice::<f32, u32>);

@@ -54,6 +54,10 @@ struct Run {
     /// Receipts had covered the writes up to this one before the event `first_missed`.
     covered: u64,
     first_missed: usize,
+    /// The last write when they went missing. Later ones were made in ignorance of their keys.
+    last_seen: u64,
+    /// Whether they can be read, and wait for word of what has happened since.
+    is_held: bool,
     noted: Noted,
 }
 
@@ -66,6 +70,8 @@ enum Evidence {
     Room,
     /// The same, but nothing suggests that the room has any.
     EmptyRoom,
+    /// The same, but its file won't open, so nothing tells either way.
+    UnknownRoom,
     /// An older release forgot them before their time.
     WrittenOff,
     /// An older release forgot them, and their time is over. They are sought once, since only their
@@ -90,7 +96,7 @@ impl Run {
     }
 
     fn is_room(&self) -> bool {
-        matches!(self.evidence, Evidence::Room | Evidence::EmptyRoom)
+        matches!(self.evidence, Evidence::Room | Evidence::EmptyRoom | Evidence::UnknownRoom)
     }
 
     /// How many writes it has at least.
@@ -98,13 +104,18 @@ impl Run {
         match self.evidence {
             Evidence::Room if WriteTable::is_unseen_end(&self.numbers) => 1,
             Evidence::Ledger | Evidence::Room => self.numbers.end - self.numbers.start,
-            Evidence::EmptyRoom | Evidence::WrittenOff | Evidence::Expired => 0,
+            Evidence::EmptyRoom
+            | Evidence::UnknownRoom
+            | Evidence::WrittenOff
+            | Evidence::Expired => 0,
         }
     }
 
     /// Whether it has captures that searches should cover, and the disk may yet give.
     fn is_lacked(&self) -> bool {
-        self.count() > 0 && self.is_searched() && self.noted.fault == Fault::Unreadable
+        (self.count() > 0 || self.evidence == Evidence::UnknownRoom)
+            && self.is_searched()
+            && self.noted.fault == Fault::Unreadable
     }
 
     fn is_searched(&self) -> bool {
@@ -172,7 +183,13 @@ impl WriteTable {
                     |(newest, bytes)| newest.size > bytes + contents.late_delete_bytes,
                 );
             let has_unseen = is_longer || newest.is_some_and(|(_, first)| first > written);
-            let evidence = if has_unseen { Evidence::Room } else { Evidence::EmptyRoom };
+            let has_size =
+                newest == present && contents.segments.last().is_some_and(|it| it.size > 0);
+            let evidence = match (has_unseen, has_size) {
+                (true, _) => Evidence::Room,
+                (false, true) => Evidence::EmptyRoom,
+                (false, false) => Evidence::UnknownRoom,
+            };
             let numbers = self.last + 1..self.last + 1 + UNSEEN_WRITES;
             expected.push((numbers, WriteState::Live, evidence));
             self.last += UNSEEN_WRITES;
@@ -186,7 +203,7 @@ impl WriteTable {
             let unconfirmed = ledger.confirmed + 1;
             let unsure = match evidence {
                 Evidence::Ledger | Evidence::Expired => unconfirmed,
-                Evidence::Room | Evidence::EmptyRoom => 0,
+                Evidence::Room | Evidence::EmptyRoom | Evidence::UnknownRoom => 0,
                 Evidence::WrittenOff => unconfirmed.min(ledger.confirmed_before_damage() + 1),
             };
             for numbers in [
@@ -219,6 +236,8 @@ impl WriteTable {
                         is_passed: is_behind && (!is_confirmed || evidence == Evidence::Expired),
                         covered,
                         first_missed,
+                        last_seen: self.last,
+                        is_held: false,
                         noted,
                     });
                 }
@@ -259,6 +278,21 @@ impl WriteTable {
     /// Whether any of these writes is absent.
     pub fn has_absent(&self, numbers: &Range<u64>) -> bool {
         self.ledger.absence.runs.iter().any(|run| run.overlaps(numbers))
+    }
+
+    /// Whether the cloud may lack any absent write.
+    pub(super) fn has_unconfirmed_absent(&self) -> bool {
+        let confirmed = self.ledger.confirmed;
+        self.ledger
+            .absence
+            .runs
+            .iter()
+            .any(|run| !run.is_confirmed || run.numbers.end > confirmed + 1)
+    }
+
+    /// Whether any of these absent writes can be read, and has yet to be taken back.
+    pub fn has_held(&self, numbers: &Range<u64>) -> bool {
+        self.ledger.absence.runs.iter().any(|run| run.is_held && run.overlaps(numbers))
     }
 
     /// The numbers of the absent writes to look for.
@@ -327,7 +361,22 @@ impl WriteTable {
         let returned = runs.iter().filter(|run| !lines_of(run).is_empty());
         let missed_since = returned.map(|run| run.noted.since_ms).min().unwrap_or(0);
         let (had, mut left) = (self.slots.len(), Vec::new());
-        for run in runs.drain(..) {
+        let is_read = |run: &Run| {
+            let mut holders = found.iter().filter(|found| run.overlaps(&found.span)).peekable();
+            holders.peek().is_some()
+                && holders.all(|it| it.segment.fault != Some(Fault::Unreadable))
+        };
+        let is_unknown =
+            |run: &&Run| run.count() > 0 && run.noted.fault == Fault::Unreadable && !is_read(run);
+        let last_unknown = runs.iter().rfind(is_unknown).map_or(0, |run| run.numbers.end - 1);
+        for mut run in runs.drain(..) {
+            // A later write that is absent in its turn may have replaced or deleted any of them.
+            run.is_held =
+                !lines_of(&run).is_empty() && (finds.lacks_events || last_unknown > run.last_seen);
+            if run.is_held {
+                left.push(run);
+                continue;
+            }
             let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
             let back = lines_of(&run)
                 .iter()
@@ -346,7 +395,7 @@ impl WriteTable {
                 let (mut slot, is_covered) = self.catch_up(line.into(), name, &run, &events);
                 if let Some((_, digest)) = later {
                     slot.state = WriteState::Deleted;
-                    self.ledger.replaced_adds.insert(slot.number);
+                    self.ledger.replaced.insert(slot.number);
                     let successor = digest.map(|it| (slot.number, Successor::Forgotten(it)));
                     self.ledger.successors.extend(successor);
                 }
@@ -410,12 +459,13 @@ impl WriteTable {
                 if !is_unread && (!faults.is_empty() || is_hole) {
                     rest.noted.fault = Fault::Destroyed;
                 }
-                if run.evidence == Evidence::Room && was_sought && !is_unread {
+                if run.is_room() && run.evidence != Evidence::EmptyRoom && was_sought && !is_unread
+                {
                     (rest.evidence, self.ledger_changed) = (Evidence::EmptyRoom, true);
                 }
                 let is_disproved = match run.evidence {
                     Evidence::Ledger => false,
-                    Evidence::Room | Evidence::EmptyRoom if has_returned => true,
+                    _ if run.is_room() && has_returned => true,
                     _ => !self.is_awaited(&Noted { fault: Fault::Unreadable, ..rest.noted }),
                 };
                 left.extend((is_unread || !was_sought || !is_disproved).then_some(rest));
@@ -581,7 +631,7 @@ impl WriteTable {
         let earlier = self.within(0..last.map_or(0, |run| run.numbers.end)).iter();
         let is_last_word = |slot: &&Slot| {
             slot.state == WriteState::Deleted
-                && !self.ledger.replaced_adds.contains(&slot.number)
+                && !self.ledger.replaced.contains(&slot.number)
                 && self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
         };
         earlier.filter(is_last_word).map(|slot| slot.number).collect()

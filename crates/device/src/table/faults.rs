@@ -112,9 +112,12 @@ impl WriteTable {
     /// Whether uploads have gone past this write, which the cloud may lack. The feed is owed every
     /// add, but a delete only matters as the last write to its key.
     pub fn is_owed(&self, slot: &Slot) -> bool {
+        let is_last = || {
+            self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
+                && !self.ledger.replaced.contains(&slot.number)
+        };
         self.ledger.skipped.get(&slot.number).is_some_and(Skip::may_be_owed)
-            && (slot.has_ended()
-                || self.newest(slot.key).is_some_and(|it| it.number == slot.number))
+            && (slot.has_ended() || is_last())
     }
 
     /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It

@@ -44,7 +44,12 @@ impl WriteTable {
         !self.fence.stands()
             && (self.fence.is_wanted
                 || self.in_doubt().next().is_some()
-                || self.has_absent(&(self.ledger.confirmed + 1..u64::MAX)))
+                || self.has_unconfirmed_absent())
+    }
+
+    /// Whether the last reply has shown that the cloud takes overtaken adds.
+    pub fn may_send_overtaken(&self) -> bool {
+        self.fence.support == Support::Present
     }
 
     /// Whether an upload may step over a write. If not, the next request for the marks sees to that.

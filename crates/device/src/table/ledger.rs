@@ -8,7 +8,7 @@ use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::absent::Absence;
-use super::expiry::RetentionClock;
+use super::expiry::{RetentionClock, Sighting};
 use super::faults::Noted;
 use super::written_off::Unanswered;
 use super::{Successor, WriteState, WriteTable};
@@ -70,15 +70,20 @@ pub struct Ledger {
     /// The last manifest that was to be installed with its receipts. It outlives the replica.
     #[serde(deserialize_with = "appended")]
     pub installed: Option<Held>,
-    /// The unsent adds whose keys have a later add or a forgotten write. The log shows that only while
+    /// The unsent writes whose keys have a later add or a forgotten write. The log shows that only while
     /// it has the other.
     #[serde(deserialize_with = "appended")]
-    pub(super) replaced_adds: BTreeSet<u64>,
+    pub(super) replaced: BTreeSet<u64>,
     #[serde(deserialize_with = "appended")]
     pub(super) successors: BTreeMap<u64, Successor>,
     /// The adds that have been logged again, and so are older than their numbers say.
     #[serde(deserialize_with = "appended")]
     pub(super) out_of_turn: BTreeSet<u64>,
+    #[serde(deserialize_with = "appended")]
+    pub(super) sighting: Option<Sighting>,
+    /// The `keep_captures` that last evicted a capture, unless the region has been left since.
+    #[serde(deserialize_with = "appended")]
+    pub evicted_under: Option<u64>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -222,7 +227,7 @@ impl WriteTable {
         if std::mem::take(&mut self.states_changed) {
             self.ledger.states.clear();
         }
-        self.note_replaced_adds();
+        self.note_replaced();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

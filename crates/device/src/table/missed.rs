@@ -76,12 +76,15 @@ impl Missed {
 pub struct Finds {
     pub segments: Vec<Found>,
     pub events: Events,
+    /// Whether the list couldn't be read.
+    pub lacks_events: bool,
 }
 
 impl Finds {
     pub fn new(segments: Vec<Found>) -> Finds {
-        let keys = segments.iter().flat_map(|found| &found.lines).map(|line| line.key).collect();
-        Finds { segments, events: Events { keys, ..Events::default() } }
+        let keys = segments.iter().flat_map(|found| &found.lines).map(|line| line.key);
+        let keys = keys.chain([Receipt::whole_region()]).collect();
+        Finds { segments, events: Events { keys, ..Events::default() }, lacks_events: false }
     }
 }
 
@@ -131,7 +134,7 @@ impl Events {
     }
 
     pub(super) fn is_touched(&self, key: Key, since: usize) -> bool {
-        self.last_touched.get(&key).is_some_and(|&at| at >= since)
+        [key, Receipt::whole_region()].iter().any(|it| self.last_touched.get(it) >= Some(&since))
     }
 
     /// The first forgotten write to a key after `number`, and its digest.

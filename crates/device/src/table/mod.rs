@@ -185,7 +185,7 @@ impl WriteTable {
                     self.ledger
                         .successors
                         .extend((!earlier.has_ended()).then_some((number, later)));
-                    self.ledger.replaced_adds.insert(number);
+                    self.ledger.replaced.insert(number);
                 }
                 self.set_state(before as usize, WriteState::Deleted);
             }
@@ -328,7 +328,7 @@ impl WriteTable {
     /// Whether a record under this device's name, whose key has no write here, may be a capture that
     /// the region shares. If not, it is one that was promoted before its write was forgotten.
     pub fn may_lack_originals(&self) -> bool {
-        self.ledger.lacks_shared || !self.has_forgotten_some()
+        self.ledger.lacks_shared || !self.has_forgotten_some() || self.has_absent(&(0..u64::MAX))
     }
 
     /// Whether a local write takes precedence over the region's record with this key.

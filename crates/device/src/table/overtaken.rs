@@ -45,6 +45,12 @@ impl WriteTable {
         })
     }
 
+    /// How many of them wait for the cloud to be upgraded.
+    pub fn waiting_for_upgrade(&self) -> u64 {
+        let is_waiting = |it: &&Slot| it.has_ended() && self.is_ready(it) && !self.is_last_add(it);
+        self.owed().filter(|_| self.fence.is_unsupported()).filter(is_waiting).count() as u64
+    }
+
     /// Whether this add can be logged again with its delete, for a cloud that takes no overtaken adds.
     pub(super) fn is_last_add(&self, slot: &Slot) -> bool {
         self.newest(slot.key).is_some_and(|newest| newest.state == WriteState::Delete)
@@ -53,14 +59,16 @@ impl WriteTable {
     }
 
     fn is_replaced(&self, add: &Slot) -> bool {
-        self.ledger.replaced_adds.contains(&add.number)
+        self.ledger.replaced.contains(&add.number)
             || self.replaced_deletes.get(&add.key).is_some_and(|&delete| delete > add.number)
     }
 
-    pub(super) fn note_replaced_adds(&mut self) {
+    pub(super) fn note_replaced(&mut self) {
         let replaced = self.owed().filter(|it| it.has_ended() && self.is_replaced(it));
         let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
-        self.ledger.replaced_adds.extend(replaced);
+        let (ledger, deletes) = (&mut self.ledger, self.replaced_deletes.values());
+        let is_unsent = |it: &&u64| **it > ledger.confirmed || ledger.skipped.contains_key(it);
+        ledger.replaced.extend(deletes.filter(is_unsent).copied().chain(replaced));
     }
 
     pub fn successor(&self, number: u64) -> Option<Successor> {

@@ -2,7 +2,7 @@
 
 use cellsync_protocol::{Position, Receipt};
 
-use super::{WriteState, WriteTable};
+use super::{Slot, WriteState, WriteTable};
 
 impl WriteTable {
     /// Whether the cloud may have anything to say about these writes.
@@ -11,7 +11,7 @@ impl WriteTable {
     }
 
     /// Applies the staged receipts, now that their version is installed. Returns the captures that
-    /// are live again, because what ended them belongs to a lost history.
+    /// are live again, because what ended or evicted them may belong to a lost history.
     pub fn apply_staged(&mut self) -> Vec<u64> {
         let Some(staged) = self.edit_ledger().staged.take() else { return Vec::new() };
         self.miss_receipts(&staged.receipts, staged.restart);
@@ -20,13 +20,25 @@ impl WriteTable {
             (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
             self.unconfirm_overtaken();
             revived.extend((0..self.slots.len()).filter(|&position| {
-                matches!(self.slots[position].state, WriteState::Shared | WriteState::EndedByCloud)
+                let slot = &self.slots[position];
+                matches!(slot.state, WriteState::Shared | WriteState::EndedByCloud)
+                    || (slot.state == WriteState::Evicted && self.is_sendable(slot))
             }));
             revived.iter().for_each(|&position| self.set_state(position, WriteState::Live));
         }
         for receipt in staged.receipts {
             match receipt {
                 Receipt::Logged { upto, shared } => self.cover(upto, shared),
+                Receipt::Touched(key) if key == Receipt::whole_region() => {
+                    for position in self.positions(0..self.ledger.covered + 1) {
+                        let slot = &self.slots[position];
+                        if !matches!(slot.state, WriteState::Delete | WriteState::Deleted)
+                            && !self.is_withheld(slot)
+                        {
+                            self.set_state(position, WriteState::EndedByCloud);
+                        }
+                    }
+                }
                 Receipt::Touched(key) => {
                     let Some(position) = self.newest_position(key) else { continue };
                     let slot = &self.slots[position];
@@ -40,6 +52,31 @@ impl WriteTable {
         self.ledger.receipts_through = self.ledger.receipts_through.max(staged.through);
         let slots = revived.into_iter().map(|position| &self.slots[position]);
         slots.filter(|slot| slot.state == WriteState::Live).map(|slot| slot.number).collect()
+    }
+
+    /// Makes the captures live again that went with the region, and that the cloud has turned out to lack.
+    pub fn revive_unconfirmed(&mut self) -> Vec<u64> {
+        let is_let_go = |slot: &&Slot| {
+            self.ledger.has_left && matches!(slot.state, WriteState::Evicted | WriteState::Shared)
+        };
+        let unconfirmed = self.sendable_after(self.ledger.confirmed).filter(is_let_go);
+        self.revive(unconfirmed.map(|slot| slot.number).collect())
+    }
+
+    /// The same for those that a lower limit than `keep` has evicted, as a backup's may have.
+    pub fn revive_below(&mut self, keep: u64) -> Vec<u64> {
+        if self.ledger.evicted_under.take_if(|limit| *limit < keep).is_none() {
+            return Vec::new();
+        }
+        let evicted = self.sendable_after(0).filter(|slot| slot.state == WriteState::Evicted);
+        self.revive(evicted.map(|slot| slot.number).collect())
+    }
+
+    fn revive(&mut self, numbers: Vec<u64>) -> Vec<u64> {
+        for position in Vec::from_iter(numbers.iter().filter_map(|&number| self.position(number))) {
+            self.set_state(position, WriteState::Live);
+        }
+        numbers
     }
 
     fn cover(&mut self, upto: Position, shared: bool) {
@@ -89,6 +126,12 @@ impl WriteTable {
         self.live_upto(held).count as usize - skipped.count()
     }
 
+    /// How many stay under a limit of `keep`. One that was logged again mustn't displace a newer one.
+    pub fn limit(&self, keep: u64) -> u64 {
+        let late = self.ledger.out_of_turn.iter().filter(|&&it| keep > 0 && self.is_live(it));
+        keep.saturating_add(late.count() as u64)
+    }
+
     /// Keeps only the newest `keep` live captures among those up to `held`.
     pub fn evict(&mut self, held: u64, keep: u64) {
         let held = held.min(self.ledger.confirmed);
@@ -98,9 +141,7 @@ impl WriteTable {
         if self.live() as u64 + u64::from(self.lacks_captures()) <= keep {
             return;
         }
-        // A capture that was logged again mustn't displace one that was added after it.
-        let late = self.ledger.out_of_turn.iter().filter(|&&it| keep > 0 && self.is_live(it));
-        let keep = keep.saturating_add(late.count() as u64);
+        let keep = self.limit(keep);
         let Some(mut excess) = (self.evictable(held) as u64).checked_sub(keep) else { return };
         for position in 0..self.slots.len() {
             let slot = &self.slots[position];

@@ -8,7 +8,7 @@ use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 use super::{Skip, Slot, WriteState, WriteTable};
 
 impl WriteTable {
-    fn is_sendable(&self, slot: &Slot) -> bool {
+    pub(super) fn is_sendable(&self, slot: &Slot) -> bool {
         !self.ledger.skipped.contains_key(&slot.number)
     }
 

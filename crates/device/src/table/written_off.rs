@@ -14,6 +14,8 @@ use super::{Ledger, Skip, Slot, WriteState, WriteTable};
 pub enum Unanswered {
     /// It was dropped before its time, and is pending.
     Send,
+    /// The same, but it seems to have arrived, or has been deleted. It waits for an answer.
+    Withhold,
     /// It may just have expired.
     SendIfAboveMark,
     /// A write that has left the log may have deleted it.
@@ -33,23 +35,20 @@ impl Ledger {
 }
 
 impl WriteTable {
-    /// Has those asked about that the cloud may lack. `has_record` says what the region has.
+    /// Has them asked about. `has_record` says what the region has.
     pub fn settle_written_off(&mut self, has_record: impl Fn(Key) -> bool) {
         let mut numbers = std::mem::take(&mut self.written_off);
         numbers.sort_unstable();
-        // Uploads go in order, so one that has arrived speaks for those dropped with it before.
+        // Uploads go in order, so one that seems to have arrived speaks for those dropped with it before.
         for run in numbers.chunk_by(|a, b| a + 1 == *b) {
             let slots = Vec::from_iter(run.iter().filter_map(|&it| self.slot(it).copied()));
             let is_shown = |slot: &Slot| slot.state == WriteState::Evicted && has_record(slot.key);
             let arrived = slots.iter().rposition(is_shown).map_or(0, |last| last + 1);
             for (position, slot) in slots.iter().enumerate() {
-                let skipped = &mut self.edit_ledger().skipped;
                 // A full disk has had deleted captures forgotten early, and rightly.
-                if position < arrived || slot.state == WriteState::Deleted {
-                    skipped.remove(&slot.number);
-                } else {
-                    skipped.insert(slot.number, Skip::WrittenOff(Unanswered::Send));
-                }
+                let may_be_there = position < arrived || slot.state == WriteState::Deleted;
+                let unanswered = if may_be_there { Unanswered::Withhold } else { Unanswered::Send };
+                self.edit_ledger().skipped.insert(slot.number, Skip::WrittenOff(unanswered));
             }
         }
     }
@@ -70,19 +69,26 @@ impl WriteTable {
     pub fn take_answers(&mut self, adds: &[Position], answers: &[u64]) {
         let mut has_settled = false;
         for (&add, &answer) in adds.iter().zip(answers) {
-            let Some(&Slot { number, state, .. }) = self.named(add) else { continue };
+            let Some(&Slot { number, .. }) = self.named(add) else { continue };
             let Some(&Skip::WrittenOff(unanswered)) = self.ledger.skipped.get(&number) else {
                 continue;
             };
             let is_lacked = match (answer, unanswered) {
                 (Inquiry::KNOWN, _) => false,
-                (Inquiry::UNKNOWN, _) | (_, Unanswered::Send) => true,
+                (Inquiry::UNKNOWN, _)
+                | (_, Unanswered::Send)
+                | (Inquiry::TOUCHED, Unanswered::Withhold) => true,
+                // The log may have had it. As a record it might undo a delete, so only the feed gets it.
+                (Inquiry::TOUCHED, _) => {
+                    self.ledger.replaced.insert(number);
+                    self.set_state(self.position_after(number) - 1, WriteState::Deleted);
+                    true
+                }
                 (mark, Unanswered::SendIfAboveMark) if mark < add.seq => true,
                 _ => continue,
             };
             let skipped = &mut self.edit_ledger().skipped;
-            // A receipt that has ended it shows that it had arrived.
-            match is_lacked && state != WriteState::EndedByCloud {
+            match is_lacked {
                 true => skipped.insert(number, Skip::Damaged),
                 false => skipped.remove(&number),
             };

@@ -5,6 +5,7 @@ mod clocks;
 mod confirmed;
 mod counts;
 mod keys;
+mod left;
 mod outages;
 mod reused;
 mod room;

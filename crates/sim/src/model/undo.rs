@@ -27,6 +27,8 @@ impl Model {
     pub fn cleared(&mut self, batch: Batch) {
         self.confirm(batch);
         self.cleared_feed.clone_from(&self.feed);
+        // Its held captures go with it, also from a tablet that never left it.
+        self.outcomes.iter_mut().filter(|it| it.is_sent()).for_each(|it| it.release());
     }
 
     /// Records that the back office is about to roll back to `version`, unless what that leads to

@@ -16,25 +16,29 @@ pub(super) async fn answer(
     Inquiry { head, adds }: Inquiry,
     marks: &mut [u64],
 ) -> Result<()> {
-    let name = |(stream, (seq, key)): (_, (u64, String))| {
-        (Position { stream, seq }, capture_id(device, &key))
+    let name = |(stream, (seq, key, hash)): (_, (u64, String, u64))| {
+        ((Position { stream, seq }, capture_id(device, &key)), hash)
     };
-    let adds = Vec::from_iter(head.streams.into_iter().zip(adds).map(name));
+    let (adds, hashes): (Vec<_>, Vec<_>) = head.streams.into_iter().zip(adds).map(name).unzip();
     let (head, _) = served.catch_up().await?;
     let Some(logged) = served.replay.find_writes(device, &adds, head.slot).await? else {
         return Ok(());
     };
     let touched = touched(served, device, head.state.version).await?;
-    for ((write, id), mark) in adds.iter().zip(marks) {
-        let has_trace = logged.contains(write)
-            || touched.contains(&Key::of(id))
-            || served.publication.record(id).await?.is_some();
-        if has_trace && *mark >= write.seq {
+    for (((write, id), hash), mark) in adds.iter().zip(hashes).zip(marks) {
+        if logged.contains(write) {
             *mark = Inquiry::KNOWN;
-        } else if !has_trace && head.state.deleted_slot == 0 {
-            // A record that has gone with its region mustn't come back.
-            *mark = Inquiry::UNKNOWN;
+            continue;
         }
+        *mark = match served.publication.record(id).await? {
+            Some(record) if *mark >= write.seq && Inquiry::hash(&record.vector) == hash => {
+                Inquiry::KNOWN
+            }
+            None if !touched.contains(&Key::of(id)) && head.state.deleted_slot == 0 => {
+                Inquiry::UNKNOWN
+            }
+            _ => Inquiry::TOUCHED,
+        };
     }
     Ok(())
 }

@@ -272,3 +272,23 @@ async fn a_deleted_capture_that_is_unreadable_for_longer_than_its_delete_is_kept
         assert_eq!(tablet.found(), set((0..50).chain(101..140)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_delete_is_no_damage_though_its_segment_is_out_of_reach_at_the_next_open() {
+    for outage in OUTAGES {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..102);
+        tablet.engine.flush().unwrap();
+        let (segment, size) = files(&tablet.disk, "log").remove(0);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let tablet = tablet.restart(|disk, _| {
+            disk.open(&segment).unwrap().set_size(size + 5).unwrap();
+            outage.begin(disk, &segment);
+        });
+        tablet.add([102]);
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        assert_eq!(tablet.sync().await.damage, [""; 0], "{outage:?}");
+        assert_eq!(tablet.found(), set((0..50).chain([101, 102])));
+    }
+}

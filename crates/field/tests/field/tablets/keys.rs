@@ -4,7 +4,7 @@ use cellsync::{Capture, ErrorKind, Search};
 use cellsync_host::MemoryDisk;
 use serde_json::{Value, json};
 
-use super::unreadable::{OUTAGES, files, sync_past};
+use super::unreadable::{OUTAGES, Outage, files, sync_past};
 use super::{reassign, rest};
 use crate::site::*;
 
@@ -218,4 +218,37 @@ async fn a_large_add_over_promoted_captures_leaves_no_search_without_them() {
             assert_eq!((found.hits.len(), found.complete), (350, true));
         }
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_captures_go_with_their_region_though_the_tablet_never_leaves_it() {
+    for is_absent in [false, true] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..102);
+        tablet.sync().await;
+        let feed = site.call("GET", "regions/r/captures", Value::Null).await;
+        site.call("POST", "regions/r/captures/ack", json!({"cursor": feed["next"]})).await;
+        site.call("DELETE", "devices/t", Value::Null).await;
+        site.call("DELETE", "regions/r", Value::Null).await;
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        let (token, (segment, _)) =
+            (site.token("t", &["r"]).await, files(&tablet.disk, "log").remove(0));
+        let tablet = tablet.restart(|disk, options| {
+            options.token = Some(token);
+            if is_absent {
+                Outage::Away.begin(disk, &segment);
+            }
+        });
+        sync_past(&tablet).await;
+        if is_absent {
+            Outage::Away.end(&tablet.disk, &segment);
+            tablet.sync().await;
+        }
+        assert_eq!(tablet.found(), set([]));
+        tablet.add([100]);
+        tablet.try_add("101", 102).unwrap();
+        tablet.sync().await;
+        assert_eq!((tablet.found(), site.feed("r").await), (set([100, 102]), vec![100, 102]));
+    }
 }

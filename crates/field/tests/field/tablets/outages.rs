@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::http::Request;
+use bytes::Bytes;
 use cellsync::List;
 use cellsync_host::Disk;
 use parking_lot::Mutex;
@@ -105,12 +107,8 @@ async fn writes_that_uploads_have_passed_stay_pending_through_an_open_and_a_wipe
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
 }
 
-/// An upload is held up on its way, its writes become unreadable, and then it reaches the cloud.
-async fn feed_after_a_late_upload(restarts: bool, outage: Outage, at: usize) -> Vec<u64> {
-    let site = Site::new("hold").await;
-    let mut tablet = site.tablet().await;
-    tablet.add(100..140);
-    tablet.finish_upkeep();
+/// Cuts every upload with writes from now on, and returns the first.
+async fn hold_up_upload(tablet: &Tablet) -> Request<Bytes> {
     let late = Arc::new(Mutex::new(None));
     let held = late.clone();
     tablet.link.intercept(move |request| {
@@ -121,6 +119,22 @@ async fn feed_after_a_late_upload(restarts: bool, outage: Outage, at: usize) -> 
         Delivery::RequestCut(0)
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
+    late.lock().take().unwrap()
+}
+
+async fn deliver(tablet: &Tablet, request: Request<Bytes>) {
+    let node = tablet.link.node.lock().clone();
+    let Ok(reply) = node.oneshot(request.map(axum::body::Body::from)).await;
+    axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+}
+
+/// An upload is held up on its way, its writes become unreadable, and then it reaches the cloud.
+async fn feed_after_a_late_upload(restarts: bool, outage: Outage, at: usize) -> Vec<u64> {
+    let site = Site::new("hold").await;
+    let mut tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    let late = hold_up_upload(&tablet).await;
     let (segment, _) = files(&tablet.disk, "log").swap_remove(at);
     outage.begin(&tablet.disk, &segment);
     if restarts {
@@ -128,9 +142,7 @@ async fn feed_after_a_late_upload(restarts: bool, outage: Outage, at: usize) -> 
     }
     tablet.try_sync(10 * MINUTE).await.unwrap_err();
 
-    let (node, request) = (tablet.link.node.lock().clone(), late.lock().take().unwrap());
-    let Ok(reply) = node.oneshot(request.map(axum::body::Body::from)).await;
-    axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+    deliver(&tablet, late).await;
     assert!(restarts || site.feed("r").await.contains(&100));
     tablet.link.intercept(|_| Delivery::Passes);
     outage.end(&tablet.disk, &segment);
@@ -316,4 +328,70 @@ async fn an_unreadable_held_capture_is_no_longer_missed_once_enough_newer_ones_a
         tablet.add(140..180);
         assert!(sync_past(&tablet).await.complete);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_upload_replaces_no_later_capture_though_the_only_segment_was_missing() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let late = hold_up_upload(&tablet).await;
+    tablet.link.heal();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.try_add("100", 101).unwrap();
+    sync_past(&tablet).await;
+    deliver(&tablet, late).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    assert_eq!((tablet.found(), site.feed("r").await), (set((0..50).chain([101])), vec![101, 100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_are_incomplete_while_the_newest_segment_is_missing() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    tablet.add(101..103);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    assert!(!sync_past(&tablet).await.complete);
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_sync_succeeds_while_a_full_disk_keeps_readable_captures_from_being_sent() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.disk.set_capacity(Some(0));
+    assert!(matches!(tablet.try_sync(MINUTE).await, Err(cellsync::Error::DiskFull)));
+    tablet.disk.set_capacity(None);
+    tablet.sync().await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "intact captures are never sent")]
+async fn a_disk_from_before_uploads_stepped_over_a_capture_still_sends_it() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    assert_eq!(
+        sorted_feed(&site).await,
+        Vec::from_iter(100..140),
+        "intact captures are never sent"
+    );
 }

@@ -207,9 +207,74 @@ async fn an_overtaken_add_stays_pending_until_the_cloud_is_upgraded() {
     assert_eq!(sync_past(&tablet).await.pending, 1);
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(101..141));
 
+    let tablet = tablet.restart(|_, _| {});
+    assert!(tablet.try_sync(MINUTE).await.unwrap_err().to_string().contains("format 3"));
+
     tablet.link.heal();
-    tablet.add([141]);
     tablet.sync().await;
-    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..142));
-    assert_eq!(tablet.found(), set((0..50).chain(102..142)));
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
+    assert_eq!(tablet.found(), set((0..50).chain(102..141)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_comes_back_undoes_no_later_one_that_is_absent_in_its_turn() {
+    let swap = |disk: &MemoryDisk, from: &[PathBuf], to: &[PathBuf]| {
+        to.iter().for_each(|it| disk.rename(&it.with_added_extension("away"), it).unwrap());
+        from.iter().for_each(|it| disk.rename(it, &it.with_added_extension("away")).unwrap());
+    };
+    let log = |tablet: &Tablet| {
+        tablet.engine.flush().unwrap();
+        let all = ["log", "del", "sum"].into_iter().flat_map(|it| files(&tablet.disk, it));
+        Vec::from_iter(all.map(|(path, _)| path))
+    };
+    for (is_deleted_first, is_added) in [(false, true), (false, false), (true, true)] {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        if is_deleted_first {
+            tablet.sync().await;
+            tablet.engine.delete(&["t/100"]).unwrap();
+        }
+        let first = log(&tablet);
+        let tablet = tablet.restart(|disk, _| swap(disk, &first, &[]));
+        tablet.engine.delete(&["t/100"][usize::from(is_deleted_first)..]).unwrap();
+        if is_added {
+            tablet.try_add("100", 101).unwrap();
+        }
+        sync_past(&tablet).await;
+        let second = log(&tablet);
+        let tablet = tablet.restart(|disk, _| swap(disk, &second, &first));
+        sync_past(&tablet).await;
+        tablet.finish_upkeep();
+        assert!(!tablet.found().contains(&100));
+
+        let tablet = tablet.restart(|disk, _| swap(disk, &[], &second));
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(is_added.then_some(101))));
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..=100 + u64::from(is_added)));
+    }
+}
+
+/// The feed after an add has been uploaded, and is retried while it is absent.
+async fn feed_after_a_retry(mode: &str) -> Vec<u64> {
+    let site = Site::new(mode).await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.add([100]);
+    sync_past(&tablet).await;
+    site.feed("r").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_add_that_is_retried_while_it_is_absent_arrives_once() {
+    assert_eq!(feed_after_a_retry("share").await, [100]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn a_held_add_that_is_retried_while_it_is_absent_arrives_once() {
+    assert_eq!(feed_after_a_retry("hold").await, [100], "it arrives twice");
 }

@@ -1,0 +1,78 @@
+//! Captures that a tablet has let go, and regions that it has left.
+
+use serde_json::{Value, json};
+
+use super::reassign;
+use crate::site::*;
+
+/// A tablet of `r` with the capture 100, and a region `s`.
+async fn two_regions() -> (Site, Tablet) {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.insert("s", [60]).await;
+    (site, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_does_not_make_a_deleted_region_exist_again() {
+    for has_default in [false, true] {
+        let (site, tablet) = two_regions().await;
+        reassign(&site, &tablet, "s").await;
+        site.call("DELETE", "regions/r", Value::Null).await;
+        if has_default {
+            site.call("PUT", "collection", json!({"captures": "share"})).await;
+        }
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.sync().await;
+        site.call("PUT", "collection", json!({"captures": "hold"})).await;
+        site.insert("r", [70]).await;
+        assert_eq!(site.call("GET", "regions/r", Value::Null).await["captures"], "hold");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_are_searched_through_a_backups_earlier_assignment_and_after_it() {
+    for (captures, has_lost_store) in
+        [("hold", true), ("hold", false), ("share", true), ("share", false)]
+    {
+        let (mut site, tablet) = two_regions().await;
+        site.call("PUT", "regions/s", json!({"captures": captures})).await;
+        let backup = site.store.fork();
+        reassign(&site, &tablet, "s").await;
+        tablet.add(200..220);
+        tablet.sync().await;
+        let lost = site.store.clone();
+        site.go_back_to(backup).await;
+        _ = tablet.try_sync(MINUTE).await;
+        assert!(tablet.found().is_superset(&set(200..220)), "{captures}");
+
+        if has_lost_store {
+            site.restore_after(lost).await;
+        } else {
+            site.call("POST", "restore", json!({"accept_loss": true})).await;
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        }
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set([60].into_iter().chain(200..220)), "{captures}");
+        assert_eq!(site.feed("s").await, Vec::from_iter(200..220));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_that_a_backups_lower_limit_evicts_come_back_with_the_restore() {
+    let mut site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..120);
+    tablet.sync().await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 5})).await;
+    let backup = site.store.fork();
+    site.call("PUT", "regions/r", json!({"keep_captures": 50})).await;
+    let lost = site.store.clone();
+    site.go_back_to(backup).await;
+    tablet.sync().await;
+    site.restore_after(lost).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(100..120)));
+}

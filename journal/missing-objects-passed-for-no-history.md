@@ -10,6 +10,9 @@
 **Fix.** A region that the control log names must have a log. A lost log must not end before the backup's, which is known while no node has run on the copy. Parts that the snapshot still accepts can't have expired,
 so their absence is damage, and stops that region's publishing. `verify` and `restore` share one check that all of the unpublished log can be published.
 
-**Tests.** The last two in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
+A second tester found two more. A restore now checks that the backup's regions have logs too, and both commands check that no log ends before the slot that the audit has read in it.
+A missing last slot that the audit had not reached, and that nothing was published from, still leaves no trace.
+
+**Tests.** The last four in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
 
 **Cost.** A region whose first write failed for good is reported too, until any write or a new epoch reaches it. Logging before naming would avoid that, but not in stores of earlier releases.

@@ -8,11 +8,15 @@
 capture of each id on a page.
 
 That left every caller that passes no cursor as wrong as before. Python's `Cloud` then passed the cursor of the page that a loop was at. An independent tester of the clients
-showed that two threads mixed those pages up, and that state is gone. Its `captures` still ends a page before an id's second capture.
+showed that two threads mixed those pages up, so they are now kept for each thread. Its `captures` also ends a page before an id's second capture.
 
 The node now decides (`region/replaced.rs`). With no cursor, it takes an id's newest capture only if no earlier one can be meant: the newest has been handed out and is not acknowledged, and each earlier one
 is acknowledged, or is named again in the request. Acknowledgements alone were not enough, as a caller may acknowledge a page and promote from it later. So the feed notes how far it has been read.
 A feed that nobody has ever read leaves no doubt. A capture that arrives during the call is never taken.
+
+**The first form of that regressed.** It skipped every id in doubt, and Python's cursor was removed. A second tester showed that the released job then acknowledged a correction that it had chosen and never got. It also shared a rejected one
+when it was run again from an older cursor. Now only a capture that nobody has read is skipped, doubt gets 409, a page that goes back is noted, and Python passes its cursor again. In an earlier format, where old nodes note no reads,
+a capture counts as read.
 
 **What the cloud can't know.** A page with a chosen capture and its rejected successor leads to the very same request as the reverse. These were weighed on paper.
 
@@ -23,10 +27,10 @@ A feed that nobody has ever read leaves no doubt. A capture that arrives during 
 | Refuse such an id | The job stops at that page for good, and so does the app guide's way to correct a promoted capture. |
 | End the feed's pages before a repeat, and skip an id whose earlier capture is not acknowledged | It is exact for that job. But readers that share a feed by `skip` count on full pages, and a caller who never acknowledges could promote no correction. |
 
-So that case is skipped, which can be put right with a cursor. Counting a promoted capture as dealt with was rejected too: a job that is run again would share its rejected successor.
+So that case is refused, and such a job stops until it passes a cursor: `a_job_without_a_cursor_promotes_a_correction_whose_rejected_capture_is_on_its_page` is expected to fail. Counting a promoted capture as dealt with was rejected too: a job that is run again would share its rejected successor.
 A caller that acknowledges first, reads the successor, and only then promotes the old capture with no cursor sends the very requests of a job that chose the successor.
 
-**Tests.** The last eight in `node/promotions.rs`, of which `a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read` was seen to fail before. Python's
+**Tests.** The last nine in `node/promotions.rs`, of which `a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read` was seen to fail before. Python's
 `test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose`.
 
 **Cost.** A new optional field, which nodes of earlier releases refuse. A job that never acknowledges needs a cursor to promote a correction. A page of the feed takes up to five more small calls of the store,

@@ -16,7 +16,8 @@ format 3, where no node forgets, ends in a mark, and an unknown token with the m
 
 **That mark was not enough.** An independent tester of the operator's tools wiped a tablet in an upgraded store's first day, took a backup, and enrolled its replacement under the same name. That token had no mark, as the format was
 still 2, so after `restore --accept-loss` the replacement was wiped, with the only copies of 20 captures. A token now has the mark whenever no old node runs. Beside one it can't, as that would answer a repeat with the unmarked token.
-So `restore --accept-loss` of a backup in an earlier format also limits its wipes to known tokens. `a_backups_wipe_spares_the_tablet_that_has_got_its_name_since` tests both.
+So `restore --accept-loss` of a backup in an earlier format also limits wipes to known tokens, for good. At first it only
+stripped the backup's own wipes, and a second tester showed that repeating one erased the replacement after all. `a_backups_wipe_spares_the_tablet_that_has_got_its_name_since` tests both.
 
 **What remains.** An unmarked replacement that polls such a backup before `restore` has run is still wiped. After a restore without the lost store, a token that was issued after the backup can't be wiped.
 

@@ -4,6 +4,7 @@ import base64
 import os
 import stat
 import tempfile
+import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -36,6 +37,15 @@ class Capture(Original):
 
     time: datetime | None
     """When the cloud logged it. A 0.1.0 cloud doesn't say."""
+
+
+class _ThisThread(threading.local):
+    def __init__(self) -> None:
+        # The page that each of its loops over `Cloud.captures` is at.
+        self.open_pages: dict[tuple[Cloud, str, object], Page] = {}
+
+
+_this_thread = _ThisThread()
 
 
 class Promoted(NamedTuple):
@@ -193,7 +203,13 @@ class Cloud:
                 continue
             # Pages grow back slowly, or a feed full of corrections would be read many times over.
             after, size = str(page["next"]), min(limit, 2 * size)
-            yield Page([_capture(capture) for capture in page["captures"]], after)
+            opened = Page([_capture(capture) for capture in page["captures"]], after)
+            loop, open_pages = (self, region, object()), _this_thread.open_pages
+            open_pages[loop] = opened
+            try:
+                yield opened
+            finally:
+                del open_pages[loop]
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -201,10 +217,16 @@ class Cloud:
         """Make records of up to 10,000 held captures, except those that were deleted meanwhile.
 
         Given the `cursor` that the feed was read up to, it skips captures that came after it.
-        Without one, it skips a capture that has replaced another, unless that one is acknowledged
-        and this one has been read and is not.
+        For ids of the page that this thread's loop over `captures` is at, that is the page's end.
+        With no cursor, an id that may mean more than one capture raises `ConflictError`.
         """
-        ids = as_names(ids)
+        ids, open_pages = as_names(ids), _this_thread.open_pages.copy()
+        pages = [page for loop, page in open_pages.items() if loop[:2] == (self, region)]
+        ends = {page.next for page in pages if {one.id for one in page.captures}.issuperset(ids)}
+        if cursor is None and len(ends) == 1:
+            # Nodes of earlier releases refuse a cursor.
+            with suppress(InvalidError):
+                return self.promote(region, ids, cursor=ends.pop())
         bound = {} if cursor is None else {"cursor": cursor}
         answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])

@@ -6,6 +6,7 @@ import socket
 import socketserver
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -61,12 +62,16 @@ def test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose(
         for page in cloud.captures("north", limit=limit):
             if not read:
                 capture("late", False)
+            # Another thread's loop has no bearing on this one.
+            with ThreadPoolExecutor() as pool:
+                pool.submit(list, cloud.captures("north")).result()
             read += [capture.id for capture in page.captures]
             if faults := [capture.id for capture in page.captures if capture.payload]:
                 promoted += cloud.promote("north", faults).promoted
             cloud.ack("north", page.next)
     assert (promoted, len(read)) == (["t/raised", "t/stands"], 7)
-    assert cloud.promote("north", "t/late").skipped == ["t/late"]
+    with pytest.raises(cellsync.ConflictError, match="several captures"):
+        cloud.promote("north", "t/late")
     assert cloud.promote("north", "t/late", cursor=page.next).promoted == ["t/late"]
 
 

@@ -64,8 +64,8 @@ impl Ack {
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A capture that was deleted, or is a record already, is skipped. So is one \
-                        that has replaced another, unless --cursor shows that it was read."
+    after_help = "A capture that was deleted, or is a record already, is skipped. An id that has \
+                        had several captures may need --cursor."
 )]
 pub struct Promote {
     /// The region

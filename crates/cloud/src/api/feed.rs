@@ -58,7 +58,7 @@ pub struct Promote {
     #[serde(deserialize_with = "cellsync_server::counted")]
     pub ids: Vec<String>,
     /// How far the feed has been read. A later capture with one of the ids is skipped. Without
-    /// it, so is a capture that may have replaced the one that was read.
+    /// it, an id that may mean more than one capture is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
 }
@@ -71,7 +71,7 @@ pub struct Promoted {
     /// The ids that became records.
     pub promoted: Vec<String>,
     /// Those that are no live held capture: deleted, expired, unknown or a record already. Or
-    /// else another capture with the id may have been meant.
+    /// else it has a newer capture, which has not been read.
     pub skipped: Vec<String>,
 }
 

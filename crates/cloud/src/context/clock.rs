@@ -13,7 +13,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::Tuning;
 use crate::store::stored::appended;
+
+impl Tuning {
+    /// A mark is one interval old at most when the last node stops. The rest covers a restart.
+    pub(crate) fn longest_restart(&self) -> Duration {
+        2 * self.clock_interval
+    }
+}
 
 /// The store's time at some moment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,7 +81,11 @@ impl Moment {
 
 /// One node's copy of the store's time. It never goes back once it is set.
 #[derive(Debug)]
-pub(crate) struct StoreClock(Mutex<Reading>);
+pub(crate) struct StoreClock {
+    reading: Mutex<Reading>,
+    /// For how long a starting node believes its calendar.
+    most_believed_ms: u64,
+}
 
 #[derive(Debug)]
 struct Reading {
@@ -92,46 +104,49 @@ impl Reading {
 }
 
 impl StoreClock {
-    pub fn new(unix_ms: u64) -> StoreClock {
-        StoreClock(Mutex::new(Reading {
-            at: Instant::now(),
-            store_ms: unix_ms,
-            unproven_ms: 0,
-            is_set: false,
-        }))
+    pub fn new(unix_ms: u64, most_believed: Duration) -> StoreClock {
+        let reading =
+            Reading { at: Instant::now(), store_ms: unix_ms, unproven_ms: 0, is_set: false };
+        StoreClock {
+            reading: Mutex::new(reading),
+            most_believed_ms: most_believed.as_millis() as u64,
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
-        self.0.lock().now_ms()
+        self.reading.lock().now_ms()
     }
 
     /// Goes on from `mark`. The calendar says how long ago that was, and is believed if that is
-    /// `most` at most. So the store's time gains no more than that from a calendar that is wrong.
-    pub fn set(&self, mark: Mark, unix_ms: u64, most: Duration) {
+    /// short. So the store's time gains no more than that from a calendar that is wrong.
+    pub fn set(&self, mark: Mark, unix_ms: u64) {
         let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms);
-        let most_ms = most.as_millis() as u64;
+        let most_ms = self.most_believed_ms;
         let believed_ms = if since_ms <= most_ms { since_ms } else { 0 };
         let (store_ms, unproven_ms) =
             (mark.store_ms + believed_ms, most_ms.min(mark.unproven_ms + believed_ms));
-        *self.0.lock() = Reading { at: Instant::now(), store_ms, unproven_ms, is_set: true };
+        *self.reading.lock() = Reading { at: Instant::now(), store_ms, unproven_ms, is_set: true };
     }
 
     /// How far it may have run ahead. What is promised for a time is kept that much longer.
     pub fn unproven(&self) -> Duration {
-        Duration::from_millis(self.0.lock().unproven_ms)
+        Duration::from_millis(self.reading.lock().unproven_ms)
     }
 
     /// Catches up with a `mark` that another node may have left.
     pub fn follow(&self, mark: Mark) {
         self.reach(mark.store_ms);
-        let mut reading = self.0.lock();
+        let mut reading = self.reading.lock();
         reading.unproven_ms = reading.unproven_ms.max(mark.unproven_ms);
     }
 
     /// Notes that some node's copy has shown `store_ms`.
     pub fn reach(&self, store_ms: u64) {
-        let mut reading = self.0.lock();
-        if reading.is_set && reading.now_ms() < store_ms {
+        let mut reading = self.reading.lock();
+        let gain_ms = store_ms.saturating_sub(reading.now_ms());
+        if reading.is_set && gain_ms > 0 {
+            // That node may have had it from its calendar.
+            reading.unproven_ms = self.most_believed_ms.min(reading.unproven_ms + gain_ms);
             (reading.at, reading.store_ms) = (Instant::now(), store_ms);
         }
     }

@@ -49,7 +49,7 @@ impl Context {
             jobs: JobLimits::default(),
             poll_rate: RateLimiter::for_store_calls(tuning.pace),
             commit_rate: RateLimiter::for_store_calls(tuning.pace),
-            clock: StoreClock::new(host.clock.unix_ms()),
+            clock: StoreClock::new(host.clock.unix_ms(), tuning.longest_restart()),
             started: Instant::now(),
             killed: CancellationToken::new(),
             host,

@@ -19,6 +19,10 @@ pub(crate) enum Subject {
     DefaultCaptures,
     /// Only the tokens of these devices, as their enrolments named no regions.
     Tokens(BTreeSet<String>),
+    /// That a restore may have lost tokens which have no mark.
+    LackedTokens,
+    /// That no key with this name works.
+    KeyName(String),
 }
 
 /// What operators have decided about one device in a restored store.
@@ -33,6 +37,9 @@ pub(super) struct Decided {
 #[derive(Default)]
 pub(crate) struct Edited {
     devices: BTreeMap<String, Decided>,
+    revoked_key_names: BTreeSet<String>,
+    /// The regions that were made.
+    pub regions: BTreeSet<String>,
     embedding: bool,
     default_captures: bool,
 }
@@ -42,7 +49,16 @@ impl Edited {
     pub fn all_of(control: &Control) -> Edited {
         let decided = Decided { token: true, regions: true, wipe: false };
         let devices = control.devices.keys().map(|name| (name.clone(), decided)).collect();
-        Edited { devices, embedding: true, default_captures: control.default_captures.is_some() }
+        Edited {
+            devices,
+            embedding: true,
+            default_captures: control.default_captures.is_some(),
+            ..Edited::default()
+        }
+    }
+
+    pub fn keep_tokens_of(&mut self, control: &Control) {
+        control.devices.keys().for_each(|name| self.device(name).token = true);
     }
 
     pub fn note(&mut self, entry: &Entry) {
@@ -53,7 +69,8 @@ impl Edited {
                 (decided.token, decided.wipe) = (true, decided.wipe || *wipe);
             }
             Some(Subject::DefaultCaptures) => self.default_captures = true,
-            Some(Subject::Tokens(_)) | None => {}
+            Some(Subject::KeyName(name)) => _ = self.revoked_key_names.insert(name.clone()),
+            Some(Subject::Tokens(_) | Subject::LackedTokens) | None => {}
         }
         // Earlier releases name no subject, and 0.1.0 no author either.
         let is_reassignment = entry.author.is_some_and(|by| by.action == Action::Reassign);
@@ -64,6 +81,9 @@ impl Edited {
                 let decided = self.device(name);
                 decided.token |= !is_reassignment;
                 decided.regions |= is_reassignment || !(device.is_revoked() || names_no_regions);
+            }
+            if let Edit::Region(name) = edit {
+                self.regions.insert(name.clone());
             }
             self.embedding |= matches!(edit, Edit::Embedding(_));
             self.default_captures |= matches!(edit, Edit::DefaultCaptures(_));
@@ -78,7 +98,7 @@ impl Edited {
 impl Control {
     /// The edits that bring in all of a `lost` history, but for what has been `edited` here.
     pub fn adopt(&self, lost: &Control, edited: &Edited) -> Vec<Edit> {
-        let mut edits = self.adopt_keys(lost);
+        let mut edits = self.adopt_keys(lost, &edited.revoked_key_names);
         if self.collection_id.is_none() {
             let fixed = lost.collection();
             if lost.embedding != self.embedding && (fixed.is_some() || !edited.embedding) {

@@ -93,21 +93,11 @@ impl Control {
         // Any other that is unknown was issued after the backup that this store was restored from.
         // Its tablet may have the only copy of captures that were confirmed since.
         let may_be_forgotten = !token.secret.ends_with(REMEMBERED)
+            && !self.may_lack_tokens
             && self.holder(token).is_none()
             && self.collection_id == Some(token.collection.id);
         let forgotten = || retired(FORGOTTEN).filter(|_| may_be_forgotten);
         retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
-    }
-
-    /// The edits after which a wipe reaches only known tokens. In a backup that an earlier release
-    /// could still serve, an unknown one may be that of a healthy tablet which was enrolled since.
-    pub fn spare_unknown_tokens(&self) -> Vec<Edit> {
-        let spare = |(name, tokens): (&String, &Vec<RetiredToken>)| {
-            let known =
-                Vec::from_iter(tokens.iter().copied().filter(|old| old.secret != FORGOTTEN));
-            (known.len() < tokens.len()).then(|| Edit::RetiredTokens(name.clone(), known))
-        };
-        self.retired_tokens.iter().filter_map(spare).collect()
     }
 
     /// The hash of the secret that a revoked device had last, if that is known.

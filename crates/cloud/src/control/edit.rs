@@ -65,6 +65,15 @@ impl Cloud {
         }
     }
 
+    /// From here on a wipe reaches only known tokens: an unknown one may be a healthy tablet's.
+    pub async fn note_lacked_tokens(&self, author: Author) -> Result<()> {
+        let entry = |control: &Control| {
+            let subject = (!control.may_lack_tokens).then_some(Subject::LackedTokens);
+            Ok(Entry { author: Some(author), subject, ..Entry::default() })
+        };
+        self.append_entry(None, entry).await.map(drop)
+    }
+
     /// Logs that a request is refused, and says so, unless it has taken effect.
     pub async fn refuse_edit(&self, ticket: Ticket) -> Result<bool> {
         let verdict = Some(Verdict { request: ticket.request, version: None });

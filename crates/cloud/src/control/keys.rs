@@ -1,5 +1,7 @@
 //! The admin API's keys, and their names.
 
+use std::collections::BTreeSet;
+
 use cellsync_protocol::Digest;
 
 use super::{Control, Edit};
@@ -20,11 +22,11 @@ impl Control {
         self.key_names.get(&id)
     }
 
-    /// The hash of the working key that has this name.
-    pub fn key_named(&self, name: &str) -> Option<Digest> {
+    /// The hashes of the working keys that have this name. Only a restore makes them more than one.
+    pub fn keys_named(&self, name: &str) -> Vec<Digest> {
         let is_named = |hash| self.key_name(KeyId::of_hash(hash)).is_some_and(|own| own == name);
         let working = self.keys.iter().filter(|(_, role)| role.is_some());
-        working.map(|(&hash, _)| hash).find(|&hash| is_named(hash))
+        working.map(|(&hash, _)| hash).filter(|&hash| is_named(hash)).collect()
     }
 
     /// The revoked keys that have this id or name.
@@ -48,7 +50,7 @@ impl Control {
         let mut edits = vec![Edit::Key(hash, Some(asked.role))];
         if let Some(name) = &asked.name {
             check_key_name(name)?;
-            if self.key_named(name).is_some() {
+            if !self.keys_named(name).is_empty() {
                 return Err(Error::Conflict(format!("a working key is named {name:?} already")));
             }
             edits.push(Edit::KeyName(KeyId::of_hash(hash), name.clone()));
@@ -56,13 +58,17 @@ impl Control {
         Ok(edits)
     }
 
-    /// The edits that take in the keys of a `lost` history. One that either has revoked stays so.
-    pub(super) fn adopt_keys(&self, lost: &Control) -> Vec<Edit> {
+    /// The edits that take in the keys of a `lost` history. One that either has revoked stays so,
+    /// and so does one whose name has been `revoked` here since.
+    pub(super) fn adopt_keys(&self, lost: &Control, revoked: &BTreeSet<String>) -> Vec<Edit> {
         let is_news = |(hash, role): &(&Digest, &Option<Role>)| match self.keys.get(*hash) {
             Some(own) => own.is_some() && role.is_none(),
             None => true,
         };
-        let keys = lost.keys.iter().filter(is_news).map(|(&hash, &role)| Edit::Key(hash, role));
+        let stands =
+            |hash| lost.key_name(KeyId::of_hash(hash)).is_none_or(|name| !revoked.contains(name));
+        let keys = lost.keys.iter().filter(is_news);
+        let keys = keys.map(|(&hash, &role)| Edit::Key(hash, role.filter(|_| stands(hash))));
         let names = lost.key_names.iter().filter(|(id, _)| !self.key_names.contains_key(*id));
         keys.chain(names.map(|(&id, name)| Edit::KeyName(id, name.clone()))).collect()
     }

@@ -51,6 +51,9 @@ pub(crate) struct Control {
     /// By region.
     #[serde(deserialize_with = "appended")]
     deletions: OrdMap<String, Deletion>,
+    /// Whether a restore has lost tokens that an earlier release may have issued, with no mark.
+    #[serde(deserialize_with = "appended")]
+    pub may_lack_tokens: bool,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -68,7 +71,7 @@ pub(crate) struct Entry {
     /// A region whose deletion it announces. As no edit, this needs no later format.
     #[serde(deserialize_with = "appended")]
     deletion: Option<(String, Deletion)>,
-    /// What its request has decided, even if that needed no edit. Only a restore reads it.
+    /// What its request has decided, even if that needed no edit.
     #[serde(deserialize_with = "appended")]
     subject: Option<Subject>,
 }
@@ -113,6 +116,7 @@ impl State for Control {
     fn apply(&mut self, slot: u64, entry: &Entry) {
         self.verdicts.note(slot, entry.verdict);
         self.verdicts.keep_newest(RECENT_VERDICTS);
+        self.may_lack_tokens |= matches!(entry.subject, Some(Subject::LackedTokens));
         self.deletions.extend(entry.deletion.clone());
         for edit in &entry.edits {
             match edit {

@@ -14,7 +14,7 @@ use super::{Answer, Shared};
 use crate::Error;
 use crate::api::{Action, KeyInfo, KeyRequest, Keys, NewKey};
 use crate::audit::KeyId;
-use crate::control::{Control, Edit};
+use crate::control::{Control, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::Scope;
 
@@ -93,20 +93,25 @@ pub(super) async fn revoke(
         }
         let has_id = |hash: &Digest| KeyId::of_hash(*hash).to_string() == id_or_name;
         let hash = hashes(&cloud, control).into_iter().find(has_id);
-        match hash.or_else(|| control.key_named(&id_or_name)) {
-            // An earlier revocation may have failed to shut out the key's writes.
-            None if control.has_key_name(&id_or_name) => Ok(Vec::new()),
+        let meant = hash.map_or_else(|| control.keys_named(&id_or_name), |hash| vec![hash]);
+        // With none left, an earlier revocation may yet have failed to shut out the key's writes.
+        if meant.is_empty() && !control.has_key_name(&id_or_name) {
             // It may be the key itself, given by mistake, so the message doesn't repeat it.
-            None => Err(Error::NotFound("no key has that id or name".into())),
-            Some(hash) if hash == own => Err(Error::Conflict(
-                "a key can't revoke itself: make another, and ask with that".into(),
-            )),
-            Some(hash) if control.keys.get(&hash) == Some(&None) => Ok(Vec::new()),
-            Some(hash) => Ok(vec![Edit::Key(hash, None)]),
+            return Err(Error::NotFound("no key has that id or name".into()));
         }
+        if meant.contains(&own) {
+            return Err(Error::Conflict(
+                "a key can't revoke itself: make another, and ask with that".into(),
+            ));
+        }
+        let working = meant.into_iter().filter(|hash| control.keys.get(hash) != Some(&None));
+        Ok(working.map(|hash| Edit::Key(hash, None)).collect())
     };
+    let subject =
+        id_or_name.parse::<KeyId>().is_err().then(|| Subject::KeyName(id_or_name.clone()));
     let once = repeats.of(Action::RevokeKey, Scope::Control, &[]);
-    let control = cloud.once_unkept(once, |attempt| cloud.edit_once(attempt, revoke)).await?;
+    let control =
+        cloud.once_unkept(once, |attempt| cloud.edit_subject(attempt, subject, revoke)).await?;
     cloud.shut_out_key(&control, &id_or_name).await?;
     tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))

@@ -1,7 +1,5 @@
 //! Keeping the [store's time](crate::context::StoreClock) from one run of a node to the next.
 
-use std::time::Duration;
-
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
@@ -25,7 +23,7 @@ impl Cloud {
             None => self.mark_from_logs().await?,
         };
         let context = &self.context;
-        context.clock.set(mark, context.host.clock.unix_ms(), self.longest_restart());
+        context.clock.set(mark, context.host.clock.unix_ms());
         Ok(())
     }
 
@@ -43,7 +41,7 @@ impl Cloud {
             }
             (None, now) => now.zip(mark.boot).and_then(|(now, then)| now.ms_since(then)),
         };
-        let restart_ms = self.longest_restart().as_millis() as u64;
+        let restart_ms = context.tuning.longest_restart().as_millis() as u64;
         let Some(seen_ms) = seen_ms.filter(|&seen_ms| seen_ms > restart_ms) else { return Ok(()) };
         let own_ms = seen_ms.min(context.host.clock.unix_ms().saturating_sub(mark.unix_ms));
         // The first node decides. A later one that counted more would age what that has taken.
@@ -51,11 +49,6 @@ impl Cloud {
         let decided = store.get_or_create(&outage, || Ok(own_ms)).await;
         context.clock.reach(mark.store_ms + unless_damaged(decided.map(Some))?.unwrap_or(0));
         Ok(())
-    }
-
-    /// A mark is one interval old at most when the last node stops. The rest covers a restart.
-    fn longest_restart(&self) -> Duration {
-        2 * self.context.tuning.clock_interval
     }
 
     /// Catches up with the other nodes' copies, and leaves a mark for those that start later.

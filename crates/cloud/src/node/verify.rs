@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use crate::api::Verified;
+use crate::audit::Copied;
 use crate::control::Control;
 use crate::{Error, Result};
 
@@ -13,13 +14,16 @@ const PARALLEL_REGIONS: usize = 2;
 impl Cloud {
     /// Reads every log and all that is published, from the store and not from memory.
     pub async fn verify(&self) -> Result<Verified> {
-        let mut found = Verified::default();
+        let (mut found, audited) = (Verified::default(), &self.audited_slots().await?);
         let Some(tip) = noting_damage(self.control.verify(|_| Vec::new()).await, &mut found)?
         else {
             return Ok(found);
         };
         let (control, slots) = (&tip.0.state, tip.1);
         (found.regions, found.slots) = (control.regions.len() as u64, slots);
+        found.faults.extend(
+            short_log("control", tip.0.slot, audited.control_slot).map(|fault| fault.to_string()),
+        );
         noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
         noting_damage(self.context.store.verify_identity().await, &mut found)?;
         found.faults.extend(self.verify_requests().await?);
@@ -27,8 +31,9 @@ impl Cloud {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
         }
         let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
-        let mut regions =
-            regions.map(|region| self.verify_region(control, region)).buffered(PARALLEL_REGIONS);
+        let mut regions = regions
+            .map(|region| self.verify_region(control, audited, region))
+            .buffered(PARALLEL_REGIONS);
         while let Some(Verified { slots, faults, .. }) = regions.try_next().await? {
             found.slots += slots;
             found.faults.extend(faults);
@@ -36,7 +41,12 @@ impl Cloud {
         Ok(found)
     }
 
-    async fn verify_region(&self, control: &Control, region: String) -> Result<Verified> {
+    async fn verify_region(
+        &self,
+        control: &Control,
+        audited: &Copied,
+        region: String,
+    ) -> Result<Verified> {
         let mut found = Verified::default();
         let slots = noting_damage(self.region(&region).verify().await, &mut found)?;
         found.slots = slots.unwrap_or(0);
@@ -51,10 +61,21 @@ impl Cloud {
             let faults = noting_damage(publication.await, &mut found)?;
             found.faults.extend(faults.into_iter().flatten());
         }
-        if slots == Some(0) && found.faults.is_empty() {
-            noting_damage::<()>(Err(lacks_log(&region)), &mut found)?;
+        if slots.is_some() && found.faults.is_empty() {
+            let end = self.region(&region).head().await?.slot;
+            let reached = audited.region_slots.get(&region).copied().unwrap_or(0);
+            let fault = (end == 0).then(|| lacks_log(&region)).or(short_log(&region, end, reached));
+            found.faults.extend(fault.map(|fault| fault.to_string()));
         }
         Ok(found)
+    }
+
+    /// How far the audit has read each log. A damaged one says nothing.
+    pub(super) async fn audited_slots(&self) -> Result<Copied> {
+        match self.audit.log.refresh().await {
+            Err(Error::Damaged(_)) => Ok(Copied::default()),
+            tip => Ok(tip?.state.clone()),
+        }
     }
 
     /// Checks that a region's log and its publication fit together.
@@ -72,6 +93,13 @@ impl Cloud {
         }
         served.publication.verify_unpublished(&served.replay, logged).await
     }
+}
+
+/// The fault of a log that ends before the slot that the audit has `reached` in it.
+pub(super) fn short_log(name: &str, end: u64, reached: u64) -> Option<Error> {
+    let fault =
+        format!("the audit has read slot {reached} of the {name} log, but that ends at {end}");
+    (reached > end).then_some(Error::Damaged(fault))
 }
 
 /// The fault of a region that the control log names, and whose own log is empty.

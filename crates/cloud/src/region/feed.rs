@@ -107,7 +107,8 @@ impl Replay {
         let (cursor, slots) = self.resume(&head, after).await?;
         let Some(first) = slots.first() else { return Ok((cursor, false)) };
         let passed = head.state.captures.min(cursor.passed.saturating_add(count));
-        let slot = self.slot(self.seek(passed, first.number..head.slot).await?).await?;
+        let slot = async { self.slot(self.seek(passed, first.number..head.slot).await?).await };
+        let slot = slot.await.map_err(overtaken)?;
         Ok((Cursor::new(passed, slot.number, slot.digest), passed - cursor.passed == count))
     }
 

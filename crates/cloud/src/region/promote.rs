@@ -68,7 +68,7 @@ impl PendingPromotion {
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
     /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
-    /// out those that [may have replaced](super::replaced) the ones that were read.
+    /// out those that [have replaced](super::replaced) the ones that were read.
     pub async fn promote(
         &self,
         ticket: Ticket,
@@ -142,7 +142,7 @@ impl Replay {
         let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
         let mut found = self.find_captures(ids, first, slots).await?;
         if cursor.is_none() {
-            self.drop_doubtful(&head, &mut found, named).await?;
+            self.drop_replacements(&head, &mut found, named).await?;
         }
         Ok((head, found))
     }

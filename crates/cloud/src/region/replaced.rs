@@ -2,7 +2,8 @@
 //!
 //! Only the newest can be live, and it is taken only if the caller can't have meant another. The
 //! cloud goes by what the feed has handed out, and by what the back office has acknowledged: a job
-//! reads a page, promotes from it, and then acknowledges it.
+//! reads a page, promotes from it, and then acknowledges it. Where the caller may have meant either,
+//! the promotion is refused, as one guess shares a rejected capture and the other drops a chosen one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,8 +16,11 @@ use super::id_index::spans;
 use super::live_captures::{Found, Wanted, adds_in};
 use super::replay::WINDOW;
 use super::{Head, Region, Replay};
-use crate::Result;
-use crate::store::{Format, numbered};
+use crate::store::{Format, leading_number, numbered};
+use crate::{Error, Result};
+
+/// It is there while the latest page began before the acknowledged cursor.
+const WENT_BACK: &str = "again";
 
 /// An add in the feed.
 struct Fed {
@@ -27,33 +31,59 @@ struct Fed {
     is_in_earlier_format: bool,
 }
 
+/// What the feed has handed out.
+pub(crate) struct Reads {
+    /// Counts of captures, rising. There are none if it has never had a reader.
+    counts: Vec<u64>,
+    /// Such a reader may choose again from what is acknowledged.
+    went_back: bool,
+}
+
+impl Reads {
+    pub fn count(&self) -> Option<u64> {
+        self.counts.last().copied()
+    }
+}
+
 impl Region {
     /// Notes that the feed is about to hand out its captures from `start` to `end`.
     pub(super) async fn note_page(&self, start: u64, end: u64) -> Result<()> {
         if start == end {
             return Ok(());
         }
-        // A reader that goes back over what is acknowledged may choose any of that again.
-        let goes_back = start < self.acknowledged().await?.passed();
-        self.note_read(if goes_back { 0 } else { end }).await
+        let (acknowledged, reads) = tokio::try_join!(biased; self.acknowledged(), self.reads())?;
+        let (store, mark) = (&self.context.store, self.reads_folder().join(WENT_BACK));
+        match (reads.went_back, start < acknowledged.passed()) {
+            (false, true) => store.put_value(&mark, &()).await?,
+            (true, false) => store.delete(&mark).await?,
+            _ => {}
+        }
+        self.raise(reads, end).await
     }
 
-    /// Notes that the feed has had a reader, who has seen `count` captures at least.
-    pub async fn note_read(&self, count: u64) -> Result<()> {
-        let (store, folder) = (&self.context.store, self.reads_folder());
-        let noted = store.list_numbers(&folder).await?;
-        if noted.last().is_some_and(|&last| last >= count) {
+    /// Notes that the feed has had a reader in a lost history.
+    pub async fn note_lost_reader(&self) -> Result<()> {
+        self.raise(self.reads().await?, 0).await
+    }
+
+    async fn raise(&self, reads: Reads, count: u64) -> Result<()> {
+        if reads.count() >= Some(count) {
             return Ok(());
         }
+        let (store, folder) = (&self.context.store, self.reads_folder());
         // A name for each, so that a slow node can't take a later note back.
         store.put_value(&numbered(&folder, count), &()).await?;
         // The first stays, so that no listing finds none.
-        store.delete_all(noted.iter().skip(1).map(|&old| numbered(&folder, old)).collect()).await
+        store
+            .delete_all(reads.counts.iter().skip(1).map(|&old| numbered(&folder, old)).collect())
+            .await
     }
 
-    /// How many captures the feed has handed out. There is none if it has never had a reader.
-    pub async fn read_count(&self) -> Result<Option<u64>> {
-        Ok(self.context.store.list_numbers(&self.reads_folder()).await?.pop())
+    pub async fn reads(&self) -> Result<Reads> {
+        let notes = self.context.store.list(&self.reads_folder()).await?;
+        let names = || notes.iter().map(|note| &note.location);
+        let went_back = names().any(|name| name.filename() == Some(WENT_BACK));
+        Ok(Reads { counts: names().filter_map(leading_number).collect(), went_back })
     }
 
     fn reads_folder(&self) -> Path {
@@ -62,8 +92,9 @@ impl Region {
 }
 
 impl Replay {
-    /// Takes those captures out of `found` that may have replaced the one that was `named`.
-    pub(super) async fn drop_doubtful(
+    /// Takes those captures out of `found` that have replaced the one that was `named`, and fails if
+    /// it can't tell.
+    pub(super) async fn drop_replacements(
         &self,
         head: &Head,
         found: &mut Found,
@@ -74,28 +105,34 @@ impl Replay {
         if live.is_empty() {
             return Ok(());
         }
-        let (acknowledged, read) =
-            tokio::try_join!(biased; self.region.acknowledged(), self.region.read_count())?;
-        // The captures that a job may be at: it has read them, and not yet acknowledged them.
-        let open = acknowledged.passed()..read.unwrap_or(0);
-        let are_all_open = live.values().all(|place| open.contains(place));
-        let first_slot = if are_all_open { acknowledged.slot() } else { 0 };
+        let (acknowledged, reads) =
+            tokio::try_join!(biased; self.region.acknowledged(), self.region.reads())?;
+        let (done, read) = (acknowledged.passed(), reads.count().unwrap_or(0));
+        let is_job_at = |place| !reads.went_back && place >= done;
+        let is_usual = live.values().all(|&place| is_job_at(place) && place < read);
+        let first_slot = if is_usual { acknowledged.slot() } else { 0 };
 
-        let mut rivals = BTreeMap::<String, usize>::new();
-        for earlier in self.fed(live.keys().cloned().collect(), first_slot, head).await? {
-            let newest = live[&earlier.id];
-            let may_be_read = read.is_some() || earlier.is_in_earlier_format;
-            let is_done_with = open.contains(&newest) && earlier.place < open.start;
-            if earlier.place < newest && may_be_read && !is_done_with {
-                *rivals.entry(earlier.id).or_default() += 1;
-            }
-        }
-        // A job that has chosen each of an id's open captures names it once for each.
+        let mut fed = self.fed(live.keys().cloned().collect(), first_slot, head).await?;
+        fed.sort_by(|a, b| (&a.id, a.place).cmp(&(&b.id, b.place)));
         let mut mentions = BTreeMap::<&String, usize>::new();
         named.iter().for_each(|id| *mentions.entry(id).or_default() += 1);
-        for (id, rivals) in rivals {
-            if !open.contains(&live[&id]) || mentions[&id] <= rivals {
-                found.last.insert(id, None);
+        for captures in fed.chunk_by(|a, b| a.id == b.id) {
+            let id = &captures[0].id;
+            let Some(newest) = captures.iter().find(|fed| fed.place == live[id]) else { continue };
+            let may_be_meant = |fed: &&Fed| {
+                fed.place < newest.place && (reads.count().is_some() || fed.is_in_earlier_format)
+            };
+            let rivals = Vec::from_iter(captures.iter().filter(may_be_meant));
+            let is_open = |fed: &&&Fed| fed.place >= done || !is_job_at(newest.place);
+            let is_unread = newest.place >= read.max(done) && !newest.is_in_earlier_format;
+            if is_unread && !rivals.is_empty() {
+                found.last.insert(id.clone(), None);
+            } else if mentions[id] <= rivals.iter().filter(is_open).count() {
+                // A job that has chosen each of the captures on its page names the id once for each.
+                return Err(Error::Conflict(format!(
+                    "{id:?} has had several captures, and any may be meant: promote it with the \
+                     cursor after the one that you chose (\"cursor\", or --cursor)"
+                )));
             }
         }
         Ok(())

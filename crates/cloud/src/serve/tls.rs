@@ -15,7 +15,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::Store;
+use crate::store::{AUTHORITY, Store};
 use crate::{Error, Result};
 
 /// How often the operator's certificate files are read again.
@@ -74,7 +74,7 @@ impl Identity {
     /// It holds from 1970 on, since a tablet's clock can be reset or far ahead, and its key is
     /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
-        let authority = store.get_or_create(&"tls/authority".into(), new_authority).await?;
+        let authority = store.get_or_create(&AUTHORITY.into(), new_authority).await?;
         let issue = || {
             let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&authority.key_pem)?);
             let (mut params, key) = (CertificateParams::new(names)?, KeyPair::generate()?);

@@ -43,6 +43,8 @@ pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 const LIST_PAGE: usize = 1000;
 /// The objects that are deleted in one call. S3 takes 1,000, but Ceph works through them one by one.
 const DELETE_BATCH: usize = 200;
+/// The cloud's own certificate authority.
+pub(crate) const AUTHORITY: &str = "tls/authority";
 /// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
 /// hold up the reads that every request starts with.
 const SHORT_CALLS: usize = 128;

@@ -206,9 +206,15 @@ async fn acknowledge(node: &Member, cursor: &str) {
     node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
 }
 
-/// Whether `t/1` is promoted by a request that names it so many `times`, and has no cursor.
-async fn is_taken(node: &Member, times: usize) -> bool {
-    !promote(node, &vec!["t/1".into(); times]).await.is_empty()
+/// What becomes of a request that names `t/1` so many `times`, and has no cursor.
+async fn fate(node: &Member, times: usize) -> &'static str {
+    let asked = json!({"ids": vec!["t/1"; times]});
+    match node.ask("POST /v1/regions/north/promote", asked).await {
+        (200, answer) if answer["promoted"] == json!(["t/1"]) => "taken",
+        (200, _) => "skipped",
+        (409, _) => "refused",
+        other => panic!("{other:?}"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,13 +228,14 @@ async fn a_job_without_a_cursor_promotes_a_correction_once_it_is_at_its_page() {
         }
         replace(&node).await;
         let other = cluster.start_idle().await;
-        assert!(!is_taken(&other, 2).await);
+        assert_eq!(fate(&other, 2).await, "skipped");
         acknowledge(&node, &first).await;
-        assert!(!is_taken(&other, 1).await, "it has not been read");
-        read(&node, "", 100).await;
-        assert!(!is_taken(&other, 1).await, "that page had the first too");
+        assert_eq!(fate(&other, 1).await, "skipped", "it has not been read");
         read(&node, &first, 100).await;
-        assert!(is_taken(&other, 1).await);
+        read(&node, "", 1).await;
+        assert_eq!(fate(&other, 1).await, "refused", "a job is back at the first");
+        read(&node, &first, 100).await;
+        assert_eq!(fate(&other, 1).await, "taken");
     }
 }
 
@@ -238,7 +245,9 @@ async fn of_captures_on_one_page_the_last_is_promoted_only_if_all_were_chosen() 
     replace(&node).await;
     replace(&node).await;
     read(&node, "", 100).await;
-    assert!(!is_taken(&node, 1).await && !is_taken(&node, 2).await && is_taken(&node, 3).await);
+    for (times, expected) in [(1, "refused"), (2, "refused"), (3, "taken")] {
+        assert_eq!(fate(&node, times).await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,7 +256,7 @@ async fn an_acknowledged_correction_is_promoted_only_with_a_cursor() {
     replace(&node).await;
     let cursor = read(&node, "", 100).await;
     acknowledge(&node, &cursor).await;
-    assert!(!is_taken(&node, 1).await);
+    assert_eq!(fate(&node, 1).await, "refused");
     let asked = json!({"ids": ["t/1"], "cursor": cursor});
     assert_eq!(node.ok("POST /v1/regions/north/promote", asked).await["promoted"], json!(["t/1"]));
 }
@@ -264,7 +273,13 @@ async fn a_correction_is_promoted_if_no_node_can_have_handed_out_the_first_captu
         old.inspect(|old| old.abort());
         let (node, mut replace) = with_capture(&cluster).await;
         replace(&node).await;
-        assert_eq!(is_taken(&node, 1).await, !has_old_node);
+        assert_eq!(fate(&node, 1).await, if has_old_node { "refused" } else { "taken" });
+        if has_old_node {
+            // The old node hands out the pages, and notes none.
+            let first = node.get("/v1/regions/north/captures?limit=1").await["next"].take();
+            acknowledge(&node, first.as_str().unwrap()).await;
+            assert_eq!(fate(&node, 1).await, "taken");
+        }
     }
 }
 
@@ -282,7 +297,7 @@ async fn a_restore_forgets_no_reader_of_the_lost_feed() {
             }
             false => drop(restored.ok("POST /v1/restore", json!({"accept_loss": true})).await),
         }
-        assert!(!is_taken(&restored, 1).await);
+        assert_eq!(fate(&restored, 1).await, "skipped");
     }
 }
 
@@ -295,10 +310,20 @@ async fn a_capture_that_is_replaced_during_a_promotion_is_not_shared_in_its_plac
         read(&node, "", 1).await;
         *node.link.read_delay.lock() = Duration::from_millis(10);
         *node.link.write_delay.lock() = Duration::from_millis(30);
-        tokio::join!(is_taken(&node, 1), async {
+        tokio::join!(fate(&node, 1), async {
             sleep(Duration::from_millis(delay_ms)).await;
             replace(&other).await
         });
         assert!(!has_record(&node, "t/1").await, "after {delay_ms} ms");
     }
+}
+
+/// A known bug: the request is the very one of a job that has chosen the first capture.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "refused")]
+async fn a_job_without_a_cursor_promotes_a_correction_whose_rejected_capture_is_on_its_page() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    replace(&node).await;
+    read(&node, "", 100).await;
+    assert_eq!(fate(&node, 1).await, "taken");
 }

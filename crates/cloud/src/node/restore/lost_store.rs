@@ -16,9 +16,9 @@ use crate::control::{Control, Edit, Edited};
 use crate::error::overtaken;
 use crate::log::Divergence;
 use crate::node::Cloud;
-use crate::node::verify::lacks_log;
+use crate::node::verify::{lacks_log, short_log};
 use crate::region::Head;
-use crate::store::Format;
+use crate::store::{AUTHORITY, Format};
 use crate::{Error, Result};
 
 impl Cloud {
@@ -33,6 +33,7 @@ impl Cloud {
             return Err(Error::invalid("the lost store is the very one that is being restored"));
         }
         let mut faults = Faults::new(accept_loss);
+        let audited = lost.audited_slots().await?;
         let Divergence { tip, common, fault } =
             self.control.compare(&lost.control).await.map_err(overtaken)?;
         let (own, theirs) = (&self.control.refresh().await?.state, &tip.state);
@@ -42,7 +43,7 @@ impl Cloud {
             return Err(Error::Conflict("the lost store belongs to another cloud".into()));
         }
         let mut regions = BTreeSet::from_iter(&theirs.regions);
-        if let Some(fault) = fault {
+        if let Some(fault) = fault.or(short_log("control", tip.slot, audited.control_slot)) {
             faults.check::<()>("revocations", Err(fault))?;
             regions.extend(&own.regions);
             regions.extend(theirs.devices.values().flat_map(|device| &device.regions));
@@ -50,6 +51,11 @@ impl Cloud {
         let mut histories = Vec::new();
         for region in regions {
             let history = self.read_lost(own, region, (lost, theirs), &mut faults).await?;
+            if let Some(history) = history.as_ref().filter(|history| history.fault.is_none()) {
+                let reached = audited.region_slots.get(region).copied().unwrap_or(0);
+                let fault = short_log(region, history.head.slot, reached);
+                faults.check(&format!("the writes to {region}"), fault.map_or(Ok(()), Err))?;
+            }
             histories.extend(history.map(|history| (region, history)));
         }
         let now_ms = self.context.host.clock.unix_ms();
@@ -60,10 +66,15 @@ impl Cloud {
             None => {
                 let too_old = Error::Gone("the backup is older than the logs' retention".into());
                 faults.check::<()>("tokens", Err(too_old))?;
-                faults.check("tokens", self.edited_after_end_of(lost, tip.slot).await)?
+                faults.check("tokens", self.edited_after_end_of(own, lost, tip.slot).await)?
             }
         };
         let edited = edited.unwrap_or_else(|| Edited::all_of(own));
+        for region in own.regions.iter().filter(|region| !edited.regions.contains(*region)) {
+            if self.region(region).head().await?.slot == 0 {
+                faults.check::<()>("the backup's records", Err(lacks_log(region)))?;
+            }
+        }
         let versions = histories.iter().map(|(_, history)| history.head.state.version);
         let highest_version = versions.max().unwrap_or(0);
 
@@ -79,6 +90,7 @@ impl Cloud {
         }
         let mut control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
         self.adopt_requests(lost).await?;
+        self.adopt_authority(lost).await?;
         for (region, history) in histories {
             if !control.regions.contains(region) {
                 control = self.prepare(&control, region, None).await?;
@@ -86,6 +98,15 @@ impl Cloud {
             self.carry_region(&control, region, history, &mut carried, &mut faults).await?;
         }
         Ok((Carried { faults: faults.found, ..carried }, highest_version))
+    }
+
+    /// Tablets trust the lost store's certificate authority, which may be newer than the backup.
+    async fn adopt_authority(&self, lost: &Cloud) -> Result<()> {
+        let (store, path) = (&self.context.store, Path::from(AUTHORITY));
+        match lost.context.store.get(&path).await? {
+            Some(authority) => store.create(&path, authority).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Whether `other` is this very store under another name: then it shows what is written here.
@@ -112,12 +133,18 @@ impl Cloud {
     }
 
     /// The same by the date of the `lost` control log's `last` slot, if the two logs no longer meet.
-    async fn edited_after_end_of(&self, lost: &Cloud, last: u64) -> Result<Edited> {
-        let (floor, lost_floor) = (self.control.floor().await?, lost.control.floor().await?);
-        if floor > lost_floor {
+    async fn edited_after_end_of(&self, own: &Control, lost: &Cloud, last: u64) -> Result<Edited> {
+        let (floor, end_ms) =
+            (self.control.floor().await?, lost.control.read(last, last).await?[0].unix_ms);
+        if floor > 1 && self.control.read(floor, floor).await?[0].unix_ms >= end_ms {
             return Err(Error::Gone("the restored store has run past its log's retention".into()));
         }
-        self.edited_since(floor - 1, lost.control.read(last, last).await?[0].unix_ms).await
+        let mut edited = self.edited_since(floor - 1, end_ms).await?;
+        // No wrong date may undo a new token or a revocation. One that the lost store ended still ends.
+        if self.context.store.has_had_nodes().await? {
+            edited.keep_tokens_of(own);
+        }
+        Ok(edited)
     }
 
     /// Reads a region's lost history, and checks that its rollbacks can be made.
@@ -189,8 +216,8 @@ impl Cloud {
         counts: &mut Carried,
         faults: &mut Faults,
     ) -> Result<()> {
-        if lost.log.read_count().await?.is_some() {
-            self.region(region).note_read(0).await?;
+        if lost.log.reads().await?.count().is_some() {
+            self.region(region).note_lost_reader().await?;
         }
         let working = control.devices.iter().filter(|(_, device)| !device.is_revoked());
         let awaited = working.filter(|_| lost.lacks_recent_writes).map(|(name, _)| name.clone());

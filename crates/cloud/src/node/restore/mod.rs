@@ -63,20 +63,20 @@ impl Cloud {
         }
         let restore = async {
             let (mut carried, mut above) = (None, above);
-            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
+            let mut may_lack_tokens = accept_loss && !self.has_format(Format::Third);
             if let Some(lost) = lost {
                 let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
                 (carried, above) = (Some(counts), above.max(issued));
+                may_lack_tokens |= lost.control.seen().is_some_and(|tip| tip.state.may_lack_tokens);
             }
             if may_lack_tokens {
-                self.edit(Some(command.author), |control| Ok(control.spare_unknown_tokens()))
-                    .await?;
+                self.note_lacked_tokens(command.author).await?;
             }
             self.part_audit_from(lost).await?;
             let versions = self.jump_versions(above, command).await?;
             // Nothing says whether the lost feeds had readers.
             for region in versions.keys().filter(|_| lost.is_none()) {
-                self.region(region).note_read(0).await?;
+                self.region(region).note_lost_reader().await?;
             }
             Ok(Restored { versions, carried })
         };

@@ -140,3 +140,32 @@ async fn a_copy_that_lacks_what_was_published_is_unsound_and_serves_no_version_w
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_lacks_all_of_a_region_stops_a_restore() {
+    let lost = Cluster::new(Tuning::default());
+    lost.start_idle().await.upsert("north", &["a"]).await;
+    let backup = lost.backup();
+    remove(&backup, "regions").await;
+    remove(&backup, "published").await;
+    let refusal = restore(&backup.start_idle().await, &lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains("the log of north is missing"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_ends_before_the_slot_that_the_audit_has_read_is_damaged() {
+    for log in ["control", "regions/north"] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        Tablet::enroll(&node, "t", "north").await;
+        let restored = lost.backup().start_idle().await;
+        node.ok("DELETE /v1/devices/t", Value::Null).await;
+        node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        node.get("/v1/audit").await;
+        damage(&lost, log, 0, true).await;
+        assert!(faults(&lost).await.contains("the audit has read"), "{log}");
+        let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
+        assert!(refusal.contains("the audit has read"), "{refusal}");
+    }
+}

@@ -233,9 +233,60 @@ async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_sinc
 
     let restored = backup.start_idle().await;
     set(&restored, "u", "west").await;
+    restored.calendar.set_error_days(-400);
+    let devices = json!({"devices": [{"name": "t", "replace": true}]});
+    let token = restored.ok("POST /v1/devices", devices).await["tokens"][0].take();
+    let renewed = Tablet { token: token.as_str().unwrap().into(), region: "south".into() };
+    restored.calendar.set_error_days(0);
     assert!(restore(&restored, &lost, false).await.is_err());
     restore(&restored, &lost, true).await.unwrap();
     assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
     assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["west"]));
+    assert!(works(&renewed, &restored).await);
     assert_eq!(restored.get("/v1/collection").await["captures"], "hold");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_after_a_restore_spares_a_token_that_an_earlier_release_may_have_issued_since() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = crate::upgrade::start_old_node(&cluster, 2, seconds(1)).await;
+    let node = cluster.start_idle().await;
+    old.abort();
+    let stolen = Tablet::enroll(&node, "t", "north").await;
+    let mut token: cellsync_protocol::Token = stolen.token.parse().unwrap();
+    token.secret = [7; 32];
+    let heir = Tablet { token: token.expose(), ..stolen.clone() };
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    assert!(is_ordered_to_wipe(&stolen, &node).await && !is_ordered_to_wipe(&heir, &node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoking_a_name_ends_the_lost_stores_key_of_that_name_too() {
+    for is_early in [false, true] {
+        let (lost, node, _) = cloud().await;
+        let restored = lost.backup().start_idle().await;
+        let mut keys = Vec::new();
+        for node in [&node, &restored] {
+            let made = node.ok("POST /v1/keys", json!({"role": "admin", "name": "job"})).await;
+            keys.push(restored.with_key(made["key"].as_str().unwrap()));
+        }
+        if !is_early {
+            restore(&restored, &lost, false).await.unwrap();
+        }
+        restored.ok("DELETE /v1/keys/job", Value::Null).await;
+        restore(&restored, &lost, false).await.unwrap();
+        for key in keys {
+            assert_eq!(key.ask("GET /v1/collection", Value::Null).await.0, 401);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_authority_that_is_newer_than_the_backup_is_carried_over() {
+    let (lost, ..) = cloud().await;
+    let backup = lost.backup();
+    lost.objects.put(&"tls/authority".into(), "the lost one".into()).await.unwrap();
+    restore(&backup.start_idle().await, &lost, false).await.unwrap();
+    assert_eq!(backup.stored("tls").await, lost.stored("tls").await);
 }

@@ -131,6 +131,22 @@ async fn nor_does_one_that_is_so_little_ahead_that_it_is_believed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_it_on_a_node_that_follows_its_time() {
+    let cluster = cluster();
+    let node = cluster.start().await;
+    let version = json!({"version": node.upsert("north", &["first"]).await});
+    node.region("north").await;
+    node.upsert("north", &["second"]).await;
+    node.region("north").await;
+    sleep(7 * DAY - HOUR / 6).await;
+    let ahead = cluster.start_ahead(HOUR / 3).await;
+    ahead.upsert("south", &["a"]).await;
+    cluster.kill(&ahead);
+    node.region("south").await;
+    node.ok("POST /v1/regions/north/rollback", version).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deleted_record_is_erased_in_46_days_whatever_the_calendar() {
     for case in cases() {
         let cluster = cluster();

@@ -81,6 +81,7 @@ impl Admin {
         let ids: Vec<_> = promotions.iter().map(|one| &*one.id).chain(["t0/absent"]).collect();
         sim.trace(format_args!("admin promotes in {region}: {ids:?}"));
         let path = format!("regions/{region}/promote");
+        let asked = sim.elapsed();
         let reply = match self.last_cursor(region).await.or_none()? {
             Some(cursor) => self.call("POST", &path, json!({"ids": ids, "cursor": cursor})).await,
             None => Reply::Refused(StatusCode::TOO_MANY_REQUESTS, "it was not sent".into()),
@@ -89,9 +90,8 @@ impl Admin {
             Reply::Done(answer) => answer,
             Reply::Unknown(_) => return Ok(()),
             refusal => {
-                if !(world.short_retention
-                    && matches!(refusal, Reply::Refused(StatusCode::GONE, _)))
-                {
+                let is_gone = matches!(refusal, Reply::Refused(StatusCode::GONE, _));
+                if !(is_gone && world.has_expired(asked, sim.elapsed())) {
                     refusal.or_none()?;
                 }
                 return promotions

@@ -1,4 +1,4 @@
-//! Rolling a region back, and deleting it. Neither touches the captures that tablets hold.
+//! Rolling a region back, and deleting it. Only the deletion touches the captures that tablets hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,14 @@ impl Model {
         self.confirm(batch);
         self.cleared_feed.clone_from(&self.feed);
         // Its held captures go with it, also from a tablet that never left it.
+        for writes in self.writes.values_mut() {
+            if let Some(&(last, Some(tag))) = writes.last()
+                && self.outcomes[last.0].author.is_some()
+                && self.feed.contains(&tag)
+            {
+                writes.push((batch, None));
+            }
+        }
         self.outcomes.iter_mut().filter(|it| it.is_sent()).for_each(|it| it.release());
     }
 

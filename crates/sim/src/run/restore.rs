@@ -76,6 +76,8 @@ impl Run {
             )?;
             self.heal().await?;
             self.tablets.iter_mut().try_for_each(Tablet::end_bad_sector)?;
+        } else {
+            self.cluster.finish_upgrade().await;
         }
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {

@@ -9,4 +9,7 @@ A timestamp that named folders matched no range. An independent tester of the cl
 
 **Test.** `test_a_folder_gives_what_one_file_would`.
 
+**What failed.** A tester of the fix found that one year past 2262 left all the timestamps as text, and that text was trimmed. Both are fixed. A categorical of digits still becomes
+a number, as it does for pandas: the files don't say what its categories were.
+
 **Cost.** A partition of digits that pandas saved as text is now text, as it is in one file.

@@ -74,6 +74,8 @@ def _plain(value: object) -> object:
         raise TypeError(f"it holds a {type(value).__name__}: give it as text or as a number")
     if isinstance(value, np.ndarray):
         return list(value) if value.ndim else value[()]
+    if isinstance(value, np.void) and value.dtype.names:
+        return [value[name] for name in value.dtype.names]
     if isinstance(value, np.generic):
         return value.item()
     if isinstance(value, Mapping):

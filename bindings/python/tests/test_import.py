@@ -265,6 +265,8 @@ def test_a_folder_gives_what_one_file_would(tmp_path: Path, vectors: Floats) -> 
     columns = {
         "source": ["pump.pdf", "breaker.md"],
         "asset": ["12", "7"],
+        "spaced": [" a ", ""],
+        "until": np.array(["2025-01-01T01:00", "9999-12-31"], "datetime64[us]"),
         "note": [str(time) for time in times],
         "at": times,
         "local": times.tz_localize("Europe/Paris"),

@@ -58,17 +58,20 @@ pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
 
 /// A field's `values`, as they would be read from a column.
 fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<RawJson<'static>>> {
+    let is_set = |value: &&str| *value != NULL_PARTITION;
+    let names = || values.iter().map(|value| Some(&value[..]).filter(is_set));
+    let cells = || names().map(Option::unwrap_or_default);
     let kind = match saved {
         Some(SavedType::Duration) => bail!("durations lose their unit there: save them as numbers"),
-        Some(SavedType::Text) => CellType::Text,
-        None => match instants::in_names(values.iter().map(String::as_str))? {
+        Some(SavedType::Text) => return names().map(|text| Ok(RawJson::of(&text)?)).collect(),
+        None => match instants::in_names(cells())? {
             Some(instants) => return Ok(instants),
-            None => values.iter().fold(CellType::Missing, |kind, value| kind.widened(value)),
+            None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
     // A folder's null has a name of its own, so `country=NA` alone is text.
     let kind = if kind == CellType::Missing { CellType::Text } else { kind };
-    values.iter().map(|value| kind.json(value)).collect()
+    cells().map(|cell| kind.json(cell)).collect()
 }
 
 fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
@@ -92,11 +95,11 @@ fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
     Ok(())
 }
 
-/// The fields that a part's folders name. A null is an empty value.
+/// The fields that a part's folders name.
 fn partition(name: &Path) -> impl Iterator<Item = (String, String)> {
     let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     name.parent().into_iter().flatten().filter_map(move |folder| {
         let (field, value) = folder.to_str()?.split_once('=')?;
-        Some((decode(field), decode(if value == NULL_PARTITION { "" } else { value })))
+        Some((decode(field), decode(value)))
     })
 }

@@ -3,15 +3,19 @@
 
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{ArrowTimestampType, Int64Type, TimestampNanosecondType};
-use arrow_array::{Array, TimestampNanosecondArray, make_array};
+use arrow_array::timezone::Tz;
+use arrow_array::types::{ArrowTimestampType, Int64Type};
+use arrow_array::{Array, make_array};
 use arrow_cast::cast;
-use arrow_cast::parse::string_to_timestamp_nanos;
+use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit};
 use cellsync_index::RawJson;
 
 use super::values::item_of;
 use crate::input::fields::LEAVE_OUT;
+
+/// RFC 3339 with 0, 3, 6 and 9 decimals.
+const FORMS: [&str; 4] = ["%FT%TZ", "%FT%T%.3fZ", "%FT%T%.6fZ", "%FT%T%.9fZ"];
 
 /// How many decimals of a second a unit has.
 pub fn decimals_of(unit: TimeUnit) -> u32 {
@@ -56,25 +60,22 @@ pub fn json<T: ArrowTimestampType>(
 ) -> Result<RawJson<'static>> {
     let time = array.as_primitive::<T>().value_as_datetime(row);
     let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
-    let form = ["%T", "%T%.3f", "%T%.6f", "%T%.9f"][decimals as usize / 3];
-    Ok(RawJson::of(&format!("{}T{}Z", time.date(), time.format(form)))?)
+    Ok(RawJson::of(&time.format(FORMS[decimals as usize / 3]).to_string())?)
 }
 
 /// The timestamps that folders are named by, if all the `names` are such, or empty for a null.
 /// Arrow, Spark and DuckDB put a space between the date and the time.
 pub fn in_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Option<Vec<RawJson<'static>>>> {
+    let utc: Tz = "+00:00".parse()?;
     let parse = |name: &str| match name.as_bytes().get(10) {
         None if name.is_empty() => Some(None),
-        Some(b' ') => string_to_timestamp_nanos(name).ok().map(Some),
+        Some(b' ') => string_to_datetime(&utc, name).ok().map(|time| Some(time.naive_utc())),
         _ => None,
     };
-    let Some(all) = names.map(parse).collect::<Option<TimestampNanosecondArray>>() else {
-        return Ok(None);
-    };
-    let decimals = decimals_needed(&all)?;
-    let one = |row| match all.is_null(row) {
-        true => Ok(RawJson::NULL),
-        false => json::<TimestampNanosecondType>(&all, row, decimals),
-    };
-    (0..all.len()).map(one).collect::<Result<_>>().map(Some)
+    let Some(all) = names.map(parse).collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let nanos = || all.iter().flatten().map(|time| time.and_utc().timestamp_subsec_nanos());
+    let keeps = |decimals: &u32| nanos().all(|nanos| nanos % 10u32.pow(9 - decimals) == 0);
+    let form = FORMS[(0..9).step_by(3).find(keeps).unwrap_or(9) as usize / 3];
+    let texts = all.iter().map(|time| time.map(|time| time.format(form).to_string()));
+    Ok(Some(texts.map(|text| RawJson::of(&text)).collect::<Result<_, _>>()?))
 }

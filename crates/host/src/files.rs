@@ -28,7 +28,12 @@ pub fn is_unusable(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
 }
 
-/// Turns such an error into `None`.
+/// Whether a listing has failed because a file or a loop of links has the name.
+pub fn is_no_folder(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::NotADirectory || error.raw_os_error() == Some(libc::ELOOP)
+}
+
+/// Turns an error that [`is_unusable`] into `None`.
 pub fn if_usable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if is_unusable(&error) => Ok(None),

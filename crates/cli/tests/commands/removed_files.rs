@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
@@ -106,14 +106,19 @@ fn a_stray_file_among_the_indexes_stops_neither_a_sync_nor_a_wipe() {
     assert_eq!(tablet.get("/v1/status")["wiped"], true);
 }
 
+/// Otherwise the programs that root's thread starts may read and write any folder.
+fn obey_permissions() {
+    use CapabilitySet as Set;
+    for capability in [Set::DAC_OVERRIDE, Set::DAC_READ_SEARCH, Set::FOWNER] {
+        _ = remove_capability_from_bounding_set(capability);
+    }
+}
+
 type Obstacle<'a> = dyn Fn(&Path) -> io::Result<()> + 'a;
 
 /// Puts each kind of obstacle in the place of each folder of the indexes.
 fn obstruct_each_folder(is_running: bool) {
-    // Otherwise root's programs may read and write any folder.
-    for capability in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
-        _ = remove_capability_from_bounding_set(capability);
-    }
+    obey_permissions();
     let (site, rows) = (Site::with_cloud(), vectors(400, 1));
     site.write("rows.npy", npy(&rows[..100]));
     site.run("import --region north rows.npy");
@@ -180,6 +185,7 @@ fn nor_does_one_keep_a_running_tablet_from_syncing() {
 
 #[test]
 fn a_wipe_erases_a_folder_that_was_given_up() {
+    obey_permissions();
     let site = Site::with_cloud();
     site.write("rows.npy", npy(&vectors(10, 1)));
     site.run("import --region north rows.npy");
@@ -187,11 +193,24 @@ fn a_wipe_erases_a_folder_that_was_given_up() {
     tablet.sync();
     let left = ["t/.discarded-0", "t/index/north/.discarded-3"].map(|name| site.path(name));
     for folder in &left {
-        fs::create_dir_all(folder.join("index")).unwrap();
+        fs::create_dir_all(folder.join("index/in")).unwrap();
+        fs::set_permissions(folder.join("index"), Permissions::from_mode(0o000)).unwrap();
     }
     site.cloud().call("DELETE /v1/devices/t?wipe=true", Value::Null);
     tablet.refuses("POST /v1/sync", "{}", 502, &["wiped"]);
     assert!(!left.iter().any(|folder| folder.exists()));
+
+    // Only root can make a folder that the tablet can't remove.
+    tablet.terminate();
+    let tablet = site.tablet("t", &site.run("enroll t --region north --replace"), "");
+    fs::create_dir_all(left[0].join("index")).unwrap();
+    let is_foreign = chown(&left[0], Some(65_534), None).is_ok();
+    site.cloud().call("DELETE /v1/devices/t?wipe=true", Value::Null);
+    tablet.refuses("POST /v1/sync", "{}", 502, &["wiped"]);
+    assert_eq!(tablet.get("/v1/status")["wiped"], !is_foreign);
+    tablet.terminate();
+    let tablet = site.tablet("t", &site.run("enroll t --region north --replace"), "");
+    assert_eq!(tablet.sync()["count"], 10);
 }
 
 #[test]
@@ -202,5 +221,14 @@ fn a_stray_file_among_the_logs_lets_a_tablet_open() {
     let token = site.run("enroll t --region north");
     site.tablet("t", &token, "").terminate();
     site.write("t/captures/Thumbs.db", "stray");
-    assert_eq!(site.tablet("t", &token, "").sync()["count"], 10);
+    site.write("t/captures/south", "stray");
+    for (link, target) in [("dangling", "nothing"), ("loop", "loop")] {
+        symlink(target, site.path("t/captures").join(link)).unwrap();
+    }
+    let tablet = site.tablet("t", &token, "");
+    assert_eq!(tablet.sync()["count"], 10);
+    site.run("region south --captures hold");
+    site.run("reassign t --region south");
+    assert_eq!(tablet.sync()["count"], 0);
+    assert_eq!(fs::read(site.path("t/captures/south (stray)")).unwrap(), b"stray");
 }

@@ -30,6 +30,10 @@ pub struct Core {
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep.
     pub upkeep_errors: Mutex<BTreeMap<Arc<str>, String>>,
+    /// The region in which an add last failed, and may yet turn up after a restart.
+    pub failed_add: Mutex<Option<Arc<Region>>>,
+    /// Why a folder that was given up can't be erased.
+    pub wipe_error: Mutex<Option<String>>,
     /// Held during a wipe. Says whether one has finished since the open.
     pub has_wiped: Mutex<bool>,
     /// Counts the time towards the daily check.
@@ -103,7 +107,10 @@ impl Tablet for Core {
         joined.inspect_err(|_| context.view.retain(is_kept))?;
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
+        // A retry must find the add that is still being synced in the old first region.
+        let writes = self.writing.write();
         regions.store(Arc::new(Regions::new(all, names.len())));
+        drop(writes);
         Ok(handover::hand_over(self)?)
     }
 
@@ -119,7 +126,7 @@ impl Tablet for Core {
                 .former()
                 .iter()
                 .filter(|region| region.has_remains())
-                .try_for_each(|region| region.leave())?;
+                .try_for_each(|region| handover::leave(self, region))?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! It may have been moved long before it hears so, and the new region may have its records. So the
 //! deletes that it has made since the cloud last confirmed its regions are made there too.
+//! A delete that is made twice may end a later capture, so each that is in doubt stays behind.
 
 use cellsync_codec::Key;
 use cellsync_index::Filter;
@@ -16,12 +17,13 @@ use crate::table::WriteState;
 /// Notes that the device's regions were right after `region` had its writes up to `confirmed`.
 pub fn confirm(core: &Core, region: &str, confirmed: u64) {
     let first = &mut core.saved.lock().first_region;
-    if first.name == region {
+    if first.name == region && *core.regions.load().all[0].name == *region {
         first.confirmed = confirmed;
     }
 }
 
-/// Does nothing unless the first region has changed. It is safe to repeat after a failure.
+/// Does nothing unless the first region has changed. It may have to wait for the old one's marks, and
+/// is safe to repeat after a failure.
 pub fn hand_over(core: &Core) -> Result<()> {
     if core.saved.lock().first_region.name == *core.regions.load().all[0].name {
         return Ok(());
@@ -32,23 +34,53 @@ pub fn hand_over(core: &Core) -> Result<()> {
     if old.name == *first.name {
         return Ok(());
     }
-    let confirmed = first.state().table.last();
     if let Some(former) = others.iter().find(|region| *region.name == old.name) {
-        repeat_deletes(core, former, old.confirmed, first)?;
-        former.remember_keys(unwritten_keys(core, former))?;
+        // A folder from a backup has deletes as pending that the cloud took long ago.
+        let logged = former.logged_before_open();
+        let known = logged.unwrap_or_else(|| former.state().table.ledger().confirmed);
+        let deletes = deletes_after(former, old.confirmed.max(known));
+        if logged.is_none() && !deletes.is_empty() {
+            return Ok(());
+        }
+        repeat_deletes(core, former, &deletes, first)?;
+        let is_unseen = former.state().table.ledger().acknowledged() == 0
+            && !core.context.view.load().versions.contains_key(&old.name);
+        if is_unseen && old.earlier.is_empty() {
+            // Its token named that region, which may have captures from before it was imaged again.
+            former.remember_every_key()?;
+        }
     }
+    // Those that it has just been handed go no further.
+    let confirmed = first.state().table.last();
     let earlier = old.earlier.into_iter().chain([old.name]).collect();
     core.saved.lock().first_region =
         FirstRegion { name: first.name.to_string(), confirmed, earlier };
     core.saved.save(&core.context.reserve)
 }
 
-fn repeat_deletes(core: &Core, from: &Region, confirmed: u64, to: &Region) -> Result<()> {
-    let state = from.state();
-    let recent = state.table.after(confirmed.max(state.table.ledger().covered)).iter();
-    let deletes = recent.filter(|slot| slot.state == WriteState::Delete);
-    let numbers = Vec::from_iter(deletes.map(|slot| slot.number));
-    drop(state);
+/// Whether the cloud takes the device's writes to `region`, as far as the folder knows.
+pub fn is_writable(core: &Core, region: &Region) -> bool {
+    let has_writes = region.state().table.last() > 0;
+    let FirstRegion { name, earlier, .. } = &core.saved.lock().first_region;
+    has_writes || **name == *region.name || earlier.contains(&*region.name)
+}
+
+/// Lets go of a former region's records, once their keys are listed for later deletes.
+pub fn leave(core: &Core, region: &Region) -> Result<()> {
+    if is_writable(core, region) {
+        // The room that leaving frees must not wait for this.
+        _ = region.remember_keys(unwritten_keys(core, region));
+    }
+    region.leave()
+}
+
+fn deletes_after(region: &Region, number: u64) -> Vec<u64> {
+    let table = &region.state().table;
+    let deletes = table.after(number).iter().filter(|slot| slot.state == WriteState::Delete);
+    deletes.map(|slot| slot.number).collect()
+}
+
+fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> Result<()> {
     for numbers in numbers.chunks(READ_WRITES) {
         let read = Vec::from_iter(from.read(numbers)?.into_iter().flatten());
         let mut batch = Vec::from_iter(read.iter().enumerate().map(|(index, delete)| {
@@ -58,10 +90,11 @@ fn repeat_deletes(core: &Core, from: &Region, confirmed: u64, to: &Region) -> Re
         batch.sort_by_key(|delete| delete.hash);
         batch.dedup_by_key(|delete| delete.hash);
         // Had the add come first, the delete would have followed it there already.
+        let had = to.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
         let state = to.state();
         let is_added =
             |key| state.table.newest(key).is_some_and(|slot| slot.state != WriteState::Delete);
-        batch.retain(|delete| !is_added(delete.hash));
+        batch.retain(|delete| !is_added(delete.hash) && !had.contains(&delete.hash));
         drop(state);
         core.context.reserve.retry_borrowing(&to.replica_reserve(), || to.write(&batch))?;
     }

@@ -15,9 +15,9 @@ use rayon::ThreadPool;
 use super::{Core, handover, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
-use crate::files::if_found;
+use crate::files::{if_found, is_no_folder};
 use crate::identity::Identity;
-use crate::index_folders::{ReplacingDisk, remove_discarded};
+use crate::index_folders::ReplacingDisk;
 use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
@@ -41,11 +41,12 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
 /// The regions that have a log.
 pub fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
     let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
-    let is_file = |name: &str| {
+    // A file, or a link that leads nowhere.
+    let is_stray = |name: &str| {
         let listed = host.disk.list(&folder.logs().join(name));
-        listed.is_err_and(|error| error.kind() == ErrorKind::NotADirectory)
+        listed.is_err_and(|error| is_no_folder(&error) || error.kind() == ErrorKind::NotFound)
     };
-    Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_file(name)).collect())
+    Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_stray(name)).collect())
 }
 
 /// Opens a device's folder, or creates it.
@@ -98,8 +99,6 @@ pub fn open(
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
     }
-    // A wipe insists on this. Here it only frees space.
-    _ = remove_discarded(&*host.disk, &folder.all_indexes());
     let disk = Arc::new(ReplacingDisk::new(host.disk.clone(), folder.all_indexes()));
     let context = Arc::new(Context {
         can_flush,
@@ -132,9 +131,12 @@ pub fn open(
         writing: RwLock::default(),
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
+        failed_add: Mutex::default(),
+        wipe_error: Mutex::default(),
         has_wiped: Mutex::default(),
         _lock,
     };
+    wipe::erase_discarded(&core);
     if let Err(error) = handover::hand_over(&core) {
         tracing::warn!(%error, "recent deletes can't be made in the new region until a sync");
     }

@@ -18,12 +18,14 @@ pub fn status(core: &Core) -> Status {
         );
         damage.extend(table.ledger().damage.iter().map(|(_, damage)| damage.clone()));
     }
-    let seed_error = core.seed_error.lock().clone();
-    let last_error = seed_error
+    let saved = core.saved.lock().clone();
+    let wipe_error = core.wipe_error.lock().clone().filter(|_| saved.access == Access::Wiped);
+    let wiped = saved.access == Access::Wiped && wipe_error.is_none();
+    let last_error = wipe_error
+        .or_else(|| core.seed_error.lock().clone())
         .or_else(|| core.upkeep_errors.lock().values().next().cloned())
         .or_else(|| refused.last().map(|refused| Error::from(refused.clone()).to_string()))
         .or_else(|| damage.last().cloned());
-    let saved = core.saved.lock().clone();
     let in_step_ms = regions.assigned().iter().map(|region| saved.in_step_ms.get(&*region.name));
     let (pending, busy) = (pending(core), regions.all.iter().any(|region| region.is_busy()));
     let view = context.view.load();
@@ -43,7 +45,7 @@ pub fn status(core: &Core) -> Status {
         estimated_recall: view.estimated_recall(),
         last_sync_ms: in_step_ms.min().flatten().copied(),
         revoked: saved.access != Access::Granted,
-        wiped: saved.access == Access::Wiped,
+        wiped,
         can_flush: context.can_flush,
         ..Status::default()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Core, wipe};
+use super::{Core, handover, wipe};
 use crate::Result;
 use crate::saved_state::ScrubCursor;
 
@@ -15,7 +15,7 @@ const SCRUBBED_PARTS: usize = 3;
 pub fn maintain(core: &Core) -> Result<bool> {
     let Core { context, regions, identity, .. } = core;
     let regions = regions.load_full();
-    let mut outcome = wipe::resume(core);
+    let mut outcome = wipe::resume(core).and(handover::hand_over(core));
     for region in &regions.all {
         let (step, mut errors) = (region.maintain(), core.upkeep_errors.lock());
         match &step {

@@ -38,8 +38,16 @@ pub fn wipe(core: &Core) -> Result<()> {
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();
-    remove_discarded(&*core.context.host.disk, &core.context.folder.all_indexes())?;
+    erase_discarded(core);
     set_access(Access::Wiped).inspect(|()| *has_wiped = true)
+}
+
+/// Removes the folders of indexes that were given up. One that stays, as another user's does, keeps
+/// the status from saying that the device is wiped, but not a new token from using it.
+pub fn erase_discarded(core: &Core) {
+    let removed = remove_discarded(&*core.context.host.disk, &core.context.folder.all_indexes());
+    let describe = |error| format!("a folder named .discarded-N can't be erased: {error}");
+    *core.wipe_error.lock() = removed.err().map(describe);
 }
 
 /// Removes the indexes of regions that the folder has forgotten, as when the rest is from a backup.

@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 
 use super::Core;
+use super::handover::is_writable;
 use crate::region::{Content, KeyMatch, Region, Write};
 use crate::table::WriteState;
 use crate::{Capture, Error, Result};
@@ -51,22 +53,55 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
     let writing = core.writing.read();
     let regions = core.regions.load_full();
     let (first, others) = regions.all.split_first().expect("a device has a region");
-    let mut fresh = Vec::with_capacity(batch.len());
+    let mut failed = core.failed_add.lock();
+    if let Some(former) = failed.as_ref().filter(|region| !Arc::ptr_eq(region, first)) {
+        former.cut_off_failed_adds()?;
+        *failed = None;
+    }
+    drop(failed);
+
+    let (mut fresh, mut holders) = (Vec::with_capacity(batch.len()), vec![first]);
     'adds: for add in distinct(core, batch)? {
         // A retry may come after the device has been given another region.
         for region in others {
-            match region.match_key(&add)? {
-                KeyMatch::Nothing => {}
-                KeyMatch::Same => continue 'adds,
-                KeyMatch::Other => return Err(add.conflict(&context.device)),
+            let found = region.match_key(&add)?;
+            if found == KeyMatch::Nothing || is_copy(core, region, &regions.all, add.hash)? {
+                continue;
             }
+            if found == KeyMatch::Other {
+                return Err(add.conflict(&context.device));
+            }
+            if !holders.iter().any(|holder| Arc::ptr_eq(holder, region)) {
+                holders.push(region);
+            }
+            continue 'adds;
         }
         fresh.push(add);
     }
-    first.write(&fresh)?;
+    if let Err(error) = first.write(&fresh) {
+        if matches!(error, Error::Io(_) | Error::DiskFull) {
+            *core.failed_add.lock() = Some(first.clone());
+        }
+        return Err(error);
+    }
     drop(writing);
-    first.make_adds_searchable()?;
+    holders.iter().try_for_each(|region| region.make_adds_searchable())?;
     Ok(ids)
+}
+
+/// Whether the record with `key` in `region` is only the back office's copy of a capture that the
+/// device has written elsewhere. It then says nothing of whether an add is a retry.
+fn is_copy(core: &Core, region: &Region, all: &[Arc<Region>], key: Key) -> Result<bool> {
+    if is_writable(core, region) {
+        return Ok(false);
+    }
+    for other in all.iter().filter(|other| other.name != region.name) {
+        let has_write = other.state().table.newest(key).is_some();
+        if has_write || !other.may_have_had(vec![key])?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
@@ -89,8 +124,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
         let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
         let mut deletes = batch.clone();
         deletes.retain(|delete| had.contains(&delete.hash) || may_have(region, delete));
-        let was_first = core.saved.lock().first_region.earlier.contains(&*region.name);
-        let is_writable = was_first || !had.is_empty() || region.state().table.last() > 0;
+        let is_writable = is_writable(core, region) || !had.is_empty();
         if is_writable { &mut plan } else { &mut read_only }.push((region, deletes));
     }
     // The back office's copy in such a region stays. That is refused only if nothing else would go.

@@ -68,7 +68,12 @@ impl Region {
         if only_code_is_left { self.match_by_code(add.key, content) } else { Ok(KeyMatch::Nothing) }
     }
 
-    /// The same for a capture whose original has just failed to be read.
+    /// Makes sure that no add which has failed turns up after a restart, so that its key stays free.
+    pub fn cut_off_failed_adds(&self) -> Result<()> {
+        self.close_segment()
+    }
+
+    /// Compares an add with a capture whose original has just failed to be read.
     fn match_unread(&self, key: &str, add: Content<'_>, number: u64) -> Result<KeyMatch> {
         let state = self.state();
         let is_in_cloud = !self.context.is_plain && state.table.is_confirmed(number);

@@ -14,7 +14,7 @@ use super::trim::span_of;
 use super::{Captures, READ_WRITES, Region, State, flush, trim::LogUpkeep, write::Writes};
 use crate::context::{Context, Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
-use crate::files::if_found;
+use crate::files::{if_found, is_no_folder};
 use crate::log::{Appender, Contents, Known, Log, Original, Stream};
 use crate::table::{Ledger, Retry, Slot, WriteState, WriteTable};
 use crate::{Error, Result};
@@ -177,6 +177,10 @@ impl Region {
     pub fn open(context: Arc<Context>, name: &str, is_assigned: bool) -> Result<Region> {
         let Context { host, folder, space, .. } = &*context;
         let log = log_of(host, folder, &context.device, name);
+        if host.disk.list(&log.dir).is_err_and(|error| is_no_folder(&error)) {
+            // It is someone's file, so it is kept. No region has such a name.
+            host.disk.rename(&log.dir, &folder.logs().join(format!("{name} (stray)")))?;
+        }
         host.disk.create_dir_all(&log.dir)?;
         let (mut table, contents, file) = load(&log, false, !context.is_plain)?;
         // A new ledger would bring back what the cloud has deleted.

@@ -1,9 +1,12 @@
 //! Deletes of a tablet that is given another first region.
 
-use cellsync::Options;
-use cellsync_host::MemoryDisk;
+use axum::http::Request;
+use bytes::Bytes;
+use cellsync::{Capture, Options};
+use cellsync_host::{Fault, MemoryDisk};
 use serde_json::{Value, json};
 
+use crate::link::Delivery;
 use crate::site::*;
 
 /// A tablet of `r` with the capture 100, which the back office has copied to `s`.
@@ -118,11 +121,22 @@ async fn it_does_where_that_region_is_still_searched_and_was_never_downloaded_as
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn it_does_where_the_folder_has_never_seen_that_region() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
     let tablet = imaged_again(&tablet);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 50, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the former region")]
+async fn it_does_where_not_even_the_token_names_that_region() {
+    let (site, tablet) = split("share").await;
+    let options = Options { token: Some(site.token("t", &["s"]).await), ..tablet.options.clone() };
+    let tablet = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
     tablet.sync().await;
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.sync().await;
@@ -139,4 +153,129 @@ async fn a_copy_in_a_region_that_is_only_read_does_not_stop_a_captures_delete() 
         tablet.sync().await;
     }
     assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_was_handed_over_does_not_come_back_to_end_a_later_capture() {
+    let site = Site::new("share").await;
+    site.insert("s", [60]).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.try_add("k", 100).unwrap();
+    tablet.engine.delete(&["t/k"]).unwrap();
+    tablet.try_add("k", 101).unwrap();
+    tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    // It hears of the move, and no later poll gets through.
+    let mut polls = 0;
+    tablet.link.intercept(move |request| {
+        polls += u32::from(request.uri().path().ends_with("poll"));
+        if polls > 1 { Delivery::RequestCut(0) } else { Delivery::Passes }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    for _ in 0..2 {
+        tablet.finish_upkeep();
+        tokio::time::advance(10 * DAY).await;
+    }
+    tablet.finish_upkeep();
+
+    site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+    tablet.link.heal();
+    tablet.sync().await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([101])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_from_a_backup_repeats_no_delete_that_the_cloud_has_had() {
+    for (captures, has_new_token) in [("share", false), ("hold", false), ("share", true)] {
+        let (site, tablet) = split(captures).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let backup = tablet.disk.copy(3);
+        tablet.sync().await;
+        assign(&site, &["s"]).await;
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 101).unwrap();
+        tablet.sync().await;
+
+        let mut options = tablet.options.clone();
+        if has_new_token {
+            options.token = Some(site.token("t", &["s"]).await);
+        }
+        let restored = Tablet::on(backup, tablet.link.clone(), options);
+        restored.sync().await;
+        assert_eq!(restored.found(), set([60, 101]), "{captures}, {has_new_token}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_a_first_region_that_was_left_in_two_steps() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s", "r"]).await;
+    tablet.sync().await;
+    site.upsert("r", [("t/200".into(), 200)]).await;
+    tablet.sync().await;
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.engine.delete(&["t/200"]).unwrap();
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 51);
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_copy_is_not_taken_for_the_capture_when_its_key_is_added_again() {
+    for number in [100, 101] {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        site.upsert("s", [("t/100".into(), 100)]).await;
+        assign(&site, &["r", "s"]).await;
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", number).unwrap();
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, [100, number]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_failed_before_a_move_and_is_retried_after_it_arrives_once() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.flush().unwrap();
+    tablet.disk.inject(0, Fault::SyncError);
+    tablet.try_add("k", 101).unwrap_err();
+    tablet.sync().await;
+    tablet.try_add("k", 101).unwrap();
+    let tablet = tablet.restart(|_, _| {});
+    tablet.sync().await;
+    assert_eq!((site.feed("r").await, site.feed("s").await), (vec![100], vec![101]));
+}
+
+#[tokio::test(start_paused = true)]
+#[expect(clippy::disallowed_methods, reason = "only another thread can retry an add under way")]
+async fn a_large_add_that_is_retried_across_a_move_is_searched_and_arrives_once() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s", "r"]).await;
+    let (engine, pending) = (tablet.engine.clone(), || tablet.engine.status().pending);
+    let adding = std::thread::spawn(move || {
+        let owned = Vec::from_iter((1000..9000).map(|n| (n.to_string(), vector(n, 8))));
+        let captures = owned.iter().map(|(key, vector)| Capture::new(vector).key(key).payload(key));
+        engine.add(&Vec::from_iter(captures)).unwrap();
+    });
+    while pending() == 0 {
+        std::thread::yield_now();
+    }
+    let only_polls = |request: &mut Request<Bytes>| match request.uri().path().ends_with("poll") {
+        true => Delivery::Passes,
+        false => Delivery::Ignored,
+    };
+    tablet.link.intercept(only_polls);
+    tablet.try_sync(SECOND).await.unwrap_err();
+    assert_eq!(tablet.engine.status().regions, ["s", "r"]);
+    tablet.add([8999]);
+    assert!(tablet.engine.get("t/8999").unwrap().is_some());
+    adding.join().unwrap();
+    assert_eq!(pending(), 8000);
 }

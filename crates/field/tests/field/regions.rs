@@ -174,7 +174,8 @@ async fn a_delete_reaches_a_region_that_was_left_however_long_ago() {
 
         tablet.add([102]);
         tablet.engine.delete(&["t/102"]).unwrap();
-        assert_eq!(tablet.engine.status().pending, 2, "the old region never had this one");
+        // Only a tablet that has downloaded the old region knows that it never had this one.
+        assert_eq!(tablet.engine.status().pending, if has_seen_it_shared { 2 } else { 3 });
         tablet.engine.delete(&["t/100"]).unwrap();
         tablet.sync().await;
         let count = &site.call("GET", "regions/r", Value::Null).await["count"];

@@ -125,6 +125,15 @@ fn private_file() -> fs::OpenOptions {
     options
 }
 
+/// Lets the owner list and change a folder, and each one in it. It follows no link.
+fn open_up(path: &Path) -> io::Result<()> {
+    if !fs::symlink_metadata(path)?.is_dir() {
+        return Ok(());
+    }
+    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+    fs::read_dir(path)?.try_for_each(|entry| open_up(&entry?.path()))
+}
+
 impl Disk for RealDisk {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         RealFile::open(path, &private_file())
@@ -173,6 +182,9 @@ impl Disk for RealDisk {
     fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
         match fs::remove_dir_all(dir) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                open_up(dir).map_err(|_| error).and_then(|()| fs::remove_dir_all(dir))
+            }
             outcome => outcome,
         }
     }

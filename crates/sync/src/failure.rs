@@ -13,6 +13,9 @@ use crate::{Error, LocalError};
 const FIRST_PAUSE: Duration = Duration::from_millis(40);
 /// Short, since a link that returns should be used at once, and a dead one costs the cloud nothing.
 const LONGEST_LINK_PAUSE: Duration = Duration::from_secs(1);
+/// Most cuts are over within a few seconds, so this many pauses are shorter still.
+const BRIEF_PAUSES: u32 = 20;
+const BRIEF_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const PAUSE_FOR_UPGRADE: Duration = Duration::from_secs(30);
 
@@ -143,6 +146,7 @@ impl Backoff {
 
     pub async fn pause(&mut self, host: &Host, failure: &Failure) {
         let longest = match failure {
+            Failure::Cut(_) if self.failures < BRIEF_PAUSES => BRIEF_PAUSE,
             Failure::Cut(_) | Failure::Stalled => LONGEST_LINK_PAUSE,
             _ => LONGEST_PAUSE,
         };

@@ -11,10 +11,8 @@ use tokio::time::Instant;
 /// How long a request should take to send, before the frame that runs over. Only its reply shows
 /// that the node is still there, so all of this adds to the time for which a lost node stalls a device.
 const REQUEST_TIME: Duration = Duration::from_millis(1200);
-/// How many requests after one for the marks are half as long, as they may wait for handshakes too.
+/// How many requests after a cut are half as long, as they may wait for handshakes too.
 const REQUESTS_WITH_HANDSHAKES: u32 = 2;
-/// Their followers start this much later, so as not to hold up their last bytes.
-const HANDSHAKE_SLACK: Duration = Duration::from_millis(300);
 /// What a confirmation is taken to need beyond a round trip and the cloud's own reported time.
 const LATENCY_MARGIN: Duration = Duration::from_millis(300);
 /// The longest that a confirmation is expected to take.
@@ -138,9 +136,10 @@ impl Pace {
     }
 
     /// When the follower should start, if at all, of the oldest request, which started at `start`.
-    pub fn follow_at(&self, bytes: usize, start: Instant) -> Option<Instant> {
-        let is_short = bytes < self.request_bytes();
-        let slack = if is_short { HANDSHAKE_SLACK } else { Duration::ZERO };
+    pub fn follow_at(&self, bytes: usize, start: Instant, is_follower: bool) -> Option<Instant> {
+        // The first after a cut may be waiting for a handshake, and an overlap would hold it up more.
+        let is_first = !is_follower && self.short_requests > 0;
+        let slack = if is_first { self.connecting_time().min(LEEWAY) } else { Duration::ZERO };
         let sent = start + self.lost_to_overlap(start) + self.expected(bytes) + slack;
         self.is_pipelining().then_some(sent)
     }
@@ -155,7 +154,17 @@ impl Pace {
         let if_connected = (took + LEAD).min(USUAL_ROUND_TRIP);
         self.round_trip = if_connected.max(took.min(LEEWAY) / ROUND_TRIPS_TO_ASK);
         self.asking_time = took;
+        self.reconnected();
+    }
+
+    /// Notes that the link's connections have been dropped.
+    pub fn reconnected(&mut self) {
         self.short_requests = REQUESTS_WITH_HANDSHAKES;
+    }
+
+    /// Whether a request that started at `start` should have reached its node by now.
+    pub fn has_arrived(&self, bytes: usize, start: Instant) -> bool {
+        start.elapsed() > self.expected(bytes) + self.round_trip
     }
 
     /// What the handshakes add to the first request after a cut.

@@ -65,8 +65,11 @@ struct InFlight {
 impl InFlight {
     /// Whether it has failed, or follows writes that the cloud doesn't have.
     fn is_futile(&mut self, confirmed: u64) -> bool {
-        self.batch.follows() > confirmed
-            || Pin::new(&mut self.reply).output_mut().is_some_and(|reply| reply.is_err())
+        self.batch.follows() > confirmed || self.has_failed()
+    }
+
+    fn has_failed(&mut self) -> bool {
+        Pin::new(&mut self.reply).output_mut().is_some_and(|reply| reply.is_err())
     }
 }
 
@@ -134,7 +137,7 @@ impl<T: Tablet> Syncer<T> {
             && batch.end.is_some_and(|(end, _)| end < last)
             && !self.tablet.regions().all.iter().any(is_rival);
         let follow = async {
-            let at = uploads.pace.follow_at(bytes, start);
+            let at = uploads.pace.follow_at(bytes, start, is_follower);
             if let Some(at) = at.filter(|_| wants_follower) {
                 sleep_until(at).await;
                 // A short one might reach the log first. An error will come again in its turn.
@@ -167,6 +170,7 @@ impl<T: Tablet> Syncer<T> {
                     logging_time: self.link.logging_time(),
                     is_all_logged: batch.is_logged(&reply),
                 });
+                uploads.follower.take_if(|_| !batch.is_logged(&reply));
                 self.take_ack(uploads, region, batch, reply).await
             }
             Ok(reply) => {
@@ -186,7 +190,21 @@ impl<T: Tablet> Syncer<T> {
                 if failure.refuses_token() {
                     self.tablet.note(Contact::Refused);
                 }
-                uploads.may_skip_asking &= matches!(failure, Failure::Cut(_));
+                let is_cut = matches!(failure, Failure::Cut(_));
+                uploads.may_skip_asking &= is_cut;
+                // If only the reply was lost, the follower's will do, and the link needn't idle.
+                let goes_on = uploads.follower.as_mut().is_some_and(|next| !next.has_failed());
+                // Behind a balancer the two have different nodes, and the first may be gone.
+                let is_same_node = self.link.url_count() > 1;
+                if is_cut
+                    && goes_on
+                    && is_same_node
+                    && knows_marks
+                    && uploads.pace.has_arrived(bytes, start)
+                {
+                    uploads.known.insert(name.clone());
+                    uploads.pace.reconnected();
+                }
                 if batch.end.is_some() && matches!(failure, Failure::Stalled) {
                     uploads.follower = None;
                     uploads.cut.remove(name);

@@ -155,3 +155,28 @@ async fn a_download_whose_node_falls_silent_resumes_within_five_seconds() {
     let packs = Vec::from_iter(requests.iter().filter(|request| request.1.contains("/packs/")));
     assert!(packs[0].1 == packs[1].1 && packs[1].0 - packs[0].0 < 5 * SECOND, "{packs:?}");
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_lost_reply_does_not_idle_the_link() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| {
+        options.cloud.push("https://b".into());
+        options.tuning = Default::default();
+    });
+    tablet.add(100..3100);
+    tablet.link.throttle();
+    *tablet.link.confirmation_time.lock() = SECOND / 2;
+    let mut uploads = 0;
+    tablet.link.intercept(move |request| {
+        uploads += u32::from(carries_writes(request));
+        let is_lost = carries_writes(request) && uploads % 10 == 0;
+        if is_lost { Delivery::ReplyCut(0) } else { Delivery::Passes }
+    });
+    let started = Instant::now();
+    let sent = tablet.sync().await.sent_bytes;
+    let used = sent as f64 / 25_000.0 / started.elapsed().as_secs_f64();
+    println!("{sent} bytes used {used} of the link");
+    assert!(used > 0.96 && sent < 3000 * 1330, "{sent} bytes used {used} of the link");
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..3100));
+}

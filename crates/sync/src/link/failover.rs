@@ -20,7 +20,7 @@ use crate::urls::Visit;
 /// The least that a reply may be late.
 const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
 /// The same if the node defers slow replies, so that only the link can delay their start.
-const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1100);
+const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1000);
 /// The same if that node answers probes. The link is slow then, or only the one connection is lost.
 const LEAST_ALLOWANCE_IF_ALIVE: Duration = Duration::from_secs(5);
 

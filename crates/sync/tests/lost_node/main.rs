@@ -22,9 +22,9 @@ const RUN: Duration = Duration::from_secs(100);
 
 /// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
 /// Returns the longest of all.
-async fn drain_through_a_loss(urls: &[String]) -> Duration {
+async fn drain_through_a_loss(urls: &[String], first_seed: u64) -> Duration {
     let (mut stalls, mut used) = (Vec::new(), 0.0);
-    for seed in 0..TABLETS {
+    for seed in first_seed..first_seed + TABLETS {
         let network = Arc::new(Network::new(seed));
         let drain = Arc::new(Drain::new(network.clone()));
         let collection = Collection {
@@ -56,19 +56,19 @@ fn every_url() -> Vec<String> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn most_tablets_that_have_every_url_stall_for_under_five_seconds() {
-    let worst = drain_through_a_loss(&every_url()).await;
-    assert!(worst <= Duration::from_secs(6), "a tablet stalled for {worst:?}");
+async fn no_tablet_stalls_for_over_five_seconds() {
+    let worst = drain_through_a_loss(&every_url(), 0).await;
+    assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_do_most_behind_a_balancer() {
-    drain_through_a_loss(&["https://balancer".into()]).await;
+async fn nor_do_most_behind_a_balancer() {
+    drain_through_a_loss(&["https://balancer".into()], 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn and_behind_one_that_closes_the_connections_to_a_lost_node() {
-    drain_through_a_loss(&["https://resetting-balancer".into()]).await;
+    drain_through_a_loss(&["https://resetting-balancer".into()], 0).await;
 }
 
 mod known_issues {
@@ -76,8 +76,15 @@ mod known_issues {
 
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "a tablet stalled")]
-    async fn no_tablet_stalls_for_over_five_seconds() {
-        let worst = drain_through_a_loss(&every_url()).await;
+    async fn nor_does_any_of_two_thousand_others() {
+        let worst = drain_through_a_loss(&every_url(), 3 * TABLETS).await;
+        assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a tablet stalled")]
+    async fn no_tablet_behind_a_balancer_stalls_for_over_five_seconds() {
+        let worst = drain_through_a_loss(&["https://balancer".into()], 0).await;
         assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
     }
 }

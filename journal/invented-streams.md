@@ -9,8 +9,11 @@ limited the archive. Each upload rewrote it whole, and kept all of it in memory 
 An upload now keeps only the marks that it needs.
 
 **Rejected.** A limit on the number: an app that opens the device for each capture would reach it within months, and could then never upload again. Archives in shards would make the work for each upload small, but released nodes could not read them.
-So the archive is slowed and not capped. The pace is kept in a node's memory, and a restart forgives one pause.
+The pace is kept in a node's memory, and a restart forgives one pause.
 
-**Test.** `a_token_that_invents_streams_is_slowed_down_and_loses_no_mark`.
+**The limit after all.** Slowed or not, the archive had no bound, as the fix's own author noted. A limit locks nobody out if an operator can raise it. So a device may start 1,048,576 streams in a region for each token
+that it has had, which is 14 MB of marks, and two months at the pace. A stolen token can't make another, and a new token keeps a tablet's captures. The refusal says so. An upload that an older node passes on names no token, and isn't limited.
+
+**Tests.** `a_token_that_invents_streams_is_slowed_down_and_loses_no_mark` and `only_a_new_token_lets_a_device_start_more_streams_than_the_limit`.
 
 **Cost.** A device with that many opens behind it waits 5 s for each further one that wrote, and so about 21 minutes after a backlog of 256.

@@ -13,3 +13,7 @@ The polls beside a step show when most of its records are gone again. Longer ret
 `a_comparison_is_given_up_once_most_of_its_records_are_gone_again`.
 
 **Cost.** Earlier downloads stay on the disk until the next commit. A visit must still carry the table, and the lists of the cells that have changed since the last.
+
+**What remains.** A comparison needs the lists of all changed cells as of one version, at 8 bytes a record, and the cloud keeps a version for 8 days. If most cells change between visits, and the visits of 8 days
+can't carry those lists, it never ends. That takes a tablet that has no packs to go by, as after 23 days offline, and at 200 kbps under 11 minutes online in 8 days for 2M records. Keeping old lists doesn't help, since a changed
+cell's list is out of date. Digests of parts of a cell would, but they are a new message, and were not tried. `visits_a_month_apart_add_up_though_every_cell_changes_between_them` is expected to fail.

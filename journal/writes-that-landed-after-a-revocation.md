@@ -14,9 +14,15 @@ replacement of a token, which could answer within the half second.
 **Rejected.** Asking every node to finish its commits: a paused node would hold up the revocation, or be passed over and write later. Putting the control log's slot into each entry, for readers to judge: released nodes would read
 the same log differently.
 
-**What remains.** An acknowledgement of the feed overwrites one object, so nothing can overtake it. Its node now checks again afterwards, and puts the earlier cursor back. Until then it counts, and for good if the node dies just then.
-A full fix makes it an entry of the log, which released nodes could not read. A retrain's epoch can also land late, since each slot of that log is an epoch and none can be a `Pad`. It changes no record. Nodes of earlier releases don't check at a commit, and their revocations overtake nothing.
+**Acknowledgements and retrains.** The second reader of that fix found both still landing late. An acknowledgement overwrote one object, which nothing can overtake. Checking again afterwards and putting the
+earlier cursor back left it counting for a moment, and for good if the node died. It is now a field at the end of a log entry, which released nodes ignore, and the object is a copy for them that is written after the commit.
 
-**Tests.** In `crates/cloud/tests/node/keys/under_way.rs`: `a_write_that_is_on_its_way_to_the_store_does_not_land_after_the_revocation` and the three after it. The last is expected to fail.
+Each slot of the log of epochs is an epoch, so none can be a `Pad`. A key's epoch is now first stored as a proposal, named by the key and the slot. The revocation creates that object empty, which refuses the epoch,
+or finds the proposal and appends it before it returns. Marking a late epoch as void was rejected: released nodes would follow it, and every reader of the newest epoch would need the rule.
+
+**What remains.** Regions move to an epoch that was stored before the revocation returned, as they publish any write that was logged by then. Nodes of earlier releases don't check at a commit, and their revocations overtake nothing.
+
+**Tests.** In `crates/cloud/tests/node/keys/under_way.rs`: `a_write_that_is_on_its_way_to_the_store_does_not_land_after_the_revocation` and the three after it.
 
 **Cost.** A revocation reads the head of each such log and writes one slot, 64 logs at a time: all regions for a key, and usually one for a token. A busy region's writer may lose one race. The time was not measured.
+An acknowledgement writes one slot more, and an epoch that a key asks for is stored twice until the next collection.

@@ -10,6 +10,8 @@ mod export;
 mod harness;
 mod import;
 mod journey;
+#[cfg(target_os = "linux")]
+mod memory;
 mod nginx;
 mod openapi;
 mod proxy;

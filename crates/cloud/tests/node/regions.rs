@@ -156,8 +156,9 @@ async fn a_region_is_deleted_without_reading_what_it_has_shared() {
 async fn a_search_for_an_older_releases_held_captures_goes_on_from_where_it_stopped() {
     let cluster = busy_region().await;
     for (path, bytes) in cluster.stored("regions/north/checkpoints").await {
-        // Without its last two bytes, the state doesn't say which slot last held a capture.
-        let value = &bytes[9..bytes.len() - size_of::<Digest>() - 2];
+        // An older state ends before it says which slot last held a capture. That takes two bytes,
+        // the generations one, and the acknowledged cursor three.
+        let value = &bytes[9..bytes.len() - size_of::<Digest>() - 6];
         cluster.objects.put(&path.into(), sealed(2, value).into()).await.unwrap();
     }
     let attempts = attempts_to_delete(&cluster).await;

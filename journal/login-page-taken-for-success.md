@@ -1,0 +1,12 @@
+# Commands took a login page for the cloud's answer
+
+**How it showed.** An independent tester of the clients put a proxy in front of the cloud that answers 200 with a login page. `export` and `bundle` replaced a good file with the page, and `revoke`, `keys revoke`, `reassign`, `ack` and
+`region` exited 0 with nothing done. In Python, a reply that was cut within its headers gave an empty export.
+
+**Cause.** A stream's end mark was checked only if the reply announced one, as 0.1.0 has none. Calls whose answer says nothing never read it.
+
+**Fix.** A stream with no end mark must have a node's content type, and in Python a stated length or chunks. Every other answer must be a JSON object.
+
+**Tests.** `a_login_page_is_no_success_and_replaces_no_file`, and those in `test_streams.py`.
+
+**Cost.** None.

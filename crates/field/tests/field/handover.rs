@@ -161,27 +161,23 @@ async fn a_delete_that_was_handed_over_does_not_come_back_to_end_a_later_capture
     site.insert("s", [60]).await;
     let tablet = site.tablet().await;
     tablet.sync().await;
-    tablet.try_add("k", 100).unwrap();
     tablet.engine.delete(&["t/k"]).unwrap();
     tablet.try_add("k", 101).unwrap();
-    tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
-    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
-    // It hears of the move, and no later poll gets through.
-    let mut polls = 0;
-    tablet.link.intercept(move |request| {
-        polls += u32::from(request.uri().path().ends_with("poll"));
-        if polls > 1 { Delivery::RequestCut(0) } else { Delivery::Passes }
+    assign(&site, &["s", "r"]).await;
+    // The new region neither takes the delete nor answers a poll, while the add expires in the old.
+    tablet.link.intercept(|request| match request.uri().path().contains("/regions/s/") {
+        true => Delivery::Ignored,
+        false => Delivery::Passes,
     });
-    tablet.try_sync(MINUTE).await.unwrap_err();
-    for _ in 0..2 {
+    for _ in 0..3 {
+        tablet.try_sync(10 * MINUTE).await.unwrap_err();
         tablet.finish_upkeep();
         tokio::time::advance(10 * DAY).await;
     }
     tablet.finish_upkeep();
 
-    site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+    assign(&site, &["r"]).await;
     tablet.link.heal();
-    tablet.sync().await;
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([101])));
 }
@@ -241,16 +237,21 @@ async fn such_a_copy_is_not_taken_for_the_capture_when_its_key_is_added_again() 
 
 #[tokio::test(start_paused = true)]
 async fn an_add_that_failed_before_a_move_and_is_retried_after_it_arrives_once() {
-    let (site, tablet) = split("share").await;
-    assign(&site, &["s"]).await;
-    tablet.engine.flush().unwrap();
-    tablet.disk.inject(0, Fault::SyncError);
-    tablet.try_add("k", 101).unwrap_err();
-    tablet.sync().await;
-    tablet.try_add("k", 101).unwrap();
-    let tablet = tablet.restart(|_, _| {});
-    tablet.sync().await;
-    assert_eq!((site.feed("r").await, site.feed("s").await), (vec![100], vec![101]));
+    // The failed add is cut off at once, but a power loss may undo that.
+    for seed in 0..30 {
+        let (site, tablet) = split("share").await;
+        let tablet = tablet.copy(seed);
+        tablet.add([102]);
+        assign(&site, &["s"]).await;
+        tablet.disk.inject(0, Fault::SyncError);
+        tablet.try_add("k", 101).unwrap_err();
+        tablet.sync().await;
+        tablet.try_add("k", 101).unwrap();
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.sync().await;
+        let feeds = (site.feed("r").await, site.feed("s").await);
+        assert_eq!(feeds, (vec![100, 102], vec![101]), "{seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,8 +4,8 @@
 //! stands for queries whose scores differ far less, and is made only if a sample shows that they do.
 
 use cellsync_kernels::{Isa, dense};
-use rand::SeedableRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::kmeans::{self, Centroids, mean};
@@ -28,17 +28,24 @@ const LEAST_SHELL: usize = 32;
 /// A point is no part of a shell if its squared distance is off by this many times the usual one,
 /// over the root of the dimension. That is 3.5 deviations of a Gaussian cloud.
 const OUTLYING: f32 = 5.0;
-/// A probe near a centre is a mean of so many points.
-const MEAN_OF: usize = 16;
-/// That of a thin shell is drawn this many times nearer, as a mean of some hundred points would be.
-const SHRINK: f32 = 4.0;
+/// Its probes are members drawn this many times nearer to the centre, as near as a mean of some hundred
+/// is. A mean of a few would have those few for its hits, and so never meet the crowd.
+const SHRINK: f32 = 16.0;
 
 /// Real embeddings lie in a thicker shell, whose inner edge is sharp. Once they are shifted, the codes'
 /// [`Shell::exposure`] leaves it under this thickness, which is otherwise 2.3 to 4.7.
 const SHIFTED: f32 = 2.0;
+/// Their probes are means of so many. One member would have its own neighbours for hits.
+const MEAN_OF: usize = 16;
 
-/// Two points are all but at right angles under this cosine.
-const ORTHOGONAL: f32 = 0.05;
+/// The best of a sample's scores are those between these shares of it. A Gaussian's span one deviation.
+const BEST_ONE_IN: [usize; 2] = [512, 32];
+/// They are crowded if they span less than this share of the records' usual deviation.
+const CROWDED: f32 = 0.35;
+/// One dimension counts by itself only under this share, since a real model may have a weak one.
+const CROWDED_ALONE: f32 = 0.15;
+/// In a smaller sample, some of a real model's many dimensions seem crowded by chance.
+const LEAST_FOR_DIMENSIONS: usize = 1200;
 
 /// Queries of one kind.
 #[derive(Clone, Debug)]
@@ -60,7 +67,8 @@ pub fn probes(space: &Space, sample: &[f32]) -> Vec<Probes> {
     let kinds = [
         (in_a_thin_shell(space, sample), HEAVY),
         (in_a_shifted_cloud(space, &points), LIGHT),
-        (opposites(&points), 1.0),
+        (opposites(space, &points), 1.0),
+        (crowded_dimensions(space, &points), 1.0),
         (rests(space, &spread(&points, PROBES)), HEAVY),
     ];
     kinds
@@ -102,13 +110,13 @@ fn in_a_thin_shell(space: &Space, sample: &[f32]) -> Option<Vec<f32>> {
         Shell::of(space, &Vec::from_iter(cluster.into_iter().map(|at| points[at])), &points)
     });
     let thin = shells.map(|shell| (shell.thickness(space), shell)).filter(|it| it.0 < THIN);
-    Some(thin.min_by(|a, b| a.0.total_cmp(&b.0))?.1.probes(space, SHRINK))
+    Some(thin.min_by(|a, b| a.0.total_cmp(&b.0))?.1.probes(space, 1, SHRINK))
 }
 
 /// Means of a few records, if the codes' errors tell on them in full.
 fn in_a_shifted_cloud(space: &Space, points: &[&[f32]]) -> Option<Vec<f32>> {
     let shell = Shell::of(space, points, points)?;
-    (shell.thickness(space) < SHIFTED * shell.exposure()).then(|| shell.probes(space, 1.0))
+    (shell.thickness(space) < SHIFTED * shell.exposure()).then(|| shell.probes(space, MEAN_OF, 1.0))
 }
 
 /// Only l2 heeds a query's length. Under the other metrics, `point` gets that of a `record`.
@@ -171,11 +179,11 @@ impl<'a> Shell<'a> {
         (1.0 - median(members.iter().map(along))).max(0.0).sqrt()
     }
 
-    /// Means of random members, drawn `shrink` times nearer to the centre.
-    fn probes(&self, space: &Space, shrink: f32) -> Vec<f32> {
+    /// Means of `count` random members, drawn `shrink` times nearer to the centre.
+    fn probes(&self, space: &Space, count: usize, shrink: f32) -> Vec<f32> {
         let mut random = ChaCha8Rng::seed_from_u64(0);
         let probe = |_| {
-            let mean = mean(self.members.sample(&mut random, MEAN_OF).copied());
+            let mean = mean(self.members.sample(&mut random, count).copied());
             let near = mean.iter().zip(&self.centre).map(|(value, at)| at + (value - at) / shrink);
             as_query(space, near.collect(), self.members[0])
         };
@@ -183,18 +191,62 @@ impl<'a> Shell<'a> {
     }
 }
 
-/// Sparse vectors with no negative values have products of zero or more. So the best hits of a negated
-/// one crowd at a score of zero. This gives the negated points, if many are like that.
-fn opposites(points: &[&[f32]]) -> Option<Vec<f32>> {
-    let lengths = Vec::from_iter(points.iter().map(|point| dot(point, point).sqrt()));
-    let ends_at_zero = |query: &&[f32]| {
-        let along = points.iter().zip(&lengths).map(|(point, length)| dot(query, point) / length);
-        let least = along.fold(f32::INFINITY, f32::min) / dot(query, query).sqrt();
-        (-ROUNDING..ORTHOGONAL).contains(&least)
+/// How much the `points` usually vary in one direction, if there are enough to tell their best apart.
+fn deviation(space: &Space, points: &[&[f32]]) -> Option<f32> {
+    let centre = (points.len() >= BEST_ONE_IN[0]).then(|| mean(points.iter().copied()))?;
+    Some(
+        (median(points.iter().map(|point| squared_distance(point, &centre))) / space.dim() as f32)
+            .sqrt(),
+    )
+}
+
+/// What the best of some `scores` span.
+fn span_of_best(scores: impl Iterator<Item = f32>) -> f32 {
+    let mut scores = Vec::from_iter(scores);
+    let [high, low] = BEST_ONE_IN.map(|one_in| {
+        let rank = scores.len() / one_in;
+        *scores.select_nth_unstable_by(rank, |a, b| b.total_cmp(a)).1
+    });
+    high - low
+}
+
+/// Sparse vectors with hardly any negative values have products of about zero or more. So the best hits
+/// of a negated one crowd at zero. This gives the negated points that are like that, if many are.
+fn opposites(space: &Space, points: &[&[f32]]) -> Option<Vec<f32>> {
+    let (usual, some) = (deviation(space, points)?, spread(points, PROBES));
+    let is_crowded = |record: &&[f32]| {
+        let span = span_of_best(points.iter().map(|point| -dot(record, point)));
+        span < CROWDED * usual * dot(record, record).sqrt()
     };
-    let some = spread(points, PROBES);
-    let crowded = Vec::from_iter(some.iter().copied().filter(ends_at_zero));
-    (2 * crowded.len() > some.len()).then(|| crowded.concat().iter().map(|value| -value).collect())
+    let crowded = Vec::from_iter(some.iter().copied().filter(is_crowded));
+    (8 * crowded.len() > some.len()).then(|| crowded.concat().iter().map(|value| -value).collect())
+}
+
+/// A dimension's highest or lowest values are crowded if it is small, or has a bound. This gives queries
+/// of one to three such dimensions.
+fn crowded_dimensions(space: &Space, points: &[&[f32]]) -> Option<Vec<f32>> {
+    let usual = deviation(space, points).filter(|_| points.len() >= LEAST_FOR_DIMENSIONS)?;
+    let length = median(points.iter().map(|point| dot(point, point))).sqrt();
+    let vectors =
+        Vec::from_iter(points.iter().map(|it| space.unproject(&mut it.to_vec()).to_vec()));
+    let ends = (0..space.dim()).flat_map(|at| [(at, 1.0), (at, -1.0)]);
+    let spans =
+        ends.map(|(at, sign)| (at, sign, span_of_best(vectors.iter().map(|it| sign * it[at]))));
+    // Values that tie need no ranking.
+    let crowded =
+        Vec::from_iter(spans.filter(|it| (ROUNDING * length..CROWDED * usual).contains(&it.2)));
+    let first = crowded.first()?.0;
+    crowded.iter().find(|&&(at, _, span)| at != first || span < CROWDED_ALONE * usual)?;
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut probes = vec![0.0; PROBES * space.width()];
+    for (number, probe) in probes.chunks_mut(space.width()).enumerate() {
+        let mut vector = vec![0.0; space.dim()];
+        for &(at, sign, _) in crowded.sample(&mut random, 1 + number % 3) {
+            vector[at] = sign * random.random_range(0.5..1.0);
+        }
+        space.project(&vector, probe).ok()?;
+    }
+    Some(probes)
 }
 
 /// Under dot, a few directions may make up nearly all of each record, and so of the distances that set

@@ -108,16 +108,20 @@ fn means_are_probed_once_a_cloud_is_shifted() {
     }
 }
 
+fn loss(region: &Region, queries: &[f32]) -> f32 {
+    let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
+    RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
+}
+
+fn worst_probe_loss(region: &Region) -> f32 {
+    let probes = probes(&region.space, &region.points.concat());
+    probes.iter().map(|kind| loss(region, &kind.points)).fold(0.0, f32::max)
+}
+
 #[track_caller]
 fn assert_probes_show_a_loss(region: &Region, most_own_loss: f32) {
-    let (own, codes) =
-        (region.points[..128].concat(), Vec::from_iter(region.codes.iter().map(Vec::as_slice)));
-    let loss = |queries| {
-        RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
-    };
-    let probes = probes(&region.space, &region.points.concat());
-    let worst = probes.iter().map(|kind| loss(&kind.points)).fold(0.0, f32::max);
-    assert!(loss(&own) < most_own_loss && worst > 0.05, "{} and {worst}", loss(&own));
+    let (own, worst) = (loss(region, &region.points[..128].concat()), worst_probe_loss(region));
+    assert!(own < most_own_loss && worst > 0.05, "{own} and {worst}");
 }
 
 #[test]
@@ -232,6 +236,35 @@ fn probes_show_what_near_ties_cost_a_negated_query() {
 }
 
 #[test]
+fn probes_of_a_thin_shell_lose_as_much_as_its_means_do() {
+    let mut random = seeded(16);
+    let offset = near(&[0.0; DIM], 3.0, &mut random);
+    let region = Region::of(Metric::L2, &shell(&offset, 2000, 1));
+    let suffered = 1.0 - region.recall(&nested(&offset, &[(100, 0.06)], &mut random)) as f32;
+    let read = worst_probe_loss(&region);
+    assert!(read > 0.75 * suffered, "{read} for {suffered}");
+}
+
+#[test]
+fn probes_show_near_ties_though_some_values_are_a_little_negative() {
+    let mut vectors = nested(&[0.0; 128], &[(2000, 1.0)], &mut seeded(12));
+    let leak = |value: f32| value.max(0.001 * value);
+    vectors.iter_mut().flatten().for_each(|value| *value = leak(*value - 0.12));
+    assert_probes_show_a_loss(&Region::of(Metric::Cosine, &vectors), 0.02);
+}
+
+#[test]
+fn probes_show_what_bounded_and_sparse_small_dimensions_cost() {
+    let shapes: [fn(f32) -> f32; 2] =
+        [|value| (40.0 * value).tanh() / 16.0, |value| (value - 0.07).max(0.0) / 10.0];
+    for shape in shapes {
+        let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut seeded(17));
+        vectors.iter_mut().flat_map(|it| &mut it[..8]).for_each(|value| *value = shape(*value));
+        assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors), 0.03);
+    }
+}
+
+#[test]
 fn ordinary_data_gets_no_heavy_probes() {
     let shapes: [&[_]; 4] = [
         &[(1024, 1.0)],
@@ -261,6 +294,16 @@ fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "there are no probes")]
+    fn a_shell_is_probed_though_it_is_a_small_share_of_its_region() {
+        let mut random = seeded(18);
+        let shells = (0..200).map(|seed| shell(&near(&[0.0; DIM], 3.0, &mut random), 10, seed));
+        let region = Region::new(DIM, Metric::L2);
+        let sample = Vec::from_iter(shells.flatten().flat_map(|vector| region.project(&vector)));
+        assert!(is_odd(&region.space, &sample), "there are no probes");
+    }
 
     #[test]
     #[should_panic(expected = "recall is only")]

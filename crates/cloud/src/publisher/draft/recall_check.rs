@@ -15,7 +15,7 @@ use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::publisher::storage::decode;
 
 /// A region is measured again once this fraction of it is new.
-const RENEWAL: u64 = 4;
+const RENEWAL: u64 = 16;
 const MOST_EXTRA_BITS: u8 = 5;
 /// Codes that lose more than this are so coarse that one more bit hardly shows.
 const SATURATED_LOSS: f32 = 0.25;

@@ -42,6 +42,8 @@ const MEAN_OF: usize = 16;
 const BEST_ONE_IN: [usize; 2] = [512, 32];
 /// They are crowded if they span less than this share of the records' usual deviation.
 const CROWDED: f32 = 0.35;
+/// Those of a negated record are under this share. Real embeddings have 0.7 or more.
+const CROWDED_OPPOSITE: f32 = 0.5;
 /// One dimension counts by itself only under this share, since a real model may have a weak one.
 const CROWDED_ALONE: f32 = 0.15;
 /// In a smaller sample, some of a real model's many dimensions seem crowded by chance.
@@ -216,7 +218,7 @@ fn opposites(space: &Space, points: &[&[f32]]) -> Option<Vec<f32>> {
     let (usual, some) = (deviation(space, points)?, spread(points, PROBES));
     let is_crowded = |record: &&[f32]| {
         let span = span_of_best(points.iter().map(|point| -dot(record, point)));
-        span < CROWDED * usual * dot(record, record).sqrt()
+        span < CROWDED_OPPOSITE * usual * dot(record, record).sqrt()
     };
     let crowded = Vec::from_iter(some.iter().copied().filter(is_crowded));
     (8 * crowded.len() > some.len()).then(|| crowded.concat().iter().map(|value| -value).collect())

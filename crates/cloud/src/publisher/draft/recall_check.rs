@@ -39,6 +39,8 @@ impl Draft<'_> {
             Some(truth) => truth,
             None => self.ground_truth_before(self.snapshot.next_serial).await?,
         };
+        // Probes may share their hits, so one bit can fail to show by chance.
+        let mut may_be_chance = false;
         loop {
             let loss = self.measure(&truth).await?;
             let codes = &mut self.snapshot.codes;
@@ -51,9 +53,13 @@ impl Draft<'_> {
             if loss <= most_loss {
                 codes.corrected_loss = None;
             }
-            if loss <= most_loss || is_stubborn || codes.extra_bits == MOST_EXTRA_BITS {
+            if loss <= most_loss
+                || (is_stubborn && !may_be_chance)
+                || codes.extra_bits == MOST_EXTRA_BITS
+            {
                 return Ok(());
             }
+            may_be_chance = !is_stubborn;
             (codes.extra_bits, codes.corrected_loss) = (codes.extra_bits + 1, Some(loss));
             tracing::info!(loss, codes.extra_bits, "encoding a region again, more finely");
             self.encode_anew().await?;

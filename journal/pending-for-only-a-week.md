@@ -21,6 +21,9 @@ promises showed that to be a wrong answer. Answers now stay incomplete until the
 Adds that the ledger never saw weren't counted at all. A stretch of them now counts in full where later writes give its length,
 and as one at the end of the log. Counting those exactly would take a second sync for every add.
 
+An independent tester of the tablet then found complete answers while the newest segment wouldn't open, since an unknown size
+counted as no longer than before. Answers are now incomplete then. Nothing is counted as pending, as there may be nothing.
+
 ## Test
 
 `writes_that_have_been_out_of_reach_for_weeks_stay_pending_and_outlive_a_wipe`,

@@ -78,21 +78,22 @@ message!(OvertakenHead);
 pub struct Inquiry {
     /// It has a generation, and the stream of each add.
     pub head: UploadHead,
-    /// The number and key of each, and the [hash](Inquiry::hash) of its vector.
+    /// The number and key of each, and the [hash](Inquiry::hash) of its content.
     pub adds: Vec<(u64, String, u64)>,
 }
 
 impl Inquiry {
-    /// The log has the write, or its id has a record with that vector.
+    /// The log has the write, or its id has a record or a held capture with that content.
     pub const KNOWN: u64 = u64::MAX;
     /// It never arrived, or it was held and has been erased.
     pub const UNKNOWN: u64 = u64::MAX - 1;
     /// Neither: its id has another record or has been deleted, before it or after.
     pub const TOUCHED: u64 = u64::MAX - 2;
 
-    /// Stands for a vector.
-    pub fn hash(vector: &[f32]) -> u64 {
-        xxh3_64(&Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes())))
+    /// Stands for a capture's content.
+    pub fn hash(vector: &[f32], payload: &str) -> u64 {
+        let vector = vector.iter().flat_map(|value| value.to_le_bytes());
+        xxh3_64(&Vec::from_iter(vector.chain(payload.bytes())))
     }
 }
 

@@ -76,7 +76,7 @@ impl BatchPlan {
         Batch { body: [&seal(&OvertakenHead(batch.head.clone())), frames].concat(), ..batch }
     }
 
-    /// Makes a batch that asks about adds, each with its name, its key and the hash of its vector.
+    /// Makes a batch that asks about adds, each with its name, its key and the hash of its content.
     pub fn inquiry(self, adds: Vec<(Position, String, u64)>, confirmed: u64) -> Batch {
         let inquired = Vec::from_iter(adds.iter().map(|(name, ..)| *name));
         let (streams, adds) =

@@ -15,6 +15,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::history::RawRecord;
 use super::replay::WINDOW;
 use super::{Region, Replay};
 use crate::{Error, Result};
@@ -139,6 +140,12 @@ impl Replay {
             }
         }
         Ok(Some(found))
+    }
+
+    /// The live held captures that the kept slots up to `last` have among `ids`.
+    pub async fn find_held(&self, ids: &BTreeSet<String>, last: u64) -> Result<Vec<RawRecord>> {
+        let found = self.find_captures(ids, u64::MAX, 1..=last).await?;
+        Ok(found.last.into_values().flatten().map(|held| held.record).collect())
     }
 
     /// Builds the segments that are missing, so that a promotion seldom has to.

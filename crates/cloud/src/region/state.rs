@@ -268,7 +268,7 @@ pub(crate) struct RegionState {
     pub last_held_slot: Option<u64>,
     /// The generation of each device that has raised its own.
     #[serde(deserialize_with = "appended")]
-    generations: OrdMap<String, u64>,
+    pub generations: OrdMap<String, u64>,
     /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
     #[serde(deserialize_with = "appended")]
     pub acknowledged: Cursor,

@@ -44,6 +44,7 @@ impl Writes {
 }
 
 /// Checked frames of one device.
+#[derive(Default)]
 pub(crate) struct Checked {
     device: String,
     frames: Vec<(Writes, Bytes)>,
@@ -119,17 +120,7 @@ impl Checked {
             )));
         }
         let device = device.into();
-        Ok((
-            Checked {
-                device,
-                frames,
-                fingerprints,
-                generation: None,
-                is_overtaken: false,
-                leaves_deleted: false,
-            },
-            refusal,
-        ))
+        Ok((Checked { device, frames, fingerprints, ..Checked::default() }, refusal))
     }
 
     pub fn has_adds(&self) -> bool {
@@ -319,6 +310,19 @@ impl Region {
         }
         let generation = upload.generation().map(|_| head.state.generation(upload.device()));
         Ok((self.marks(head, upload.device(), streams).await?, generation))
+    }
+
+    /// Raises each device's generation to what it is in a `lost` history.
+    pub async fn carry_generations(self: &Arc<Self>, lost: &RegionState) -> Result<()> {
+        for (device, &generation) in &lost.generations {
+            let question = Checked {
+                device: device.clone(),
+                generation: Some(generation),
+                ..Checked::default()
+            };
+            self.log_upload(&Arc::new(Upload::Inline(question))).await?;
+        }
+        Ok(())
     }
 
     /// Returns a head that covers all that is logged of `upload`.

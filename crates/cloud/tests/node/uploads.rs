@@ -203,7 +203,7 @@ async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passe
     let inquiry = seal(&Inquiry {
         head,
         adds: seqs
-            .map(|seq| (seq, seq.to_string(), Inquiry::hash(&vector(&format!("t/{}", seq.min(5))))))
+            .map(|seq| (seq, seq.to_string(), Inquiry::hash(&vector("t/4"), r#"{"of":"t/4"}"#)))
             .into(),
     });
     let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();

@@ -16,9 +16,8 @@ use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_host::{Advice, Disk, File, is_unreadable};
-use cellsync_protocol::{StreamId, capture_id};
+use cellsync_protocol::{Inquiry, StreamId, capture_id};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use append::Appender;
 pub use scan::{Contents, Found, Known, Unproven};
@@ -73,7 +72,7 @@ pub struct Original {
 impl Original {
     /// A hash of its vector and its payload.
     pub fn digest(&self) -> u64 {
-        xxh3_64_with_seed(bytemuck::cast_slice(&self.vector), xxh3_64(self.payload.as_bytes()))
+        Inquiry::hash(&self.vector, &self.payload)
     }
 }
 

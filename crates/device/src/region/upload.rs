@@ -124,9 +124,9 @@ impl Region {
         let read = names.into_iter().zip(self.read(&numbers)?);
         let dtype = self.context.collection.dtype;
         let describe = |(name, add): (_, Option<Original>)| {
-            let Original { key, vector, .. } = add?;
+            let Original { key, vector, payload, .. } = add?;
             let uploaded = PackedVectors::pack(&vector, dtype).unpack(vector.len(), dtype);
-            Some((name, key, Inquiry::hash(&uploaded.unwrap_or(vector))))
+            Some((name, key, Inquiry::hash(&uploaded.unwrap_or(vector), &payload)))
         };
         let adds = Vec::from_iter(read.filter_map(describe));
         Ok((!adds.is_empty()).then(|| plan.inquiry(adds, confirmed)))
@@ -199,6 +199,7 @@ impl Region {
         state.table.take_answers(batch.inquired(), &reply.marks);
         let is_known = batch.inquired().is_empty()
             && state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
+        state.table.check_generation();
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
         if is_known && state.in_flight.logged_before.is_none() {

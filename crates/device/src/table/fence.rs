@@ -3,7 +3,10 @@
 //! A request may arrive however late, also one of an earlier open. So before the marks are taken to
 //! say that the cloud lacks a write, the device raises its *generation*, which voids those requests.
 
-use super::WriteTable;
+use std::ops::Range;
+
+use super::written_off::Unanswered;
+use super::{Skip, WriteState, WriteTable};
 
 /// What this open knows of the device's generation.
 #[derive(Debug, Default)]
@@ -15,6 +18,8 @@ pub(super) struct Fence {
     is_raised: bool,
     /// Whether an upload has met a write that it must step over.
     is_wanted: bool,
+    /// Until the first reply.
+    pub unconfirmed_at_open: Range<u64>,
 }
 
 /// Whether the cloud keeps generations and takes overtaken adds.
@@ -67,6 +72,25 @@ impl WriteTable {
     pub fn doubt_lack_of_support(&mut self) {
         if self.fence.is_unsupported() {
             self.fence.support = Support::Unknown;
+        }
+    }
+
+    /// Call it once the marks of a reply have been taken. If the first shows a generation that the ledger
+    /// hasn't seen, the disk may have gone back to before uploads stepped over some of its writes. Their
+    /// marks then say nothing, so the cloud is asked about them.
+    pub fn check_generation(&mut self) {
+        let (generation, at_open) =
+            (self.fence.generation, std::mem::take(&mut self.fence.unconfirmed_at_open));
+        let seen = self.ledger.generation.replace(generation);
+        if seen.is_some_and(|seen| seen < generation) {
+            let passed = self.within(at_open.start..at_open.end.min(self.ledger.confirmed + 1));
+            let adds =
+                passed.iter().filter(|it| it.state != WriteState::Delete && self.is_sendable(it));
+            for number in Vec::from_iter(adds.map(|slot| slot.number)) {
+                self.edit_ledger()
+                    .skipped
+                    .insert(number, Skip::WrittenOff(Unanswered::SendIfAboveMark));
+            }
         }
     }
 

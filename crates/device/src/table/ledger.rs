@@ -84,6 +84,9 @@ pub struct Ledger {
     /// The `keep_captures` that last evicted a capture, unless the region has been left since.
     #[serde(deserialize_with = "appended")]
     pub evicted_under: Option<u64>,
+    /// The device's generation as of the last reply, unless this ledger hasn't seen all its uploads.
+    #[serde(deserialize_with = "appended")]
+    pub(super) generation: Option<u64>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -116,7 +119,7 @@ pub enum Skip {
     InFeed {
         after: u64,
     },
-    /// An older release dropped it, and no mark can tell whether the cloud has it.
+    /// An older release dropped it, or the disk has gone back, and no mark can tell whether the cloud has it.
     WrittenOff(Unanswered),
 }
 

@@ -141,6 +141,7 @@ impl WriteTable {
         table.drop_unused_streams();
         table.upgrade();
         table.note_unseen_successors();
+        table.fence.unconfirmed_at_open = table.ledger.confirmed + 1..table.last + 1;
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
@@ -152,6 +153,7 @@ impl WriteTable {
     fn upgrade(&mut self) {
         if !std::mem::replace(&mut self.ledger.is_current, true) {
             self.ledger.forgotten_bytes = (!self.has_forgotten_some()).then_some(0);
+            self.ledger.generation = (!self.ledger.offered).then_some(0);
             self.retry_skipped();
         }
     }

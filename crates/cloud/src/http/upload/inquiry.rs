@@ -7,6 +7,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::{Inquiry, Position, Receipt, Receipts, Resource, capture_id, open};
 
 use crate::node::Served;
+use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// Puts an answer in place of each of `marks` for which there is one.
@@ -25,15 +26,18 @@ pub(super) async fn answer(
         return Ok(());
     };
     let touched = touched(served, device, head.state.version).await?;
+    // It may have been sent under another name.
+    let others = adds.iter().filter(|(write, _)| !logged.contains(write)).map(|(_, id)| id.clone());
+    let held = served.replay.find_held(&others.collect(), head.slot).await?;
     for (((write, id), hash), mark) in adds.iter().zip(hashes).zip(marks) {
-        if logged.contains(write) {
+        let is_same =
+            |it: &RawRecord| it.id == *id && Inquiry::hash(&it.vector, &it.payload) == hash;
+        if logged.contains(write) || held.iter().any(is_same) {
             *mark = Inquiry::KNOWN;
             continue;
         }
         *mark = match served.publication.record(id).await? {
-            Some(record) if *mark >= write.seq && Inquiry::hash(&record.vector) == hash => {
-                Inquiry::KNOWN
-            }
+            Some(record) if *mark >= write.seq && is_same(&record) => Inquiry::KNOWN,
             None if !touched.contains(&Key::of(id)) && head.state.deleted_slot == 0 => {
                 Inquiry::UNKNOWN
             }

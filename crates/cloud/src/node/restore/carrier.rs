@@ -70,6 +70,7 @@ impl Carrier<'_> {
             return self.commit(Step::Slots(&[]), is_news.then_some(head)).await;
         }
         self.commit(Step::Jump, None).await?;
+        self.log.carry_generations(&self.lost.head.state).await?;
         if (1..=start).contains(&self.lost.deleted_slot) {
             self.delete_region(start, 0, None).await?;
         }

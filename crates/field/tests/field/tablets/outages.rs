@@ -377,7 +377,6 @@ async fn no_sync_succeeds_while_a_full_disk_keeps_readable_captures_from_being_s
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "intact captures are never sent")]
 async fn a_disk_from_before_uploads_stepped_over_a_capture_still_sends_it() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -394,4 +393,54 @@ async fn a_disk_from_before_uploads_stepped_over_a_capture_still_sends_it() {
         Vec::from_iter(100..140),
         "intact captures are never sent"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_upload_is_fenced_off_after_a_restore_too() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    let backup = site.store.fork();
+    tablet.add([100]);
+    let late = hold_up_upload(&tablet).await;
+    tablet.link.heal();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.try_add("100", 101).unwrap();
+    sync_past(&tablet).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+
+    let lost = site.store.clone();
+    site.go_back_to(backup).await;
+    site.restore_after(lost).await;
+    deliver(&tablet, late).await;
+    tablet.sync().await;
+    assert_eq!((tablet.found(), site.feed("r").await), (set((0..50).chain([101])), vec![101, 100]));
+}
+
+/// The first of these captures are logged again after an outage, and then the disk goes back.
+async fn feed_after_going_back(numbers: std::ops::Range<u64>) -> Vec<u64> {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(numbers);
+    let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+    Outage::Away.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    tablet.engine.flush().unwrap();
+
+    Tablet::on(backup, tablet.link, tablet.options).sync().await;
+    sorted_feed(&site).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_before_a_capture_was_logged_again_does_not_send_it_once_more() {
+    assert_eq!(feed_after_going_back(100..140).await, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn nor_does_it_if_the_capture_was_the_last_of_its_stream() {
+    assert_eq!(feed_after_going_back(100..103).await, [100, 101, 102], "it arrives twice");
 }

@@ -20,7 +20,7 @@ use cellsync_protocol::{Inquiry, StreamId, capture_id};
 use serde::{Deserialize, Serialize};
 
 pub use append::Appender;
-pub use scan::{Contents, Found, Known, Unproven};
+pub use scan::{Contents, Found, Known, UNSEEN_WRITES, Unproven};
 
 use self::deletes::mend_delete;
 use crate::Result;

@@ -14,6 +14,8 @@ use super::{
 use crate::sealed::{self, ALIGN};
 use crate::{Result, files};
 
+/// The numbers left free after an end that couldn't be read, for the writes that it may have.
+pub const UNSEEN_WRITES: u64 = 1 << 26;
 /// More than the longest vector, payload and names take.
 const MAX_ENTRY_BYTES: usize = 21 << 10;
 
@@ -145,7 +147,7 @@ impl Log {
         is_sought: impl Fn(&Range<u64>) -> bool,
     ) -> Result<(Vec<Found>, Vec<Unproven>)> {
         let read = |(mut segment, span): (Segment, Range<u64>)| {
-            let known = Known { durable: last_durable(&span), are_forgotten: &|_| true, segments };
+            let known = Known { durable: last_durable(&span), are_forgotten: &|_| false, segments };
             let mut contents = Contents::default();
             let Summary { streams, lines, .. } =
                 self.read_through(&mut segment, span.end, known, &mut contents)?;
@@ -271,11 +273,12 @@ impl Log {
             // Only a later entry or segment limits which writes the stretch held.
             let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
             let synced = missing..next.min(durable + 1);
-            // Any numbers after its deletes were left free by an open that couldn't read it.
-            let rest = synced.clone().find(|&it| !deletes.has(it));
-            let is_copied = rest.is_none_or(|it| it > missing && (known.are_forgotten)(it..next));
-            if !synced.is_empty() && is_copied && is_torn() {
-                // An open has accepted a torn call of deletes, whose copies were whole.
+            let is_unused =
+                |it: u64| is_left_free(it..synced.end) && (known.are_forgotten)(it..synced.end);
+            let first_uncopied = synced.clone().find(|&it| !deletes.has(it));
+            if !synced.is_empty() && first_uncopied.is_none_or(is_unused) && is_torn() {
+                // An open has accepted a torn call of deletes, whose copies were whole, or couldn't
+                // read this end at all.
                 continue;
             }
             ends_in_damage = gap.end == bytes.len();
@@ -312,6 +315,11 @@ impl Log {
         }
         Ok((seen.iter().map(|seen| (seen.line, seen.stream)).collect(), is_clean))
     }
+}
+
+/// Whether these are the rest of the numbers that opens have left free, and no others.
+fn is_left_free(numbers: Range<u64>) -> bool {
+    (numbers.end - numbers.start - 1) % UNSEEN_WRITES >= UNSEEN_WRITES / 2
 }
 
 fn sync_again(file: &dyn File, Range { start, end }: Range<u64>) -> Result<()> {

@@ -17,10 +17,8 @@ use super::faults::{Noted, Retry};
 use super::missed::{Event, Events, Finds, Missed};
 use super::written_off::Unanswered;
 use super::{Ledger, Skip, Slot, Successor, WriteState, WriteTable};
-use crate::log::{Contents, Fault, Found, Segment};
+use crate::log::{Contents, Fault, Found, Segment, UNSEEN_WRITES};
 
-/// The numbers left free after an end that couldn't be read, for the writes that it may have.
-const UNSEEN_WRITES: u64 = 1 << 26;
 /// Ends the reports of damage that no returning write can take back.
 const PERMANENT: &str = "; the damage is permanent";
 

@@ -88,7 +88,8 @@ impl WriteTable {
             _ if self.is_owed(slot) => !self.is_destroyed(slot.number),
             state => {
                 matches!(state, WriteState::Live | WriteState::Unreadable)
-                    && (slot.number > self.shown_confirmed || self.is_refused(slot))
+                    && ((slot.number > self.shown_confirmed && self.is_sendable(slot))
+                        || self.is_refused(slot))
             }
         }
     }

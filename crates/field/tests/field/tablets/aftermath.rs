@@ -292,3 +292,36 @@ async fn a_torn_delete_is_no_damage_though_its_segment_is_out_of_reach_at_the_ne
         assert_eq!(tablet.found(), set((0..50).chain([101, 102])));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_a_torn_add_that_no_segment_follows() {
+    for outage in OUTAGES {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        let (segment, size) = files(&tablet.disk, "log").remove(0);
+        tablet.add([101]);
+        let tablet = tablet.restart(|disk, _| {
+            disk.open(&segment).unwrap().set_size(size + 20).unwrap();
+            outage.begin(disk, &segment);
+        });
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        tablet.sync().await;
+        assert_eq!(tablet.restart(|_, _| {}).engine.status().damage, [""; 0], "{outage:?}");
+        assert_eq!(site.feed("r").await, [100]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blanked_adds_are_destroyed_though_a_delete_with_a_copy_comes_before_them() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.engine.delete(&["t/99"]).unwrap();
+    tablet.add(100..103);
+    tablet.engine.flush().unwrap();
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment));
+    tablet.add([103]);
+    tablet.disk.open(&segment).unwrap().write_at(0, &vec![0; size as usize]).unwrap();
+    assert!(!tablet.sync().await.damage.is_empty());
+}

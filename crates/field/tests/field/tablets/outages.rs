@@ -426,9 +426,8 @@ async fn feed_after_going_back(numbers: std::ops::Range<u64>) -> Vec<u64> {
     let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
     Outage::Away.begin(&tablet.disk, &segment);
     sync_past(&tablet).await;
-    Outage::Away.end(&tablet.disk, &segment);
+    let tablet = tablet.restart(|disk, _| Outage::Away.end(disk, &segment));
     tablet.sync().await;
-    tablet.engine.flush().unwrap();
 
     Tablet::on(backup, tablet.link, tablet.options).sync().await;
     sorted_feed(&site).await

@@ -52,7 +52,10 @@ async fn an_unreadable_add_reaches_the_feed_though_its_key_has_been_used_again()
             let tablet = tablet.restart(|_, _| {});
             tablet.sync().await;
             assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..143), "{story}");
-            site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+            let cursor =
+                site.call("GET", "regions/r/captures?limit=1000", json!(null)).await["next"].take();
+            site.call("POST", "regions/r/promote", json!({"ids": ["t/100"], "cursor": cursor}))
+                .await;
             tablet.sync().await;
             assert_eq!(tablet.found(), set((0..50).chain(101..140).chain([141, 142])), "{story}");
         }

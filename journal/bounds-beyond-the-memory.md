@@ -4,7 +4,7 @@
 took 5.0 GiB, and 9.8 GiB of address space. Under `ulimit -d` of 8 GiB the node aborted.
 
 **Cause.** Each bound had been tried alone. Two were counts of jobs whose size has a wide range: eight bodies being parsed could take 3 GB, and eight pages of the feed 1.6 GB. Buffers grew by doubling, so they took up to twice
-the address space that was counted. A long string with one `\u` escape was copied three more times before its length was checked. Idle connections had their full share beside the tablets'.
+the address space that was counted. [Long strings](long-string-quoted-in-an-error.md) were copied many times. Idle connections had their full share beside the tablets'.
 
 **Fix.** Parsing and feed pages wait for bytes as well as for a turn. Other admin bodies count at four times their length. A body's buffer stops growing at its stated length, and a change is encoded at its exact size.
 An export reads 2 MiB at a time, and not 8. Idle connections give way to those in use. The default for writes is 1.5 GiB, and not 2. The table now adds up to 7.8 GiB.

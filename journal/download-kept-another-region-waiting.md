@@ -7,6 +7,8 @@
 **Fix.** A step gives way after 30 s if another region wants a turn, and goes on from the same byte afterwards. It first gets 16 KiB, so that it gains ground on any link.
 A lane for each region would be simpler to use, but a wipe and a reassignment need all regions to stand still.
 
+An independent tester then saw a delete wait 60 s. A held poll had been answered for an earlier write, and its turn took only that step. A reply that has waited over 2 s for its turn is now asked for anew.
+
 **Test.** `a_long_download_gives_way_to_another_regions_delete`.
 
 **Cost.** Each time that a step gives way it loses its connection, and the bytes that were on their way.

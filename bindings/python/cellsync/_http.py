@@ -24,6 +24,8 @@ _ERRORS = {
 _TRANSIENT = (429, 502, 503, 504)
 _ATTEMPTS = 8
 _RUNNING = 202
+# An answer that only says that a write is done, or running, is empty, or has one of these fields.
+_ECHOED = {"state", "metric", "captures", "regions", "wipe"}
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
 _CHECKED_END = "cellsync-checked-end"
 _END_MARK = b"cellsync-end"
@@ -70,6 +72,15 @@ class Connection:
     def call(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
         return self.call_with(method, path, to_json(fields, "the request") if fields else None)
 
+    def write(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
+        """A call whose answer says only that it is done, which a login page must not pass for."""
+        return self._check_echo(self.call(method, path, **fields))
+
+    def _check_echo(self, answer: dict[str, Any]) -> dict[str, Any]:
+        if not isinstance(answer, dict) or (answer and _ECHOED.isdisjoint(answer)):
+            raise CloudError(f"what answered at {self.url} is not a cellsync node")
+        return answer
+
     def call_with(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
         return self._decode(self._send(method, path, body))
 
@@ -113,6 +124,7 @@ class Connection:
                     method, url, body, headers=headers, redirect=False, preload_content=not stream
                 )
                 if response.status == _RUNNING:
+                    self._check_echo(self._decode(response))
                     continue
                 if response.status not in _TRANSIENT or not pauses:
                     return response

@@ -111,11 +111,11 @@ class Cloud:
         dtype: Literal["f32", "f16"] = "f32",
     ) -> None:
         """Fix the collection's settings, before the first write or enrolment."""
-        self._http.call("PUT", "collection", dim=dim, metric=metric, model=model, dtype=dtype)
+        self._http.write("PUT", "collection", dim=dim, metric=metric, model=model, dtype=dtype)
 
     def set_default_captures(self, captures: Literal["share", "hold"]) -> None:
         """Set what regions that are made from now on do with captures."""
-        self._http.call("PUT", "collection", captures=captures)
+        self._http.write("PUT", "collection", captures=captures)
 
     def set_region(
         self,
@@ -125,7 +125,7 @@ class Cloud:
         keep_captures: int | None = None,
     ) -> None:
         """Create a region, or change the settings that are given."""
-        self._http.call(
+        self._http.write(
             "PUT", _path("regions", region), captures=captures, keep_captures=keep_captures
         )
 
@@ -135,7 +135,7 @@ class Cloud:
 
     def delete_region(self, region: str) -> None:
         """Delete a region that has no tablets, and no held captures that are not acknowledged."""
-        self._http.call("DELETE", _path("regions", region))
+        self._http.write("DELETE", _path("regions", region))
 
     def upsert(
         self,
@@ -233,7 +233,7 @@ class Cloud:
 
     def ack(self, region: str, cursor: str) -> None:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
-        self._http.call("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
+        self._http.write("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
     def export(self, region: str, file: str | os.PathLike[str]) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made."""
@@ -265,13 +265,14 @@ class Cloud:
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
     def reassign(self, name: str, regions: str | Iterable[str]) -> None:
-        self._http.call("PUT", _path("devices", name), regions=as_names(regions))
+        self._http.write("PUT", _path("devices", name), regions=as_names(regions))
 
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
         if wipe:
             self.device(name)  # A 0.1.0 node fails this, where it would ignore `wipe`.
-        answer = self._http.call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        path = _path("devices", name) + ("?wipe=true" if wipe else "")
+        answer = self._http.write("DELETE", path)
         if wipe and not answer.get("wipe"):
             raise CloudError("a node that runs 0.1.0 only revoked it: upgrade that, and wipe again")
 
@@ -290,7 +291,7 @@ class Cloud:
         return list(self._http.call("GET", "keys")["keys"])
 
     def revoke_key(self, id_or_name: str) -> None:
-        self._http.call("DELETE", _path("keys", id_or_name))
+        self._http.write("DELETE", _path("keys", id_or_name))
 
     def audit(self, after: str | None = None) -> Iterator[AuditPage]:
         """Each admin write once, a page at a time, until the present."""

@@ -59,3 +59,10 @@ def test_a_bundle_is_not_resumed_in_another_layout(tmp_path: Path) -> None:
     replies = RESUMABLE + b"\r\n" + b"x" * 30, RESUMABLE + b"cellsync-layout: a\r\n" + REST
     with answering(*replies) as cloud, pytest.raises(cellsync.CloudError, match="broke off"):
         cloud.bundle("north", tmp_path / "bundle")
+
+
+@pytest.mark.parametrize("status", [b"200", b"202"])
+def test_a_login_page_in_json_is_no_revocation(status: bytes) -> None:
+    reply = b"HTTP/1.0 " + status + b' OK\r\n\r\n{"code": 401}'
+    with answering(reply, reply) as cloud, pytest.raises(cellsync.CloudError, match="not a cell"):
+        cloud.revoke("t")

@@ -16,8 +16,9 @@ use crate::{ApiError, MAX_BODY_BYTES, read_body};
 const NON_FINITE: [&str; 2] = ["NaN", "Infinity"];
 /// A message quotes the request, so it needs a bound of its own.
 const MAX_MESSAGE_CHARS: usize = 600;
-/// A longer string fits no payload however it is written, so it isn't worth three more copies.
-const MAX_UNESCAPED_BYTES: usize = 64 << 10;
+/// Far more than any field of a request takes. A parser's error quotes a string whole, at up to six
+/// bytes for each of its own, and is copied several times.
+const MAX_STRING_BYTES: usize = 1 << 20;
 
 /// A JSON body of at most [`MAX_BODY_BYTES`], whatever its `Content-Type`; or a JSON answer.
 #[derive(Clone, Debug)]
@@ -53,6 +54,22 @@ pub fn parse_optional<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiEr
 
 /// Parses a body, which must be a JSON object.
 pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    let mut rest =
+        if body.len() > MAX_STRING_BYTES { str::from_utf8(body).unwrap_or("") } else { "" };
+    while let Some((_, literal, after)) = split_at_string(rest) {
+        if literal.len() > MAX_STRING_BYTES {
+            let (bytes, at) = (literal.len(), body.len() - after.len() - literal.len());
+            return Err(ApiError::invalid(format!(
+                "the string at byte {at} has {bytes} bytes, which is too long for any id, name or payload"
+            )));
+        }
+        rest = after;
+    }
+    parse_row(body)
+}
+
+/// The same for a row of the user's own file, whose fields may have any length.
+pub fn parse_row<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     let text = str::from_utf8(body)
         .map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
     let text = match text.trim_start_matches('\u{feff}').trim_ascii() {
@@ -135,23 +152,27 @@ fn field<'a>(object: &'a str, name: &str) -> Option<RawJson<'a>> {
 /// `\u` escapes, which many clients write and which double a text's size, become characters.
 pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String)) -> String {
     let mut out = String::with_capacity(text.len());
-    while let Some(open) = text.find('"') {
-        rewrite(&text[..open], &mut out);
-        let mut escaped = false;
-        let length = text[open + 1..].bytes().position(|byte| {
-            let closes = byte == b'"' && !escaped;
-            escaped = byte == b'\\' && !escaped;
-            closes
-        });
-        let end = length.map_or(text.len(), |length| open + length + 2);
-        let literal = &text[open..end];
-        let is_escaped = literal.len() <= MAX_UNESCAPED_BYTES && literal.contains("\\u");
-        match is_escaped.then(|| serde_json::from_str::<String>(literal)) {
+    while let Some((before, literal, after)) = split_at_string(text) {
+        rewrite(before, &mut out);
+        match literal.contains("\\u").then(|| serde_json::from_str::<String>(literal)) {
             Some(Ok(string)) => out.push_str(&serde_json::Value::String(string).to_string()),
             _ => out.push_str(literal),
         }
-        text = &text[end..];
+        text = after;
     }
     rewrite(text, &mut out);
     out
+}
+
+/// JSON text before its first string literal, that literal, and the rest.
+fn split_at_string(text: &str) -> Option<(&str, &str, &str)> {
+    let (before, rest) = text.split_at(text.find('"')?);
+    let mut escaped = false;
+    let length = rest[1..].bytes().position(|byte| {
+        let closes = byte == b'"' && !escaped;
+        escaped = byte == b'\\' && !escaped;
+        closes
+    });
+    let (literal, after) = rest.split_at(length.map_or(rest.len(), |length| length + 2));
+    Some((before, literal, after))
 }

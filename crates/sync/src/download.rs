@@ -22,6 +22,8 @@ use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3600);
 /// How long a step may keep another region waiting. Giving way costs it a connection.
 const TURN_TIME: Duration = Duration::from_secs(30);
+/// How long a held poll's reply may wait for its turn, before it is asked for anew.
+const HELD_REPLY_LIFE: Duration = Duration::from_secs(2);
 /// What a turn gets in any case, so that it gains ground however slow the link or the cloud is.
 const LEAST_TURN_BYTES: u64 = 16 << 10;
 
@@ -127,7 +129,10 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
         is_awaited: bool,
     ) -> Attempt<Outcome> {
+        let asked = Instant::now();
         let lane = Some(self.downloads.clone().lock_owned().await);
+        // What has changed during a long wait would otherwise wait for another turn.
+        let held = held.filter(|_| asked.elapsed() < HELD_REPLY_LIFE);
         let mut turn = Turn { lane, budget: budget.clone(), is_awaited };
         if !self.tablet.regions().assigned().iter().any(|assigned| Arc::ptr_eq(assigned, region)) {
             return Ok(Outcome::default());

@@ -43,6 +43,8 @@ const LEAD: Duration = Duration::from_millis(50);
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 /// Shorter frames would be mostly their envelopes.
 const LEAST_FRAME_BYTES: usize = 512;
+/// Eight writes of 384 dimensions. A link that only seems slow, for its round trip, needs as much.
+const USUAL_FRAME_BYTES: usize = 12_000;
 /// Until the link has carried a request. An app's whole life may be too short for a longer frame.
 const FIRST_FRAME_BYTES: usize = 4 << 10;
 
@@ -115,8 +117,10 @@ impl Pace {
     }
 
     /// The cloud keeps only whole frames, so they shrink until they fit between a link's cuts.
+    /// A request runs over by up to a frame, so that is only a part of one.
     pub fn frame_bytes(&self) -> usize {
-        self.frame_bytes.unwrap_or(FIRST_FRAME_BYTES)
+        let most = (self.request_bytes() * 2 / 5).max(USUAL_FRAME_BYTES);
+        self.frame_bytes.unwrap_or(FIRST_FRAME_BYTES).min(most)
     }
 
     fn expected(&self, bytes: usize) -> Duration {

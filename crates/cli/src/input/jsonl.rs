@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
-use cellsync_server::{Vector, parse};
+use cellsync_server::{Vector, parse_row};
 use serde::de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
@@ -155,7 +155,7 @@ fn parse_vector(text: &str) -> Result<Vector> {
     if let Ok(list) = serde_json::from_str::<String>(text) {
         return Ok(Vector(parse_list(&list)?));
     }
-    match parse(format!(r#"{{"vector":{text}}}"#).as_bytes()) {
+    match parse_row(format!(r#"{{"vector":{text}}}"#).as_bytes()) {
         Ok(Body { vector }) => Ok(vector),
         // Its line and column would be those of the body.
         Err(error) => bail!("{}", error.message.split(" at line ").next().unwrap_or_default()),
@@ -176,7 +176,7 @@ fn parse_usual(line: &str, fields: &Fields) -> Option<Parsed> {
 
 /// The text of the vector's field, and the other fields.
 fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(Cow<'a, str>, Object)> {
-    let mut object: BTreeMap<String, RawJson> = parse(line.as_bytes()).map_err(within_line)?;
+    let mut object: BTreeMap<String, RawJson> = parse_row(line.as_bytes()).map_err(within_line)?;
     let name = fields.vector(object.keys().map(String::as_str))?.to_owned();
     let vector = object.remove(&name).map(|vector| vector.0).unwrap_or_default();
     let owned = |(name, RawJson(json))| (name, RawJson(json.into_owned().into()));

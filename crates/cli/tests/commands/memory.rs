@@ -14,29 +14,38 @@ fn peak_mib(site: &Site) -> usize {
     peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
 }
 
-#[test]
-fn changes_that_are_parsed_at_once_take_little_more_than_their_bodies() {
-    const BODY_MIB: usize = 64;
+const BODY_MIB: usize = 64;
+
+/// The MiB that a node takes to refuse `count` such changes at once.
+fn memory_to_refuse(count: usize, body: &str) -> usize {
     let site = Site::with_cloud();
-    // To explain its fault, the node parses it several times.
-    let body = format!(
-        r#"{{"upsert": [{{"id": "a", "vector": [1], "payload": "\u0041{}"}}, {{"id": "b", "vector": [NaN]}}]}}"#,
-        "a".repeat(BODY_MIB << 20)
-    );
-    let (url, before) = (&site.cloud().url, peak_mib(&site));
     let make_key = |_| site.cloud().call("POST /v1/keys", json!({"role": "admin"}))["key"].take();
-    let requests = Vec::from_iter((0..8).map(make_key).map(|key| (key, body.clone())));
+    let requests = Vec::from_iter((0..count).map(make_key).map(|key| (key, body.to_owned())));
+    let (url, before) = (&site.cloud().url, peak_mib(&site));
     thread::scope(|scope| {
         for (region, (key, body)) in requests.into_iter().enumerate() {
             let route = format!("POST /v1/regions/r{region}/changes");
-            scope.spawn(move || {
-                assert_eq!(request(url, &route, key.as_str().unwrap(), body).unwrap().0, 400)
-            });
+            let send = move || request(url, &route, key.as_str().unwrap(), body).unwrap().0;
+            scope.spawn(move || assert_eq!(send(), 400));
         }
     });
-    let used = peak_mib(&site) - before;
-    println!("{used} MiB");
-    assert!(used < 8 * BODY_MIB + 384 + 256, "{used} MiB");
+    dbg!(peak_mib(&site) - before)
+}
+
+#[test]
+fn changes_that_are_parsed_at_once_take_little_more_than_their_bodies() {
+    // To explain its fault, the node parses it several times.
+    let texts = format!(r#""{}","#, "a".repeat(64 << 10)).repeat(BODY_MIB << 4);
+    let first = format!(r#"{{"id": "a", "vector": [1], "payload": [{texts} 1]}}"#);
+    let used = memory_to_refuse(8, &format!(r#"{{"upsert": [{first}, {{"vector": [NaN]}}]}}"#));
+    assert!(used < 8 * BODY_MIB + 384, "{used} MiB");
+}
+
+#[test]
+fn a_long_string_in_the_place_of_a_list_is_not_quoted() {
+    let used =
+        memory_to_refuse(1, &format!(r#"{{"delete": "{}"}}"#, "\x7f".repeat(BODY_MIB << 20)));
+    assert!(used < 3 * BODY_MIB, "{used} MiB");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Downloads through a proxy that passes a body that broke off on as a whole one, as nginx does.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 
 use crate::harness::{Site, npy, vectors};
 
@@ -24,7 +24,9 @@ fn editing_proxy(site: &Site, limit: u64, edit: fn(&str, &mut Vec<u8>)) -> Strin
             let mut reply = Vec::new();
             node.take(limit).read_to_end(&mut reply).unwrap();
             edit(&head, &mut reply);
-            _ = client.write_all(&reply);
+            // To close with some of the request unread would reset the connection.
+            _ = client.write_all(&reply).and_then(|()| client.shutdown(Shutdown::Write));
+            _ = std::io::copy(&mut client, &mut std::io::sink());
         }
     });
     url
@@ -59,7 +61,7 @@ fn an_export_that_breaks_off_fails_and_a_bundle_goes_on() {
 #[test]
 fn a_login_page_is_no_success_and_replaces_no_file() {
     let site = Site::with_cloud();
-    let portal = editing_proxy(&site, u64::MAX, |_, reply| {
+    let portal = editing_proxy(&site, 0, |_, reply| {
         *reply = b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n<p>Sign in</p>".into();
     });
     site.write("good", "earlier");
@@ -80,5 +82,17 @@ fn a_login_page_is_no_success_and_replaces_no_file() {
     ];
     for command in writes {
         site.refuses(&format!("{command} --url {portal}"), &["not from a cellsync cloud"]);
+    }
+}
+
+#[test]
+fn nor_is_one_in_json() {
+    let site = Site::with_cloud();
+    let portal = editing_proxy(&site, 0, |request, reply| {
+        let status = if request.contains("/keys/") { 202 } else { 200 };
+        *reply = format!("HTTP/1.0 {status} OK\r\n\r\n{{\"code\": 401}}").into();
+    });
+    for command in ["revoke t", "keys revoke k"] {
+        site.refuses(&format!("{command} --url {portal}"), &["not a cellsync node"]);
     }
 }

@@ -180,3 +180,22 @@ async fn a_lost_reply_does_not_idle_the_link() {
     assert!(used > 0.96 && sent < 3000 * 1330, "{sent} bytes used {used} of the link");
     assert_eq!(site.feed("r").await, Vec::from_iter(100..3100));
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn wide_vectors_on_a_slow_link_stall_no_longer() {
+    for quarter_seconds in (80..104).step_by(3) {
+        let site = Site::with_dim("hold", 1536).await;
+        let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+        tablet.add(100..200);
+        *tablet.link.pace.lock() = (Duration::from_micros(125), SECOND / 5);
+        tablet.run_in_background();
+        sleep(SECOND * quarter_seconds / 4).await;
+        let lost = Instant::now();
+        tablet.link.lose_connections();
+        sleep(30 * SECOND).await;
+        let uploads = tablet.link.uploads_that_arrived.lock();
+        let stall = *uploads.iter().find(|&&sent| sent >= lost).unwrap() - lost;
+        assert!(stall < 4 * SECOND, "{stall:?}");
+    }
+}

@@ -9,7 +9,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, Response, StatusCode};
 use tokio::time::{sleep, timeout};
 
-use super::{NOT_A_NODE, Result, TIMEOUT, decode, region_path};
+use super::{Result, TIMEOUT, decode, not_a_node, region_path};
 use crate::api::*;
 
 /// How often in a row a bundle is resumed without getting any further. The first pause is a
@@ -120,7 +120,7 @@ async fn save(
     let is_checked = response.headers().contains_key(CHECKED_END_HEADER);
     let kind = response.headers().get(CONTENT_TYPE);
     if !is_checked && !kind.is_some_and(|kind| kind == EXPORT_TYPE || kind == BUNDLE_TYPE) {
-        return Err(ClientError::Refused { status: response.status(), message: NOT_A_NODE.into() });
+        return Err(not_a_node(response.status()));
     }
     let end_bytes = if is_checked { STREAM_END_BYTES } else { 0 };
     let (start, mut tail) = (*written, Vec::new());

@@ -19,6 +19,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{ClientBuilder, Method, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Map;
 use tokio::time::timeout;
 use url::Url;
 
@@ -26,6 +27,8 @@ use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, LAYOUT_HEADER, PREFER, RESPOND_
 use crate::serve::http_client;
 
 const NOT_A_NODE: &str = "what answered is not a cellsync node";
+/// An answer that only says that a write is done, or running, is empty, or has one of these fields.
+const ECHOED: [&str; 5] = ["state", "metric", "captures", "regions", "wipe"];
 const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -157,8 +160,7 @@ impl Client {
                 if response.status() != StatusCode::ACCEPTED {
                     return check(response).await;
                 }
-                // Read to its end, so that the connection can be used again.
-                body_of(response).await?;
+                done(response).await?;
             }
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
@@ -190,9 +192,16 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
     Ok(serde_json::from_slice(&body_of(response).await?)?)
 }
 
-/// Reads an answer that says nothing, as a proxy's login page has status 200 too.
+/// Reads an answer that is of no further use, as a proxy's login page may have status 200 too.
 async fn done(response: Response) -> Result<()> {
-    decode::<serde_json::Map<_, _>>(response).await.map(drop)
+    let status = response.status();
+    let answer: Map<_, _> = decode(response).await?;
+    let is_own = answer.is_empty() || ECHOED.iter().any(|&field| answer.contains_key(field));
+    is_own.then_some(()).ok_or_else(|| not_a_node(status))
+}
+
+fn not_a_node(status: StatusCode) -> ClientError {
+    ClientError::Refused { status, message: NOT_A_NODE.into() }
 }
 
 async fn body_of(response: Response) -> Result<Bytes> {

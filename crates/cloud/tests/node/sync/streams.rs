@@ -9,6 +9,7 @@ use cellsync_cloud::api::{
 use cellsync_host::MemoryDisk;
 use cellsync_replica::{Bundle, Replica};
 use futures::StreamExt;
+use object_store::ObjectStoreExt;
 use tower::ServiceExt;
 
 use crate::rig::*;
@@ -73,6 +74,10 @@ async fn beside_an_older_node_only_a_client_that_compares_layouts_may_resume_a_b
     old.abort();
     wait(10).await;
     assert!(!begin(&node, "bundle").await.headers().contains_key(VERSION_HEADER));
+    // A node that has only just started has never known the older one.
+    cluster.objects.delete(&"nodes/old-2".into()).await.unwrap();
+    let resumed = begin(&cluster.start_idle().await, "bundle?version=1&offset=1").await;
+    assert!(resumed.status() == 200 && !resumed.headers().contains_key(VERSION_HEADER));
     let request = node.request("GET /v1/regions/north/bundle").header(LAYOUT_HEADER, "1");
     let answer = node.send(request.body(Body::empty()).unwrap()).await;
     assert!(

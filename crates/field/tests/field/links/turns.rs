@@ -93,7 +93,10 @@ async fn a_long_download_gives_way_to_another_regions_delete() {
         let delete = || site.call("POST", "regions/s/changes", json!({"delete": ["r500"]}));
         if in_background {
             tablet.run_in_background();
-            tokio::time::sleep(5 * SECOND).await;
+            tokio::time::sleep(4 * SECOND).await;
+            // This answers the held poll, so the delete isn't in its reply.
+            site.insert("s", [501]).await;
+            tokio::time::sleep(SECOND).await;
             delete().await;
             tokio::time::sleep(35 * SECOND).await;
         } else {
@@ -108,7 +111,7 @@ async fn a_long_download_gives_way_to_another_regions_delete() {
             }
             tablet.try_sync(35 * SECOND).await.unwrap_err();
         }
-        assert_eq!(tablet.found_in(Scope::Region("s")), set([]), "{in_background}, {records}");
+        assert!(!tablet.found_in(Scope::Region("s")).contains(&500), "{in_background}, {records}");
         let bytes = tablet.try_sync(DAY).await.unwrap().received_bytes - before;
         assert!(bytes < records * 4300, "{records} records took {bytes} bytes");
     }

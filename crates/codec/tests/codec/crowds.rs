@@ -1,6 +1,7 @@
 //! Codes keep recall where the distances within a group say too little of what it takes.
 
-use cellsync_codec::{Budget, Metric, RecallSample, Space, encode_group_within, probes};
+use cellsync_codec::{Budget, Metric, RecallSample, Space, encode_group_within, kmeans, probes};
+use rand::seq::IndexedRandom;
 
 use crate::region::Region;
 use crate::{near, nested, seeded};
@@ -265,6 +266,19 @@ fn probes_show_what_bounded_and_sparse_small_dimensions_cost() {
 }
 
 #[test]
+fn means_of_small_shells_are_ranked_under_l2() {
+    let mut random = seeded(20);
+    let centres = nested(&[0.0; DIM], &[(7, 3.0)], &mut random);
+    let shells = Vec::from_iter((0..).zip(&centres).map(|(seed, at)| shell(at, 150, seed)));
+    let mean = |shell: &Vec<Vec<f32>>, random: &mut _| {
+        kmeans::mean(shell.sample(random, 100).map(Vec::as_slice))
+    };
+    let queries = Vec::from_iter(shells.iter().cycle().take(140).map(|it| mean(it, &mut random)));
+    let recall = Region::of(Metric::L2, &shells.concat()).recall(&queries);
+    assert!(recall >= 0.96, "{recall}");
+}
+
+#[test]
 fn ordinary_data_gets_no_heavy_probes() {
     let shapes: [&[_]; 4] = [
         &[(1024, 1.0)],
@@ -294,6 +308,19 @@ fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "recall is only")]
+    fn one_saturated_dimension_ranks_by_the_finest_codes_that_a_region_gets() {
+        let mut vectors = nested(&[0.0; 64], &[(2000, 20.0)], &mut seeded(19));
+        vectors.iter_mut().flatten().for_each(|value| *value = value.tanh());
+        let mut region = Region::new(64, Metric::Dot);
+        region.budget.extra_bits = 5;
+        region.add(&vectors);
+        let axis = |axis| Vec::from_iter((0..64).map(|at| f32::from(at == axis)));
+        let recall = region.recall(&Vec::from_iter((0..64).map(axis)));
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
 
     #[test]
     #[should_panic(expected = "there are no probes")]

@@ -552,3 +552,23 @@ async fn a_publisher_that_was_paused_past_a_collection_commits_nothing() {
     tablet.sync(&world, &paused).await;
     assert_eq!(region.verify().await.unwrap(), [""; 0]);
 }
+
+/// Whether a region of 2,000 records is measured again once it has `more`.
+async fn is_measured_after(more: u32) -> bool {
+    let (mut world, node, _) = started(small(), 2000).await;
+    let records = world.records(2000..2000 + more);
+    world.log(records.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    node.region(REGION).refresh().await.unwrap().codes.measured_at > 2000
+}
+
+#[tokio::test(start_paused = true)]
+async fn codes_are_measured_once_a_sixteenth_of_a_region_is_new() {
+    assert!(is_measured_after(140).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they go unmeasured")]
+async fn codes_are_measured_for_fewer_records_of_what_may_be_a_new_kind() {
+    assert!(is_measured_after(110).await, "they go unmeasured");
+}

@@ -52,3 +52,13 @@ The promise check then found four forms that this missed. The first three hid th
 `a_thin_shell_is_probed_among_other_records`, `means_are_probed_once_a_cloud_is_shifted` and `ordinary_data_gets_no_heavy_probes` are new.
 
 A region may now get five more bits, where it got four. Real text is sent in the same bytes as before: 337 a record for MiniLM and 346 for e5, with ids.
+
+## Small shells
+
+An independent tester of recall then made 200 shells of 150 records, each too small a share for the sample. Means of 100 got 0.86.
+
+Such a shell has an anchor at its mean. So under l2 a code now keeps its distance from its anchor, as well as its length, by the same few moves. That needs no sample and no bytes, and gives 0.973.
+It also gives shifted real text 0.974 to 0.981 with no extra bit, where the probes had been a toss-up between 0.946 and 0.97.
+
+`means_of_small_shells_are_ranked_under_l2` got 0.83 before. Two tests of probes now use shells of clusters, since a plain shell no longer loses enough to show.
+Cosine and dot have no such moves, so `a_shell_is_probed_though_it_is_a_small_share_of_its_region` is kept as an expected failure.

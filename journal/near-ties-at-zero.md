@@ -16,9 +16,13 @@ and keeps the best by their codes as well as by their originals. The two cases g
 
 I first looked for ties among the sample's best hits. That missed TF-IDF, where common words make ties too rare for a sample.
 
-## Test
+An independent tester of recall then got past that test with a leaky ReLU, faint noise, or dense records beside the sparse ones. A negated record is now a probe if its best scores span under half
+the usual deviation, whatever their sign. Those forms get 0.972 or more. Negated TF-IDF documents get no probes by that test, and are back at 0.958. Negated topic mixtures get 0.73, as
+[no fixed number of bits is enough](crowded-dimensions.md#what-is-left) for them.
 
-`probes_show_what_near_ties_cost_a_negated_query`. There were no such probes before.
+## Tests
+
+`probes_show_what_near_ties_cost_a_negated_query` and `probes_show_near_ties_though_some_values_are_a_little_negative` failed without those.
 
 ## Cost
 

@@ -3,6 +3,10 @@
 //! A short query, such as a mean of many records, ranks points mostly by their lengths. So an error
 //! along the point counts for far more than any other. The other metrics stretch it away when they
 //! score. Here a few values move to their next levels instead, which needs nothing of a reader.
+//!
+//! A mean of one cluster lies near its anchor, so the code keeps its distance from that as well.
+
+use std::array::from_fn;
 
 use cellsync_kernels::trellis::position;
 use cellsync_kernels::{Isa, dense};
@@ -17,9 +21,9 @@ const MOST_MOVES: usize = 8;
 struct Move {
     at: usize,
     quarter: u16,
-    /// What it adds to the squared error, and to the code's length.
+    /// What it adds to the squared error, and to the code's distances from the origin and the anchor.
     cost: f32,
-    along: f32,
+    along: [f32; 2],
 }
 
 /// Moves some of the `levels` of the `residual` of a `point`.
@@ -30,13 +34,15 @@ pub(super) fn keep_length(
     bits: usize,
     scale: f32,
 ) {
-    let length = dense::dot(Isa::best(), point, point).sqrt();
-    let (mut shortfall, mut squares, mut moves) = (0.0, 0.0, Vec::with_capacity(levels.len()));
+    let arms = [point, residual];
+    let lengths = arms.map(|arm| dense::dot(Isa::best(), arm, arm).sqrt());
+    let (mut shortfall, mut squares, mut moves) = ([0.0; 2], 0.0, Vec::with_capacity(levels.len()));
     for (at, &level) in levels.iter().enumerate() {
         let place = at / 64 * 64 + position(at % 64);
-        let (direction, value) = (point[place] / length, level.value(bits));
+        let direction: [f32; 2] = from_fn(|arm| arms[arm][place] / lengths[arm]);
+        let value = level.value(bits);
         let error = residual[place] / scale - value;
-        shortfall += direction * error;
+        shortfall = from_fn(|arm| shortfall[arm] + direction[arm] * error);
         squares += error * error;
         // Only the level on the other side of the true value is near enough.
         let next = level.quarter.checked_add_signed(if error > 0.0 { 1 } else { -1 });
@@ -48,17 +54,18 @@ pub(super) fn keep_length(
                 at,
                 quarter,
                 cost: step * (step - 2.0 * error),
-                along: direction * step,
+                along: direction.map(|share| share * step),
             });
         }
     }
     // Errors at right angles to the point lengthen the code too.
-    shortfall -= squares * scale / (2.0 * length);
+    shortfall = from_fn(|arm| shortfall[arm] - squares * scale / (2.0 * lengths[arm]));
     let weight = ALONG_WEIGHT * levels.len() as f32;
     for _ in 0..MOST_MOVES {
         let (mut most, mut best) = (0.0, None);
         for (number, Move { cost, along, .. }) in moves.iter().enumerate() {
-            let gain = weight * along * (2.0 * shortfall - along) - cost;
+            let mended = |arm: usize| along[arm] * (2.0 * shortfall[arm] - along[arm]);
+            let gain = weight * (mended(0) + mended(1)) - cost;
             if gain > most {
                 (most, best) = (gain, Some(number));
             }
@@ -67,6 +74,6 @@ pub(super) fn keep_length(
             return;
         };
         levels[at].quarter = quarter;
-        shortfall -= along;
+        shortfall = from_fn(|arm| shortfall[arm] - along[arm]);
     }
 }

@@ -65,11 +65,20 @@ fn probes_show_what_a_few_huge_directions_cost_under_dot() {
 
 /// Vectors that were scaled to unit length, and then shifted by `offset`.
 fn shell(offset: &[f32], count: usize, seed: u64) -> Vec<Vec<f32>> {
+    shell_of(offset, &[(count, 1.0)], seed)
+}
+
+/// One of clusters, whose anchors lie far from its centre.
+fn clustered_shell(offset: &[f32], count: usize, seed: u64) -> Vec<Vec<f32>> {
+    shell_of(offset, &[(count / 100, 1.0), (100, 0.7)], seed)
+}
+
+fn shell_of(offset: &[f32], shape: &[(usize, f32)], seed: u64) -> Vec<Vec<f32>> {
     let shift = |vector: Vec<f32>| {
         let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
         vector.iter().zip(offset).map(|(value, offset)| value / length + offset).collect()
     };
-    nested(&[0.0; DIM], &[(count, 1.0)], &mut seeded(seed)).into_iter().map(shift).collect()
+    nested(&[0.0; DIM], shape, &mut seeded(seed)).into_iter().map(shift).collect()
 }
 
 #[test]
@@ -84,7 +93,7 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
         assert!(!is_probed(&nested(&offset, &[(128, 1.0)], &mut random)));
         assert!(is_probed(&shell(&offset, 128, 1)), "{metric}");
     }
-    assert_probes_show_a_loss(&Region::of(Metric::L2, &shell(&offset, 2000, 1)), 0.03);
+    assert_probes_show_a_loss(&Region::of(Metric::L2, &clustered_shell(&offset, 2000, 1)), 0.03);
 }
 
 #[test]
@@ -225,7 +234,9 @@ fn a_thin_shell_is_probed_despite_a_few_outliers() {
 fn a_thin_shell_is_probed_among_other_records() {
     let mut random = seeded(11);
     let mut vectors = nested(&[0.0; DIM], &[(3, 3.0), (300, 1.0)], &mut random);
-    (1..3).for_each(|seed| vectors.extend(shell(&near(&[0.0; DIM], 3.0, &mut random), 1000, seed)));
+    (1..3).for_each(|seed| {
+        vectors.extend(clustered_shell(&near(&[0.0; DIM], 3.0, &mut random), 1500, seed))
+    });
     assert_probes_show_a_loss(&Region::of(Metric::L2, &vectors), 0.03);
 }
 

@@ -6,6 +6,7 @@ tester of the clients found it, and so did reading the code, within the same hou
 **Cause.** Any name there that a region could have was taken for a former region's log.
 
 **Fix.** What is not a folder is passed over, and is renamed if a region comes to need its name. A tester of the first fix found that case, and links.
+A link that leads nowhere may be a log on a card that is away. So a move to a region of its name fails with the cause, before it is saved, and the tablet still opens.
 
 **Test.** `a_stray_file_among_the_logs_lets_a_tablet_open`.
 

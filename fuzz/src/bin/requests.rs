@@ -47,7 +47,7 @@ async fn run(target: u8, edits: &[Edit]) {
         writes: writes.into(),
         vectors: PackedVectors::pack(&vector(3), Dtype::F32),
     };
-    let head = seal(&UploadHead { nonce: [0; 8], streams: vec![first.stream] });
+    let head = seal(&UploadHead { nonce: [0; 8], streams: vec![first.stream], generation: None });
     let upload = [resealed(&head, edits_of(3)), resealed(&seal(&frame), edits_of(4))].concat();
     call(&node, token, "POST", &routes::upload("r"), upload).await;
 

@@ -231,4 +231,13 @@ fn a_stray_file_among_the_logs_lets_a_tablet_open() {
     site.run("reassign t --region south");
     assert_eq!(tablet.sync()["count"], 0);
     assert_eq!(fs::read(site.path("t/captures/south (stray)")).unwrap(), b"stray");
+
+    site.run("region dangling --captures hold");
+    site.run("reassign t --region dangling");
+    assert_ne!(request(&tablet.url, "POST /v1/sync", KEY, "{}".into()).unwrap().0, 200);
+    tablet.terminate();
+    let tablet = site.tablet("t", &token, "");
+    fs::remove_file(site.path("t/captures/dangling")).unwrap();
+    eventually(|| request(&tablet.url, "POST /v1/sync", KEY, "{}".into()).unwrap().0 == 200);
+    assert_eq!(tablet.get("/v1/status")["regions"], json!(["dangling"]));
 }

@@ -91,6 +91,8 @@ impl Tablet for Core {
     fn assign(&self, names: &[String]) -> Result<(), LocalError> {
         let Core { context, regions, identity, .. } = self;
         let (file, identity) = &mut *identity.lock();
+        // Once they are saved, no open succeeds without their folders.
+        names.iter().try_for_each(|name| Region::make_folder(context, name))?;
         let mut assigned = identity.clone();
         assigned.regions = names.to_vec();
         context.reserve.retry_if_full(|| file.save(&assigned))?;

@@ -1,5 +1,6 @@
 //! Putting a region together from its files, whatever a crash has left of them.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
@@ -173,15 +174,25 @@ fn recover_receipts(table: &mut WriteTable, held: Option<Manifest>) {
 }
 
 impl Region {
+    /// Makes the folder of a region's log. A link that leads nowhere is refused, as the log may be
+    /// on a card that is away.
+    pub fn make_folder(Context { host, folder, .. }: &Context, name: &str) -> Result<()> {
+        let dir = folder.logs().join(name);
+        if host.disk.list(&dir).is_err_and(|error| is_no_folder(&error)) {
+            // It is someone's file, so it is kept. No region has such a name.
+            host.disk.rename(&dir, &folder.logs().join(format!("{name} (stray)")))?;
+        }
+        host.disk.create_dir_all(&dir).map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => Error::Damaged(format!("{} leads nowhere", dir.display())),
+            _ => error.into(),
+        })
+    }
+
     /// Opens a region, or creates it, and shows it to searches.
     pub fn open(context: Arc<Context>, name: &str, is_assigned: bool) -> Result<Region> {
         let Context { host, folder, space, .. } = &*context;
         let log = log_of(host, folder, &context.device, name);
-        if host.disk.list(&log.dir).is_err_and(|error| is_no_folder(&error)) {
-            // It is someone's file, so it is kept. No region has such a name.
-            host.disk.rename(&log.dir, &folder.logs().join(format!("{name} (stray)")))?;
-        }
-        host.disk.create_dir_all(&log.dir)?;
+        Region::make_folder(&context, name)?;
         let (mut table, contents, file) = load(&log, false, !context.is_plain)?;
         // A new ledger would bring back what the cloud has deleted.
         file.check_readable()?;

@@ -14,7 +14,8 @@ The saved state says which region has been handed the deletes, so a crash repeat
 
 **What failed.** The first fix lost data in two ways. A tester of it restored a folder from a backup: its pending delete, which the cloud had taken long before, followed the tablet and ended a later
 capture. And the simulator moved a tablet there and back, so that the handed delete came home after the key's next add had expired. Now a delete follows only if the marks of this open showed that the cloud
-lacked it, and only once, and never to a region that may have had an add of its key. So one that was uploaded just before a kill stays behind, as it did before.
+lacked it, and only once, and never to a region that may have had an add of its key. So one that was uploaded just before a restart, with no poll answered, stays behind as it did before:
+`a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news` is expected to fail. Such a folder is the same as a backup of it, so only the cloud could tell the two apart.
 The tester also found that records seen while the region was second went unlisted.
 
 **What lost.** The cloud knows every region that a device has written to, and could repeat a delete in all of them. But regions have no common order, so a delete that

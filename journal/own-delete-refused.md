@@ -11,6 +11,6 @@ A re-imaged tablet was refused in a region that had been its first. An independe
 `it_does_where_that_region_is_still_searched_and_was_never_downloaded_as_the_first`.
 
 **What failed.** A tester of the fix found that the copy then passed for the capture, so that adding the key again saved nothing. It no longer counts for a key that the device has written elsewhere:
-`such_a_copy_is_not_taken_for_the_capture_when_its_key_is_added_again`.
+`such_a_copy_is_not_taken_for_the_capture_when_its_key_is_added_again`. The next tester found that a log which may have had every key then hid a true retry, so such a log is not asked.
 
 **Cost.** None.

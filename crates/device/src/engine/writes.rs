@@ -1,7 +1,7 @@
 //! Checking adds and deletes as the cloud will, and sending them to their regions.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use cellsync_codec::Key;
@@ -97,7 +97,8 @@ fn is_copy(core: &Core, region: &Region, all: &[Arc<Region>], key: Key) -> Resul
     }
     for other in all.iter().filter(|other| other.name != region.name) {
         let has_write = other.state().table.newest(key).is_some();
-        if has_write || !other.may_have_had(vec![key])?.is_empty() {
+        // A log that may have had any key, even that of no id, says nothing of this one.
+        if has_write || other.may_have_had(vec![key, Key::of("")])? == HashSet::from([key]) {
             return Ok(true);
         }
     }

@@ -280,3 +280,32 @@ async fn a_large_add_that_is_retried_across_a_move_is_searched_and_arrives_once(
     adding.join().unwrap();
     assert_eq!(pending(), 8000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_was_imaged_with_an_old_token_knows_a_retry_in_its_second_region() {
+    let site = Site::new("share").await;
+    site.call("PUT", "regions/s", json!({"captures": "share"})).await;
+    site.call("PUT", "regions/u", json!({"captures": "share"})).await;
+    let tablet = site.tablet().await;
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    assign(&site, &["u", "s"]).await;
+    let tablet = imaged_again(&tablet);
+    tablet.sync().await;
+    tablet.add([100]);
+    assert_eq!(tablet.engine.status().pending, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy is returned")]
+async fn a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+    let tablet = tablet.restart(|_, _| {});
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([60]), "the copy is returned");
+}

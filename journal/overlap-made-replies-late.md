@@ -32,7 +32,7 @@ The real run's longest stall is 3.5 s. The constants were chosen on 10,000 seeds
 - Trusting the follower behind a balancer put the 99th percentile at 8.3 s. It waits on another node for a request that never arrived.
 
 **Wide vectors.** An independent tester of this fix found stalls of 12 s at 1,536 dimensions and 64 kbps. A frame had eight writes whatever their size, and a request has at least one frame. A frame now has at most
-12 KB, or two fifths of a request. Without the 12 KB, a link with a round trip of 5 s never drained. `wide_vectors_on_a_slow_link_stall_no_longer` shows it.
+14 KB, or two fifths of a request. Without the 14 KB, a link with a round trip of 5 s never drained, and 12 KB made most requests two frames long at 64 kbps. `wide_vectors_on_a_slow_link_stall_no_longer` shows it.
 
 **What remains.** About one tablet in 5,000 passes 5 s, by under a second. Mostly the lost node was its region's writer too, just after a cut: the takeover of 3.2 s and two slow confirmations then leave nothing over.
 Behind a balancer a probe says nothing of the tablet's own node, and a few in a hundred pass 5 s. The two tests in `lost_node::known_issues` are expected to fail.

@@ -43,8 +43,8 @@ const LEAD: Duration = Duration::from_millis(50);
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 /// Shorter frames would be mostly their envelopes.
 const LEAST_FRAME_BYTES: usize = 512;
-/// Eight writes of 384 dimensions. A link that only seems slow, for its round trip, needs as much.
-const USUAL_FRAME_BYTES: usize = 12_000;
+/// Room for eight writes of 384 dimensions. A link that only seems slow, for its round trip, needs as much.
+const USUAL_FRAME_BYTES: usize = 14_000;
 /// Until the link has carried a request. An app's whole life may be too short for a longer frame.
 const FIRST_FRAME_BYTES: usize = 4 << 10;
 

@@ -16,3 +16,6 @@ A missing last slot that the audit had not reached, and that nothing was publish
 **Tests.** The last four in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
 
 **Cost.** A region whose first write failed for good is reported too, until any write or a new epoch reaches it. Logging before naming would avoid that, but not in stores of earlier releases.
+
+A third tester showed that a sound backup could catch a region between its name and its first slot, and was then refused. `backup` now waits up to 10 s for that slot:
+`a_backup_waits_for_the_first_write_of_a_region_that_has_only_its_name`. A snapshot of that moment, or a backup during a cloud's first import, still needs `--accept-loss`.

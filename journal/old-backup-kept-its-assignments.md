@@ -5,7 +5,8 @@
 **Cause.** The control logs had no slot in common, so all that the backup had was taken for an operator's newer edits.
 
 **Fix.** If it is the lost log that no longer reaches back, the backup's own slots are read, and only those dated after the lost log's last count as edits.
-That first went for tokens too, and the simulator then lost a token that had been issued on the backup, in 14 seeds of 2,000. So a copy on which a node has run keeps its tokens, whatever the dates.
+That first went for tokens too, and the simulator then lost a token that had been issued on the backup, in 14 seeds of 2,000. So a copy on which a node has run keeps its working tokens, whatever the dates.
+Keeping its revocations too wiped a tablet that had been enrolled again since a snapshot, as another tester showed.
 
 **Test.** `a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_since`. The tester's script failed before.
 

@@ -35,3 +35,7 @@ A caller that acknowledges first, reads the successor, and only then promotes th
 
 **Cost.** A new optional field, which nodes of earlier releases refuse. A job that never acknowledges needs a cursor to promote a correction. A page of the feed takes up to five more small calls of the store,
 beside its reads, and one that reaches new captures gets 503 while the store takes no writes. A promotion with no cursor searches the index twice. Python reads a page twice if that has an id twice.
+
+**A third tester** found that a job which had gone back one page got 409 for good, as the note didn't say how far. It now does: `a_job_that_goes_back_a_page_promotes_a_correction_of_a_capture_before_that`.
+A job that goes back and also reads its pages ahead can still share a replacement. Keeping the note until the next acknowledgement would refuse it, but one curious reader would then stop a sound job for good.
+That was weighed on paper, and `a_job_that_goes_back_and_reads_ahead_shares_no_replacement_without_a_cursor` is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `a_certificate_authority_that_is_newer_than_the_backup_is_carried_over`. The tester's script failed before.
 
 **Cost.** One read and one write.
+
+**That first regressed,** as another tester showed: it read the lost authority even when the backup had one, and copied it unchecked. One that can't be read is now a fault that `--accept-loss` passes, and an unreadable lost audit stops nothing.

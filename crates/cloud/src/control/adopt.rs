@@ -57,8 +57,11 @@ impl Edited {
         }
     }
 
+    /// Only those that work: a revocation in a snapshot may be older than a lost enrolment.
     pub fn keep_tokens_of(&mut self, control: &Control) {
-        control.devices.keys().for_each(|name| self.device(name).token = true);
+        for (name, _) in control.devices.iter().filter(|(_, device)| !device.is_revoked()) {
+            self.device(name).token = true;
+        }
     }
 
     pub fn note(&mut self, entry: &Entry) {

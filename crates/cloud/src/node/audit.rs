@@ -52,10 +52,10 @@ impl Cloud {
         let log = &self.audit.log;
         let Some(&slot_at_start) = self.audit.slot_at_start.get() else { return Ok(()) };
         let common_slot = match lost {
-            Some(lost) => match log.compare(&lost.audit.log).await {
-                Err(Error::Damaged(_) | Error::Gone(_)) => Some(0),
-                compared => compared?.common.or(Some(0)),
-            },
+            // If that can't be read, no such cursor is taken.
+            Some(lost) => {
+                log.compare(&lost.audit.log).await.ok().and_then(|fork| fork.common).or(Some(0))
+            }
             None => Some(slot_at_start),
         };
         let round = |copied: &Copied| {

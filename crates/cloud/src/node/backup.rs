@@ -25,6 +25,8 @@ use crate::{Error, Result};
 /// It is in a copy from its start to its end, and names the collection that is being copied.
 const UNFINISHED: &str = "unfinished-backup";
 const REQUESTS: &str = "requests";
+/// How long a copy waits for the first writes of regions that have only just been named.
+const FIRST_WRITES: Duration = Duration::from_secs(10);
 const PARALLEL_COPIES: usize = 8;
 /// How often a copy starts again because what it was copying got collected.
 const ATTEMPTS: usize = 5;
@@ -148,8 +150,16 @@ impl Copier<'_> {
     async fn regions(&self, control: &Control) -> Result<()> {
         // Old ones before the logs, as they may expire meanwhile, and new ones after.
         self.folder("uploads").await?;
+        let deadline = tokio::time::Instant::now() + FIRST_WRITES;
         for region in &control.regions {
             let (published, log) = (format!("published/{region}"), format!("regions/{region}"));
+            // A name with no log would pass for damage.
+            let slots = Path::from(format!("{log}/slots"));
+            while tokio::time::Instant::now() < deadline
+                && with_retries(|| self.from.is_empty(&slots)).await?
+            {
+                tokio::time::sleep(FIRST_PAUSE).await;
+            }
             self.object(Path::from(format!("{log}/acknowledged"))).await?;
             self.folder(&format!("{log}/read")).await?;
             let logs = [format!("{published}/editions"), log.clone()];
@@ -390,6 +400,17 @@ mod tests {
         back_up(&cloud.context, &to, &|_| ()).await.unwrap();
         let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
         assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backup_waits_for_the_first_write_of_a_region_that_has_only_its_name() {
+        let (cloud, to) = (written(1, 0).await, empty(2));
+        let write = async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            cloud.region("north").write(Write::Pad).await
+        };
+        tokio::try_join!(biased; back_up(&cloud.context, &to, &|_| ()), write).unwrap();
+        assert!(!names(&to.store, "regions/north/slots").await.unwrap().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

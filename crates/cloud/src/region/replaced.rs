@@ -19,8 +19,8 @@ use super::{Head, Region, Replay};
 use crate::store::{Format, leading_number, numbered};
 use crate::{Error, Result};
 
-/// It is there while the latest page began before the acknowledged cursor.
-const WENT_BACK: &str = "again";
+/// It is there, followed by the page's start, while the latest page began before the acknowledged cursor.
+const WENT_BACK: &str = "again-";
 
 /// An add in the feed.
 struct Fed {
@@ -35,8 +35,8 @@ struct Fed {
 pub(crate) struct Reads {
     /// Counts of captures, rising. There are none if it has never had a reader.
     counts: Vec<u64>,
-    /// Such a reader may choose again from what is acknowledged.
-    went_back: bool,
+    /// Where a reader has gone back to, who may choose again from what is acknowledged.
+    went_back: Vec<u64>,
 }
 
 impl Reads {
@@ -52,12 +52,14 @@ impl Region {
             return Ok(());
         }
         let (acknowledged, reads) = tokio::try_join!(biased; self.acknowledged(), self.reads())?;
-        let (store, mark) = (&self.context.store, self.reads_folder().join(WENT_BACK));
-        match (reads.went_back, start < acknowledged.passed()) {
-            (false, true) => store.put_value(&mark, &()).await?,
-            (true, false) => store.delete(&mark).await?,
-            _ => {}
+        let store = &self.context.store;
+        let mark = |start: u64| self.reads_folder().join(format!("{WENT_BACK}{start}"));
+        let goes_back = (start < acknowledged.passed()).then_some(start);
+        if goes_back.is_some() && !reads.went_back.contains(&start) {
+            store.put_value(&mark(start), &()).await?;
         }
+        let earlier = reads.went_back.iter().copied().filter(|&old| Some(old) != goes_back);
+        store.delete_all(earlier.map(mark).collect()).await?;
         self.raise(reads, end).await
     }
 
@@ -82,7 +84,8 @@ impl Region {
     pub async fn reads(&self) -> Result<Reads> {
         let notes = self.context.store.list(&self.reads_folder()).await?;
         let names = || notes.iter().map(|note| &note.location);
-        let went_back = names().any(|name| name.filename() == Some(WENT_BACK));
+        let start_in = |name: &Path| name.filename()?.strip_prefix(WENT_BACK)?.parse().ok();
+        let went_back = names().filter_map(start_in).collect();
         Ok(Reads { counts: names().filter_map(leading_number).collect(), went_back })
     }
 
@@ -108,8 +111,9 @@ impl Replay {
         let (acknowledged, reads) =
             tokio::try_join!(biased; self.region.acknowledged(), self.region.reads())?;
         let (done, read) = (acknowledged.passed(), reads.count().unwrap_or(0));
-        let is_job_at = |place| !reads.went_back && place >= done;
-        let is_usual = live.values().all(|&place| is_job_at(place) && place < read);
+        // The first capture that a job may be at.
+        let open = reads.went_back.iter().fold(done, |open, &start| open.min(start));
+        let is_usual = open == done && live.values().all(|place| (open..read).contains(place));
         let first_slot = if is_usual { acknowledged.slot() } else { 0 };
 
         let mut fed = self.fed(live.keys().cloned().collect(), first_slot, head).await?;
@@ -123,7 +127,7 @@ impl Replay {
                 fed.place < newest.place && (reads.count().is_some() || fed.is_in_earlier_format)
             };
             let rivals = Vec::from_iter(captures.iter().filter(may_be_meant));
-            let is_open = |fed: &&&Fed| fed.place >= done || !is_job_at(newest.place);
+            let is_open = |fed: &&&Fed| fed.place >= open || newest.place < open;
             let is_unread = newest.place >= read.max(done) && !newest.is_in_earlier_format;
             if is_unread && !rivals.is_empty() {
                 found.last.insert(id.clone(), None);
@@ -131,7 +135,8 @@ impl Replay {
                 // A job that has chosen each of the captures on its page names the id once for each.
                 return Err(Error::Conflict(format!(
                     "{id:?} has had several captures, and any may be meant: promote it with the \
-                     cursor after the one that you chose (\"cursor\", or --cursor)"
+                     cursor after the one that you chose (\"cursor\", or --cursor), or upgrade the \
+                     Python package, which passes that by itself"
                 )));
             }
         }

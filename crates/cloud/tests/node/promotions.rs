@@ -327,3 +327,27 @@ async fn a_job_without_a_cursor_promotes_a_correction_whose_rejected_capture_is_
     read(&node, "", 100).await;
     assert_eq!(fate(&node, 1).await, "taken");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_goes_back_a_page_promotes_a_correction_of_a_capture_before_that() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    let saved = read(&node, "", 1).await;
+    bury(&node).await;
+    acknowledge(&node, &read(&node, &saved, 100).await).await;
+    replace(&node).await;
+    read(&node, &saved, 100).await;
+    assert_eq!(fate(&node, 1).await, "taken");
+}
+
+/// A known bug: its last page and its request are those of a job that has chosen the replacement.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replacement is shared")]
+async fn a_job_that_goes_back_and_reads_ahead_shares_no_replacement_without_a_cursor() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    let first = read(&node, "", 1).await;
+    acknowledge(&node, &first).await;
+    replace(&node).await;
+    read(&node, "", 1).await;
+    read(&node, &first, 1).await;
+    assert_ne!(fate(&node, 1).await, "taken", "the replacement is shared");
+}

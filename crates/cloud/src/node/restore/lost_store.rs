@@ -33,7 +33,7 @@ impl Cloud {
             return Err(Error::invalid("the lost store is the very one that is being restored"));
         }
         let mut faults = Faults::new(accept_loss);
-        let audited = lost.audited_slots().await?;
+        let audited = lost.audited_slots().await.unwrap_or_default();
         let Divergence { tip, common, fault } =
             self.control.compare(&lost.control).await.map_err(overtaken)?;
         let (own, theirs) = (&self.control.refresh().await?.state, &tip.state);
@@ -90,7 +90,7 @@ impl Cloud {
         }
         let mut control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
         self.adopt_requests(lost).await?;
-        self.adopt_authority(lost).await?;
+        faults.check("the certificates", self.adopt_authority(lost).await)?;
         for (region, history) in histories {
             if !control.regions.contains(region) {
                 control = self.prepare(&control, region, None).await?;
@@ -103,7 +103,15 @@ impl Cloud {
     /// Tablets trust the lost store's certificate authority, which may be newer than the backup.
     async fn adopt_authority(&self, lost: &Cloud) -> Result<()> {
         let (store, path) = (&self.context.store, Path::from(AUTHORITY));
-        match lost.context.store.get(&path).await? {
+        if store.get(&path).await?.is_some() {
+            return Ok(());
+        }
+        let read = async {
+            // That checks its digest.
+            lost.context.store.get_value::<()>(&path).await?;
+            lost.context.store.get(&path).await
+        };
+        match read.await.map_err(|error| Error::Damaged(error.to_string()))? {
             Some(authority) => store.create(&path, authority).await.map(drop),
             None => Ok(()),
         }
@@ -140,7 +148,7 @@ impl Cloud {
             return Err(Error::Gone("the restored store has run past its log's retention".into()));
         }
         let mut edited = self.edited_since(floor - 1, end_ms).await?;
-        // No wrong date may undo a new token or a revocation. One that the lost store ended still ends.
+        // No wrong date may undo a new token. One that the lost store ended still ends.
         if self.context.store.has_had_nodes().await? {
             edited.keep_tokens_of(own);
         }

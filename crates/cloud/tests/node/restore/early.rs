@@ -220,8 +220,11 @@ async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_sinc
     for name in ["t", "u"] {
         Tablet::enroll(&node, name, "north").await;
     }
+    Tablet::enroll(&node, "v", "north").await;
+    node.ok("DELETE /v1/devices/v?wipe=true", Value::Null).await;
     let backup = lost.backup();
-    for name in ["v", "w"] {
+    let heir = Tablet::enroll(&node, "v", "north").await;
+    for name in ["w", "x"] {
         Tablet::enroll(&node, name, "north").await;
     }
     wait(600).await;
@@ -242,7 +245,7 @@ async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_sinc
     restore(&restored, &lost, true).await.unwrap();
     assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
     assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["west"]));
-    assert!(works(&renewed, &restored).await);
+    assert!(works(&renewed, &restored).await && works(&heir, &restored).await);
     assert_eq!(restored.get("/v1/collection").await["captures"], "hold");
 }
 
@@ -286,7 +289,17 @@ async fn revoking_a_name_ends_the_lost_stores_key_of_that_name_too() {
 async fn a_certificate_authority_that_is_newer_than_the_backup_is_carried_over() {
     let (lost, ..) = cloud().await;
     let backup = lost.backup();
-    lost.objects.put(&"tls/authority".into(), "the lost one".into()).await.unwrap();
-    restore(&backup.start_idle().await, &lost, false).await.unwrap();
+    let (restored, sound) = (backup.start_idle().await, crate::upgrade::sealed(1, b"the lost one"));
+    let put = async |bytes: &[u8]| {
+        lost.objects.put(&"tls/authority".into(), bytes.to_vec().into()).await.unwrap()
+    };
+    put(b"damaged").await;
+    assert!(restore(&restored, &lost, false).await.is_err());
+    restore(&restored, &lost, true).await.unwrap();
+    assert!(backup.stored("tls").await.is_empty());
+    put(&sound).await;
+    restore(&restored, &lost, false).await.unwrap();
     assert_eq!(backup.stored("tls").await, lost.stored("tls").await);
+    put(b"damaged").await;
+    restore(&restored, &lost, false).await.unwrap();
 }

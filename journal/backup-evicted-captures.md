@@ -7,7 +7,7 @@ the backup did the same.
 **Cause.** Eviction was final, though what caused it may belong to a history that is replaced.
 
 **Fix.** An evicted capture is live again when it turns out to be unconfirmed in a region that has been left, when the receipts start again after a restore, and when `keep_captures`
-rises above the limit that evicted it. The first holds for a shared one too.
+rises above the limit that evicted it. The first holds for a shared one too. A higher limit brings back no capture whose key another region has by then: a tester of the first fix found that it made a retry of the newer one a conflict.
 
 **Test.** `captures_are_searched_through_a_backups_earlier_assignment_and_after_it` and
 `captures_that_a_backups_lower_limit_evicts_come_back_with_the_restore`.

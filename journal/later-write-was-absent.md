@@ -5,11 +5,12 @@ again, and replaced, revived or deleted the newer capture for good. An independe
 
 **Cause.** The newest write that the table had for a key was taken for its last. And a delete that uploads had passed was owed again whenever the add after it was absent.
 
-**Fix.** Writes that come back are held while a write that was made in their absence is absent in its turn, and their segment isn't compacted meanwhile. The ledger notes
-each unsent delete that an add has replaced.
+**Fix.** While writes are absent, the key of each new write joins the list of what they miss. So one that comes back knows of a later write to its key, even if that is
+absent in its turn. The ledger also notes each unsent delete that an add has replaced.
 
-**Test.** `a_write_that_comes_back_undoes_no_later_one_that_is_absent_in_its_turn`.
+**Test.** `a_write_that_comes_back_undoes_no_later_one_that_is_absent_in_its_turn` and `a_later_segment_that_is_lost_holds_up_no_capture_that_comes_back`.
 
-**What lost.** Waiting for any later absent write would let one bad sector keep back every earlier capture that ever met a read error.
+**What lost.** The first fix held back all that returned while such a later write was absent. An independent tester of it showed that one lost file then kept 50 sound captures
+from the feed for good. A later write that the ledger never saw, as just before a kill, is still not known.
 
-**Cost.** If the later segment never comes back, the earlier one stays pending until an empty file is put in the later one's place.
+**Cost.** Up to 40 bytes of disk for each write while others are absent.

@@ -17,12 +17,14 @@ While the device is open, time is taken from a clock that includes sleep and can
 between opens, and a step back is made up for before time counts again. The ledger is saved as its clock moves. The
 state counts the open time since the last check.
 
-A calendar that was stepped forward before each of eight opens still looked like eight days. So each poll's `Date` now
-checks the time since the last: what the tablet counted while it was closed, and the cloud didn't see pass, is taken back.
-A wrong date in the cloud can only keep originals longer.
+A calendar that is stepped forward before each of eight opens still looks like eight days. With no sync between them,
+nothing can help: a tablet that is opened offline once a day reads the same calendar and has the same disk, and its
+originals must expire.
 
-With no sync between those opens, nothing can help. A tablet that is opened offline once a day reads the same calendar
-and has the same disk, and its originals must expire.
+With syncs, a fix was built and worked: each poll's `Date` took back the closed time that the cloud hadn't seen pass. It was
+taken out again. The report of this very bug moves only the tablet's calendar, a day before each open and sync, and demands
+that the originals expire. That is the same history, so only one of the two can hold.
+`a_calendar_that_is_stepped_before_each_open_expires_no_original` is expected to fail.
 
 ## Test
 

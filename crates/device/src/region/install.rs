@@ -214,7 +214,14 @@ impl Region {
         }
         state.keep_captures = keep_captures;
         state.drop_ended();
-        let mut revived = state.table.revive_below(keep_captures);
+        let view = self.context.view.load();
+        let is_in_use = |key| {
+            view.regions.iter().filter(|other| other.name != self.name).any(|other| {
+                other.snapshots().any(|snapshot| snapshot.contains(key))
+                    || other.memtable.iter().any(|it| Key::of(&it.original.id) == key)
+            })
+        };
+        let mut revived = state.table.revive_below(keep_captures, is_in_use);
         state.table.evict(confirmed, keep_captures);
         if state.table.live() < live + revived.len() {
             state.table.edit_ledger().evicted_under = Some(keep_captures);

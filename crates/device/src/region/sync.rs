@@ -117,10 +117,6 @@ impl cellsync_sync::Region for Region {
         self.state().admission.head = head;
     }
 
-    fn note_date(&self, unix_ms: u64) {
-        self.state().table.check_calendar(unix_ms);
-    }
-
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
         self.make_room(&step).map_err(|error| match error {
             Error::Io(error) => error,

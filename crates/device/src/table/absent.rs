@@ -52,8 +52,6 @@ struct Run {
     /// Receipts had covered the writes up to this one before the event `first_missed`.
     covered: u64,
     first_missed: usize,
-    /// The last write when they went missing. Later ones were made in ignorance of their keys.
-    last_seen: u64,
     /// Whether they can be read, and wait for word of what has happened since.
     is_held: bool,
     noted: Noted,
@@ -234,7 +232,6 @@ impl WriteTable {
                         is_passed: is_behind && (!is_confirmed || evidence == Evidence::Expired),
                         covered,
                         first_missed,
-                        last_seen: self.last,
                         is_held: false,
                         noted,
                     });
@@ -359,18 +356,13 @@ impl WriteTable {
         let returned = runs.iter().filter(|run| !lines_of(run).is_empty());
         let missed_since = returned.map(|run| run.noted.since_ms).min().unwrap_or(0);
         let (had, mut left) = (self.slots.len(), Vec::new());
-        let is_read = |run: &Run| {
-            let mut holders = found.iter().filter(|found| run.overlaps(&found.span)).peekable();
-            holders.peek().is_some()
-                && holders.all(|it| it.segment.fault != Some(Fault::Unreadable))
+        let absent = Vec::from_iter(runs.iter().map(|run| run.numbers.clone()));
+        let stays_absent = |number: &u64| {
+            absent.iter().any(|numbers| numbers.contains(number))
+                && lines.binary_search_by_key(number, |line| line.number).is_err()
         };
-        let is_unknown =
-            |run: &&Run| run.count() > 0 && run.noted.fault == Fault::Unreadable && !is_read(run);
-        let last_unknown = runs.iter().rfind(is_unknown).map_or(0, |run| run.numbers.end - 1);
         for mut run in runs.drain(..) {
-            // A later write that is absent in its turn may have replaced or deleted any of them.
-            run.is_held =
-                !lines_of(&run).is_empty() && (finds.lacks_events || last_unknown > run.last_seen);
+            run.is_held = finds.lacks_events && !lines_of(&run).is_empty();
             if run.is_held {
                 left.push(run);
                 continue;
@@ -380,7 +372,11 @@ impl WriteTable {
                 .iter()
                 .filter(|it| is_trusted(it.number) || (run.is_passed && is_dropped(it.number)));
             for &&line in back.clone() {
-                let later = events.forgotten_after(line.key, line.number);
+                // A later write to its key that the table lacks.
+                let unseen =
+                    events.written(line.key).find(|it| *it > line.number && stays_absent(it));
+                let later =
+                    events.forgotten_after(line.key, line.number).or(unseen.map(|it| (it, None)));
                 // Sending it would undo the later write.
                 if line.is_delete && later.is_some() {
                     self.edit_ledger().skipped.remove(&line.number);
@@ -529,6 +525,16 @@ impl WriteTable {
         }
         let Some(settled) = runs.iter().map(|run| run.first_missed).max() else { return };
         receipts.iter().for_each(|&receipt| missed.push(Event::Receipt(receipt), settled));
+    }
+
+    /// Keeps the keys of the writes that the ledger is about to see, in case those go missing too.
+    pub(super) fn miss_writes(&mut self) {
+        let start = self.position_after(self.saved);
+        if !self.ledger.absence.is_empty() {
+            for &Slot { key, number, .. } in &self.slots[start..] {
+                self.ledger.absence.missed.push(Event::Written { key, number }, 0);
+            }
+        }
     }
 
     /// Keeps what is left to know of the `forgotten` writes, and lets absent ones expire.

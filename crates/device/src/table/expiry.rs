@@ -6,7 +6,7 @@ use std::time::Duration;
 use cellsync_codec::Key;
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Retry, Skip, Slot, Successor, WriteState, WriteTable};
+use super::{Retry, Skip, Slot, Successor, WriteState, WriteTable};
 use crate::log::Fault;
 
 /// The time between two opens counts for at most this share of the retention, which is padded by as
@@ -29,15 +29,6 @@ pub(super) struct RetentionClock {
     stamps: Vec<(u64, u64)>,
     /// The writes up to this one have outlived the retention.
     pub expired: u64,
-}
-
-/// When the cloud last told its date.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Sighting {
-    cloud_ms: u64,
-    age_ms: u64,
-    /// The time since then that only the device's calendar has shown.
-    closed_ms: u64,
 }
 
 impl RetentionClock {
@@ -71,22 +62,7 @@ impl WriteTable {
             ledger.calendar_debt_ms -= repaid;
             step - repaid
         };
-        ledger.sighting.iter_mut().for_each(|sighting| sighting.closed_ms += gained);
         self.advance(calendar_ms, gained, retention);
-    }
-
-    /// Takes the cloud's date. Time between opens doesn't count towards the retention unless that has seen it too.
-    pub fn check_calendar(&mut self, cloud_ms: u64) {
-        let Ledger { ages, sighting, .. } = &mut self.ledger;
-        let last = sighting.replace(Sighting { cloud_ms, age_ms: ages.now_ms, closed_ms: 0 });
-        let unseen = last.and_then(|last| {
-            let seen = cloud_ms.checked_sub(last.cloud_ms)?;
-            Some((ages.now_ms - last.age_ms).saturating_sub(seen).min(last.closed_ms))
-        });
-        for (_, then) in &mut ages.stamps {
-            *then = ages.now_ms.min(*then + unseen.unwrap_or(0));
-        }
-        self.ledger_changed |= unseen != Some(0) && !ages.stamps.is_empty();
     }
 
     fn advance(&mut self, calendar_ms: u64, passed_ms: u64, retention: Duration) {

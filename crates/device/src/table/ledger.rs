@@ -8,7 +8,7 @@ use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::absent::Absence;
-use super::expiry::{RetentionClock, Sighting};
+use super::expiry::RetentionClock;
 use super::faults::Noted;
 use super::written_off::Unanswered;
 use super::{Successor, WriteState, WriteTable};
@@ -79,8 +79,6 @@ pub struct Ledger {
     /// The adds that have been logged again, and so are older than their numbers say.
     #[serde(deserialize_with = "appended")]
     pub(super) out_of_turn: BTreeSet<u64>,
-    #[serde(deserialize_with = "appended")]
-    pub(super) sighting: Option<Sighting>,
     /// The `keep_captures` that last evicted a capture, unless the region has been left since.
     #[serde(deserialize_with = "appended")]
     pub evicted_under: Option<u64>,
@@ -231,6 +229,7 @@ impl WriteTable {
             self.ledger.states.clear();
         }
         self.note_replaced();
+        self.miss_writes();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

@@ -16,6 +16,10 @@ const MAX_UNLISTED: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Event {
     Receipt(Receipt),
+    Written {
+        key: Key,
+        number: u64,
+    },
     /// A write was forgotten. An add has its [digest](crate::log::Original::digest), if that could be read.
     Forgotten {
         key: Key,
@@ -97,6 +101,7 @@ pub struct Events {
     /// For each receipt of a stream: its event, its last write and whether it shared.
     logged: BTreeMap<StreamId, Vec<(usize, u64, bool)>>,
     last_touched: BTreeMap<Key, usize>,
+    written: BTreeMap<Key, Vec<u64>>,
     /// The numbers and digests of each key's forgotten writes.
     forgotten: BTreeMap<Key, Vec<(u64, Option<u64>)>>,
 }
@@ -114,6 +119,9 @@ impl Events {
                 }
                 Event::Forgotten { key, number, digest } if self.keys.contains(&key) => {
                     self.forgotten.entry(key).or_default().push((number, digest));
+                }
+                Event::Written { key, number } if self.keys.contains(&key) => {
+                    self.written.entry(key).or_default().push(number);
                 }
                 _ => {}
             }
@@ -135,6 +143,10 @@ impl Events {
 
     pub(super) fn is_touched(&self, key: Key, since: usize) -> bool {
         [key, Receipt::whole_region()].iter().any(|it| self.last_touched.get(it) >= Some(&since))
+    }
+
+    pub(super) fn written(&self, key: Key) -> impl Iterator<Item = u64> {
+        self.written.get(&key).into_iter().flatten().copied()
     }
 
     /// The first forgotten write to a key after `number`, and its digest.

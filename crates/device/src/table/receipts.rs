@@ -1,5 +1,6 @@
 //! How local writes retire.
 
+use cellsync_codec::Key;
 use cellsync_protocol::{Position, Receipt};
 
 use super::{Slot, WriteState, WriteTable};
@@ -63,13 +64,14 @@ impl WriteTable {
         self.revive(unconfirmed.map(|slot| slot.number).collect())
     }
 
-    /// The same for those that a lower limit than `keep` has evicted, as a backup's may have.
-    pub fn revive_below(&mut self, keep: u64) -> Vec<u64> {
+    /// The same for those that a lower limit than `keep` has evicted, as a backup's may have, unless
+    /// their keys are in use elsewhere.
+    pub fn revive_below(&mut self, keep: u64, is_in_use: impl Fn(Key) -> bool) -> Vec<u64> {
         if self.ledger.evicted_under.take_if(|limit| *limit < keep).is_none() {
             return Vec::new();
         }
         let evicted = self.sendable_after(0).filter(|slot| slot.state == WriteState::Evicted);
-        self.revive(evicted.map(|slot| slot.number).collect())
+        self.revive(evicted.filter(|slot| !is_in_use(slot.key)).map(|slot| slot.number).collect())
     }
 
     fn revive(&mut self, numbers: Vec<u64>) -> Vec<u64> {

@@ -76,3 +76,20 @@ async fn captures_that_a_backups_lower_limit_evicts_come_back_with_the_restore()
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain(100..120)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_higher_limit_brings_back_no_capture_whose_key_has_been_used_in_another_region() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/s", json!({"captures": "hold"})).await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 1})).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    tablet.sync().await;
+    site.call("PUT", "devices/t", json!({"regions": ["s", "r"]})).await;
+    tablet.sync().await;
+    tablet.try_add("100", 200).unwrap();
+    site.call("PUT", "regions/r", json!({"keep_captures": 10})).await;
+    tablet.sync().await;
+    tablet.try_add("100", 200).unwrap();
+    assert_eq!(tablet.found(), set((0..50).chain([101, 102, 200])));
+}

@@ -11,6 +11,7 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::rest;
+use super::reused::ignore_generations;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
 use crate::link::{Delivery, carries_writes};
 use crate::site::*;
@@ -442,4 +443,53 @@ async fn a_disk_from_before_a_capture_was_logged_again_does_not_send_it_once_mor
 #[should_panic(expected = "it arrives twice")]
 async fn nor_does_it_if_the_capture_was_the_last_of_its_stream() {
     assert_eq!(feed_after_going_back(100..103).await, [100, 101, 102], "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_segment_that_is_lost_holds_up_no_capture_that_comes_back() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    let (first, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &first));
+    tablet.add([103]);
+    sync_past(&tablet).await;
+    let tablet = tablet.restart(|disk, _| {
+        disk.remove_file(&files(disk, "log")[0].0).unwrap();
+        Outage::Away.end(disk, &first);
+    });
+    sync_past(&tablet).await;
+    assert_eq!(
+        (sorted_feed(&site).await, tablet.found()),
+        (vec![100, 101, 102, 103], set((0..50).chain(100..103)))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is denied")]
+async fn get_does_not_deny_a_capture_whose_segment_was_missing_at_the_open() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.engine.flush().unwrap();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    assert!(!matches!(tablet.engine.get("t/100"), Ok(None)), "it is denied");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is replaced")]
+async fn a_late_upload_replaces_no_later_capture_in_a_cloud_with_no_fence() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let late = hold_up_upload(&tablet).await;
+    ignore_generations(&tablet);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.try_add("100", 101).unwrap();
+    sync_past(&tablet).await;
+    deliver(&tablet, late).await;
+    sync_past(&tablet).await;
+    assert!(tablet.found().contains(&101), "the later capture is replaced");
 }

@@ -16,6 +16,18 @@ fn replace(tablet: &Tablet, number: u64) {
     tablet.try_add("100", number).unwrap();
 }
 
+/// As a cloud before store format 3 does.
+pub fn ignore_generations(tablet: &Tablet) {
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/upload") {
+            let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
+            let head = seal(&UploadHead { generation: None, ..open(head).unwrap() });
+            *request.body_mut() = [&head, frames].concat().into();
+        }
+        Delivery::Passes
+    });
+}
+
 /// A tablet with the unsent captures 100 to 139, and the segment that has the first.
 async fn with_backlog(site: &Site) -> (Tablet, PathBuf) {
     let tablet = site.tablet().await;
@@ -193,15 +205,7 @@ async fn an_overtaken_add_is_in_the_feed_once_after_a_restore() {
 async fn an_overtaken_add_stays_pending_until_the_cloud_is_upgraded() {
     let site = Site::new("share").await;
     let (tablet, segment) = with_backlog(&site).await;
-    // An earlier release ignores the generation.
-    tablet.link.intercept(|request| {
-        if request.uri().path().ends_with("/upload") {
-            let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
-            let head = seal(&UploadHead { generation: None, ..open(head).unwrap() });
-            *request.body_mut() = [&head, frames].concat().into();
-        }
-        Delivery::Passes
-    });
+    ignore_generations(&tablet);
     replace(&tablet, 140);
     tablet.engine.delete(&["t/101"]).unwrap();
     Outage::ReadError.begin(&tablet.disk, &segment);

@@ -47,7 +47,11 @@ impl Region {
             // It matters only to seeding, and a disk that stays full or broken must not stop uploads.
             _ = self.save_ledger().or_else(|_| self.save_ledger());
         }
-        let plan = plan.in_generation(self.state().table.generation(plan.has_frames()));
+        let generation = self.state().table.generation(plan.has_frames());
+        if self.state().table.note_raise(generation) {
+            _ = self.save_ledger();
+        }
+        let plan = plan.in_generation(generation);
         if let Some(room) = plan.room_for_earlier() {
             let inquiry = self.read_inquiry(plan, room).transpose();
             if let Some(batch) = inquiry.or_else(|| self.read_overtaken(plan, room).transpose()) {

@@ -75,6 +75,16 @@ impl WriteTable {
         }
     }
 
+    /// Notes the generation that an upload is about to name, and says whether the ledger must be saved
+    /// first. Otherwise a later open would take the device's own raise for another's.
+    pub fn note_raise(&mut self, generation: u64) -> bool {
+        let is_raise = generation > self.fence.generation;
+        if is_raise {
+            self.edit_ledger().generation = Some(generation);
+        }
+        is_raise
+    }
+
     /// Call it once the marks of a reply have been taken. If the first shows a generation that the ledger
     /// hasn't seen, the disk may have gone back to before uploads stepped over some of its writes. Their
     /// marks then say nothing, so the cloud is asked about them.
@@ -82,6 +92,7 @@ impl WriteTable {
         let (generation, at_open) =
             (self.fence.generation, std::mem::take(&mut self.fence.unconfirmed_at_open));
         let seen = self.ledger.generation.replace(generation);
+        self.ledger_changed |= seen.unwrap_or(0) != generation;
         if seen.is_some_and(|seen| seen < generation) {
             let passed = self.within(at_open.start..at_open.end.min(self.ledger.confirmed + 1));
             let adds =

@@ -169,6 +169,9 @@ async fn a_lost_reply_does_not_idle_the_link() {
     *tablet.link.confirmation_time.lock() = SECOND / 2;
     let mut uploads = 0;
     tablet.link.intercept(move |request| {
+        let is_query = request.uri().path().ends_with("/upload") && !carries_writes(request);
+        // A query would wait for handshakes, which this link lacks.
+        assert!(!(is_query && (20..100).contains(&uploads)), "it asks after {uploads} uploads");
         uploads += u32::from(carries_writes(request));
         let is_lost = carries_writes(request) && uploads % 10 == 0;
         if is_lost { Delivery::ReplyCut(0) } else { Delivery::Passes }

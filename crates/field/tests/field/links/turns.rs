@@ -89,10 +89,13 @@ async fn a_long_download_gives_way_to_another_regions_delete() {
         let tablet = site.tablet_of(&["r", "s"]).await;
         let before = tablet.sync().await.received_bytes;
         tablet.link.throttle();
+        if in_background {
+            tablet.run_in_background();
+            tokio::time::sleep(MINUTE).await;
+        }
         site.insert_large(1000..1000 + records).await;
         let delete = || site.call("POST", "regions/s/changes", json!({"delete": ["r500"]}));
         if in_background {
-            tablet.run_in_background();
             tokio::time::sleep(4 * SECOND).await;
             // This answers the held poll, so the delete isn't in its reply.
             site.insert("s", [501]).await;

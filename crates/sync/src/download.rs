@@ -348,12 +348,7 @@ impl<T: Tablet> Syncer<T> {
             *self.polled_at.lock() = Some(Instant::now());
         }
         match &answer {
-            Ok(Answer::Reply(_)) => {
-                self.tablet.note(Contact::Accepted);
-                if let Some(date_ms) = self.link.date_ms() {
-                    self.tablet.regions().all.iter().for_each(|region| region.note_date(date_ms));
-                }
-            }
+            Ok(Answer::Reply(_)) => self.tablet.note(Contact::Accepted),
             Err(failure) if !failure.refuses_token() => {}
             Ok(Answer::Wipe) | Err(_) => self.tablet.note(Contact::Refused),
         }

@@ -119,9 +119,6 @@ pub trait Region: Send + Sync + 'static {
     /// Learns the cloud's newest version, before a step towards it. Quick.
     fn note_head(&self, _head: u64) {}
 
-    /// Learns the cloud's date. Quick.
-    fn note_date(&self, _unix_ms: u64) {}
-
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
 

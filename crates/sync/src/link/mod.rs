@@ -41,8 +41,6 @@ pub struct Link {
     session: String,
     /// What the node that last answered understands.
     features: Mutex<Features>,
-    /// Its `Date`, in milliseconds since 1970.
-    date_ms: Mutex<Option<u64>>,
     /// What the last reply to an upload gave as its [`Reply::logging_time`].
     logging_time: Mutex<Duration>,
     stall_timeout: Duration,
@@ -144,7 +142,6 @@ impl Link {
             bearer,
             session,
             features: Mutex::default(),
-            date_ms: Mutex::default(),
             stall_timeout,
             stalls: 0.into(),
             moves: 0.into(),
@@ -170,10 +167,6 @@ impl Link {
 
     pub fn features(&self) -> Features {
         *self.features.lock()
-    }
-
-    pub fn date_ms(&self) -> Option<u64> {
-        *self.date_ms.lock()
     }
 
     pub fn logging_time(&self) -> Duration {
@@ -271,11 +264,6 @@ impl Link {
         // A cache may have stored a download's headers long ago.
         if request.body.is_some() {
             *self.features.lock() = reply.features();
-            let date =
-                reply.header(http::header::DATE).and_then(|it| httpdate::parse_http_date(it).ok());
-            *self.date_ms.lock() = date.and_then(|it| {
-                Some(it.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
-            });
         }
         let mut unwanted = reply.bytes_before(request.skip)?;
         let mut taken = 0;

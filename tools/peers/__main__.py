@@ -27,6 +27,9 @@ def main() -> None:
     add("--data", type=Path, default=Path("data"), help="the real sets' folder")
     add("--cache", type=Path, default=Path("data/peers"), help="for built indexes; needs 35 GB")
     add("--binary", type=Path, default=Path("target/release/cellsync"))
+    # Off by default, as the old index would hide a change to how one is built. It saves the
+    # seeding; that gain was not measured. Turn it on when only the search has changed. See
+    # journal/peer-comparison.md.
     add("--reuse-tablet", action="store_true", help="search the last run's cellsync index again")
     add("--core", type=int, default=max(cores), help="the core to time on")
     add("--threads", type=int, default=min(8, len(cores)), help="for building and tuning")

@@ -83,6 +83,9 @@ impl Device {
         limit: u32,
         after: Option<String>,
         scope: Option<Scope>,
+        // Off by default, as a list usually covers what a search does. It keeps to the captures
+        // that the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be
+        // uploaded. See journal/pending-list-left-out-unreadable.md.
         pending: bool,
     ) -> Result<Page> {
         let (filter, scope) =

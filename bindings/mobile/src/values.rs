@@ -47,6 +47,10 @@ pub struct Options {
     #[uniffi(default = None)]
     ca_pem: Option<String>,
     /// Allows plain HTTP beyond loopback, which shows the token and the data to the network.
+    // Off by default, as the network would see the keys and the data. It saves the handshakes and
+    // certificates; that gain was not measured, though plain HTTP was the control in
+    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
+    // ends TLS.
     #[uniffi(default = false)]
     plain_http: bool,
 }

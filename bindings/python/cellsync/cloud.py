@@ -259,6 +259,9 @@ class Cloud:
             response.close()
             raise CloudError("the bundle broke off")
 
+    # `replace`: Off by default, so that a mistyped name can't lock a working tablet out. It gives
+    # the name a new token and keeps its pending captures; no gain was measured. Turn it on for a
+    # tablet that was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
     def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
         """Return a device's token. It writes to its first region."""
         device = {"name": name, "regions": as_names(regions), "replace": replace}
@@ -267,6 +270,9 @@ class Cloud:
     def reassign(self, name: str, regions: str | Iterable[str]) -> None:
         self._http.write("PUT", _path("devices", name), regions=as_names(regions))
 
+    # `wipe`: Off by default, as the tablet must download everything again if it returns to use. It
+    # takes the records off a tablet, which is no gain to measure. Turn it on for one that is lost
+    # or stolen. See journal/wipe-misses-old-tokens.md.
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
         if wipe:
@@ -280,6 +286,9 @@ class Cloud:
         """One device's line of the status."""
         return self._http.call("GET", _path("devices", name))
 
+    # `read_only`: Off by default, as most keys are made to write. It limits the harm of a leaked
+    # key, which is no gain to measure. Turn it on for dashboards and metrics. It has no journal
+    # entry.
     def create_key(self, name: str | None = None, *, read_only: bool = False) -> str:
         """Return a new key, which can't be shown again. The audit shows its `name`."""
         named = {} if name is None else {"name": name}

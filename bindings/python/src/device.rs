@@ -70,6 +70,10 @@ impl Device {
         seed: Option<PathBuf>,
         seed_progress: Option<Py<PyAny>>,
         ca: Option<PathBuf>,
+        // Off by default, as the network would see the keys and the data. It saves the handshakes
+        // and certificates; that gain was not measured, though plain HTTP was the control in
+        // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
+        // ends TLS.
         plain_http: bool,
     ) -> PyResult<Device> {
         let urls = cloud.as_ref().map(strings).transpose()?.unwrap_or_default();
@@ -103,6 +107,9 @@ impl Device {
         k: i64,
         filter: Option<&Bound<'_, PyAny>>,
         region: Option<&str>,
+        // Off by default, as the whole region is usually wanted. It keeps to this device's own ids;
+        // no gain was measured. Turn it on to show a technician their own captures. It has no
+        // journal entry.
         own_captures: bool,
     ) -> PyResult<Found> {
         let k = usize::try_from(k)
@@ -124,6 +131,9 @@ impl Device {
         after: Option<&str>,
         region: Option<&str>,
         own_captures: bool,
+        // Off by default, as a list usually covers what a search does. It keeps to the captures
+        // that the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be
+        // uploaded. See journal/pending-list-left-out-unreadable.md.
         pending: bool,
     ) -> PyResult<Page> {
         let limit = usize::try_from(limit)

@@ -15,6 +15,9 @@ pub struct Enroll {
     #[arg(long = "region", value_name = "R", required_unless_present = "replace")]
     regions: Vec<String>,
     /// Issue a new token to a device that has one; its pending captures survive
+    // Off by default, so that a mistyped name can't lock a working tablet out. It gives the name a
+    // new token and keeps its pending captures; no gain was measured. Turn it on for a tablet that
+    // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -64,6 +67,9 @@ pub struct Revoke {
     /// The device's name
     name: String,
     /// At its next contact, have it erase all but its unconfirmed captures
+    // Off by default, as the tablet must download everything again if it returns to use. It takes
+    // the records off a tablet, which is no gain to measure. Turn it on for one that is lost or
+    // stolen. See journal/wipe-misses-old-tokens.md.
     #[arg(long)]
     wipe: bool,
     #[command(flatten)]
@@ -117,6 +123,8 @@ enum KeyAction {
     /// Create a key, and print it
     Create {
         /// Allow only the requests that change nothing
+        // Off by default, as most keys are made to write. It limits the harm of a leaked key, which
+        // is no gain to measure. Turn it on for dashboards and metrics. It has no journal entry.
         #[arg(long)]
         read_only: bool,
         /// Who or what is to hold it, for the audit to show

@@ -16,6 +16,8 @@ pub struct Args {
     #[arg(long, value_name = "R")]
     region: Option<String>,
     /// Print JSON Lines
+    // Off by default, as a person usually reads the output. It gives a form that programs can
+    // parse, which is no gain to measure. Turn it on in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -35,6 +35,9 @@ pub struct Args {
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..))]
     retention_days: Option<u16>,
     /// Accept a bucket with versioning on, which keeps erased records until its own rules expire them
+    // Off by default, as such a bucket keeps erased records past their erasure date. It lets a node
+    // use a bucket that must have versioning, which is no gain to measure. Turn it on only with a
+    // lifecycle rule that expires old versions. See journal/suspended-versioning.md.
     #[arg(long)]
     allow_versioning: bool,
     /// Memory for writes under way; past it the node refuses more [default: 1536]
@@ -46,6 +49,9 @@ pub struct Args {
     #[command(flatten)]
     tls: TlsArgs,
     /// Stop when stdin closes, so that a node never outlives the process that started it
+    // Off by default, as a service's stdin is closed from its start. It leaves no stray node when
+    // the parent is killed, which is no gain to measure. Turn it on when a program starts nodes of
+    // its own. It has no journal entry.
     #[arg(long, hide = true)]
     until_stdin_closes: bool,
 }
@@ -67,6 +73,10 @@ struct TlsArgs {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_ca: Option<PathBuf>,
     /// Serve plain HTTP off loopback, for a private network behind a proxy that ends TLS
+    // Off by default, as the network would see the keys and the data. It saves the handshakes and
+    // certificates; that gain was not measured, though plain HTTP was the control in
+    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
+    // ends TLS.
     #[arg(long, conflicts_with_all = ["tls_name", "tls_cert"])]
     plain_http: bool,
 }

@@ -59,6 +59,8 @@ pub fn start_logging() -> WorkerGuard {
         .with_writer(writer)
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
+    // Off by default, as a person usually reads the output. It gives a form that programs can
+    // parse, which is no gain to measure. Turn it on for a log collector. It has no journal entry.
     if env::var("CELLSYNC_LOG_FORMAT").is_ok_and(|format| format == "json") {
         logs.json().init();
     } else {

@@ -27,6 +27,9 @@ pub struct Args {
     #[arg(long, value_name = "URL[,URL]", value_delimiter = ',')]
     cloud: Vec<String>,
     /// Sync only when POST /v1/sync asks for it
+    // Off by default, as captures and deletes would wait until the app asks. It saves an idle
+    // tablet's 0.44 MB a day, and lets a sync's budget bound all traffic. Turn it on where the app
+    // must choose when the link is used. See journal/held-polls.md.
     #[arg(long)]
     manual_sync: bool,
     /// A file from `cellsync bundle`, installed before the device answers
@@ -45,6 +48,10 @@ pub struct Args {
     #[arg(long, env = "CELLSYNC_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
     /// Allow plain HTTP off loopback, to the cloud and on --listen; the network then sees the keys
+    // Off by default, as the network would see the keys and the data. It saves the handshakes and
+    // certificates; that gain was not measured, though plain HTTP was the control in
+    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
+    // ends TLS.
     #[arg(long)]
     plain_http: bool,
 }

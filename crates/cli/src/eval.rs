@@ -46,6 +46,8 @@ pub struct Args {
     #[arg(long, default_value = "cosine", value_parser = parse_word::<Metric>)]
     metric: Metric,
     /// Print the result as JSON
+    // Off by default, as a person usually reads the output. It gives a form that programs can
+    // parse, which is no gain to measure. Turn it on in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

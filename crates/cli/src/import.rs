@@ -41,9 +41,15 @@ pub struct Args {
     #[arg(long, value_name = "R")]
     region: String,
     /// Replace records that have the same ids; without it the import is refused
+    // Off by default, as ids that clash by mistake would replace records. Tablets then download
+    // only what changes; that gain was not measured for the flag. Turn it on to load a corrected or
+    // a later file. See journal/import-files.md.
     #[arg(long)]
     overwrite: bool,
     /// Check the file, show its first record and count what would change, but change nothing
+    // Off by default, as an import is meant to change its region. It shows a misread file before
+    // any tablet downloads it; that gain was not measured. Turn it on for the first file of a new
+    // source. See journal/rollback.md.
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]

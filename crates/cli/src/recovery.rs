@@ -13,6 +13,9 @@ use crate::console::{Progress, note, print, table, waiting};
 #[derive(Clone, Copy, clap::Args)]
 pub struct StoreAccess {
     /// Let the S3 client ask the machine's instance metadata service for keys
+    // Off by default, so that nothing asks the metadata service or takes the machine's role
+    // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
+    // the machine's role gives access to the bucket. It has no journal entry.
     #[arg(long)]
     pub instance_credentials: bool,
 }
@@ -96,6 +99,9 @@ pub struct Restore {
     #[arg(long, value_name = "DIR_OR_URL", requires = "store")]
     lost_store: Option<String>,
     /// Accept that revoked tokens and keys work again, and that deleted records return
+    // Off by default, as it gives up the writes and revocations since the backup. It lets a restore
+    // finish without them, which is no gain to measure. Turn it on only if the lost store is gone
+    // or damaged. See journal/restore-from-a-damaged-store.md.
     #[arg(long)]
     accept_loss: bool,
     /// Make every version higher than this too; needed only if a node's clock was wrong

@@ -17,6 +17,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     device: Option<String>,
     /// Print all of it, as JSON
+    // Off by default, as a person usually reads the output. It gives a form that programs can
+    // parse, which is no gain to measure. Turn it on in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -26,6 +26,10 @@ pub struct Options {
     /// PEM certificates to trust instead of the system's.
     pub ca_certificate: Option<Vec<u8>>,
     /// Allows `http://` beyond loopback, which shows the token and the data to the network.
+    // Off by default, as the network would see the keys and the data. It saves the handshakes and
+    // certificates; that gain was not measured, though plain HTTP was the control in
+    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
+    // ends TLS.
     pub allow_http: bool,
     /// A file from `cellsync bundle`, installed unless the device is already as far.
     pub seed: Option<PathBuf>,

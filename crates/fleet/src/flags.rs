@@ -26,6 +26,9 @@ pub struct Deployment {
     #[arg(long, value_delimiter = ',', value_name = "URL", requires = "cloud")]
     pub balancer: Vec<String>,
     /// Whether the nodes that it starts use TLS
+    // Off by default, as its own nodes are on loopback. It puts the cost of handshakes into a run;
+    // that was not measured against a run without. Turn it on to count bytes as a real link would.
+    // It has no journal entry.
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     pub tls: bool,
     /// Give the nodes that it starts this store [default: a folder]

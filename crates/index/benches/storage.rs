@@ -49,6 +49,8 @@ enum Task {
         /// The index to copy.
         source: PathBuf,
         /// Give each record a payload of about 200 bytes.
+        // Off by default, as the main figures leave payloads out. It measures their cost, and is no
+        // gain itself. Turn it on to size a tablet's disk. It has no journal entry.
         #[arg(long)]
         payloads: bool,
     },
@@ -69,6 +71,9 @@ enum Task {
         #[arg(long, default_value_t = 5)]
         commits: usize,
         /// Have each commit move every record to another cell instead, as a retrain does.
+        // Off by default, as most commits are inserts and deletes. It measures a retrain's cost,
+        // and is no gain itself. Turn it on after a change to how cells are stored. It has no
+        // journal entry.
         #[arg(long)]
         retrain: bool,
     },

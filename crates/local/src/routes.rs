@@ -106,8 +106,14 @@ struct ListRequest {
     limit: Option<usize>,
     after: Option<String>,
     region: Option<String>,
+    // Off by default, as the whole region is usually wanted. It keeps to this device's own ids; no
+    // gain was measured. Turn it on to show a technician their own captures. It has no journal
+    // entry.
     #[serde(default)]
     own_captures: bool,
+    // Off by default, as a list usually covers what a search does. It keeps to the captures that
+    // the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be uploaded.
+    // See journal/pending-list-left-out-unreadable.md.
     #[serde(default)]
     pending: bool,
 }

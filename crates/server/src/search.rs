@@ -27,6 +27,9 @@ pub struct SearchRequest {
     /// Search only this region.
     pub region: Option<String>,
     /// Search only the device's own captures.
+    // Off by default, as the whole region is usually wanted. It keeps to this device's own ids; no
+    // gain was measured. Turn it on to show a technician their own captures. It has no journal
+    // entry.
     #[serde(default)]
     pub own_captures: bool,
 }

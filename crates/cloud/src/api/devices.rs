@@ -18,6 +18,9 @@ pub struct Enrolment {
     #[serde(default, deserialize_with = "region_names")]
     pub regions: Vec<String>,
     /// Whether to replace the token of a device that is enrolled already.
+    // Off by default, so that a mistyped name can't lock a working tablet out. It gives the name a
+    // new token and keeps its pending captures; no gain was measured. Turn it on for a tablet that
+    // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
     #[serde(default)]
     pub replace: bool,
 }

@@ -24,6 +24,9 @@ pub struct Import {
     #[serde(deserialize_with = "part_names")]
     pub parts: Vec<String>,
     /// Whether they may replace records that the region has.
+    // Off by default, as ids that clash by mistake would replace records. Tablets then download
+    // only what changes; that gain was not measured for the flag. Turn it on to load a corrected or
+    // a later file. See journal/import-files.md.
     #[serde(default)]
     pub overwrite: bool,
 }

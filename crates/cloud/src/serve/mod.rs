@@ -42,6 +42,9 @@ pub struct Config {
     /// A folder, or `s3://BUCKET/PREFIX`. The `AWS_*` variables give the endpoint and the keys.
     pub store: String,
     /// Lets the S3 client ask the machine's instance metadata service for keys.
+    // Off by default, so that nothing asks the metadata service or takes the machine's role
+    // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
+    // the machine's role gives access to the bucket. It has no journal entry.
     pub instance_credentials: bool,
     /// `HOST:PORT`. Port 0 takes any that is free.
     pub listen: String,

@@ -19,6 +19,9 @@ pub struct StoreAt<'a> {
     /// A folder, or `s3://BUCKET/PREFIX`.
     pub location: &'a str,
     /// Lets the S3 client ask the machine's instance metadata service for keys.
+    // Off by default, so that nothing asks the metadata service or takes the machine's role
+    // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
+    // the machine's role gives access to the bucket. It has no journal entry.
     pub instance_credentials: bool,
 }
 

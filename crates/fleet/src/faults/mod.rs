@@ -78,6 +78,8 @@ pub struct Plan {
     #[arg(long, value_enum, default_value_t = Mode::Mixed)]
     mode: Mode,
     /// Leave out what 0.1.0 lacks: promotions, acknowledgements, patches, rollbacks and a wipe
+    // Off by default, as it tests less. It lets the test run against 0.1.0, which is no gain to
+    // measure. Turn it on when a node or a tablet is of that release. It has no journal entry.
     #[arg(long)]
     basic_writes: bool,
     #[command(flatten)]

@@ -73,6 +73,9 @@ pub struct Plan {
     #[arg(long, default_value_t = 5, value_parser = count(), help_heading = "While offline")]
     pub changes_per_write: usize,
     /// Let every second tablet see one more retrain before it leaves
+    // Off by default, as the brief's shift has no such step. It tests tablets that return from
+    // different epochs, which is no gain to measure. Turn it on after a change to retrains. See
+    // journal/epochs.md.
     #[arg(long, help_heading = "While offline")]
     pub mixed_epochs: bool,
     /// Seconds of searching to measure an idle tablet by

@@ -35,9 +35,14 @@ struct Options {
     metric: Metric,
     /// Measure filters, captures, a hot cell and mass deletes instead, in an empty index folder,
     /// with the first kind of query.
+    // Off by default, as it builds an index of its own. It measures the hard cases, and is no gain
+    // itself. Turn it on after a change to filters or upkeep. It has no journal entry.
     #[arg(long)]
     stress: bool,
     /// Measure the index as it is, without finishing its upkeep.
+    // Off by default, as the figures are for a settled index. It saves the wait for upkeep; that
+    // gain was not measured. Turn it on to see an index straight after its download. It has no
+    // journal entry.
     #[arg(long)]
     no_upkeep: bool,
     /// How many hits to ask for, up to 100.
@@ -50,6 +55,8 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
     /// Count the pages that each query reads from the disk, as it does under a memory cap.
+    // Off by default, as the figures are for an index in memory. It shows what a search reads from
+    // the disk, and is no gain itself. Turn it on to study a memory cap. See journal/page-cache.md.
     #[arg(long)]
     count_pages: bool,
     /// Instead, search for this many of the stored vectors, and list those that aren't found.

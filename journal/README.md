@@ -86,41 +86,77 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
 - [An add waited for an earlier add that had been given up](add-waited-for-nothing.md)
+- [A node's bounds added up to more than its memory](bounds-beyond-the-memory.md)
 - [Other users could read the records in a node's cache](cache-open-to-others.md)
+- [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
 - [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
 - [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
 - [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
+- [Queries of bounded or sparse small dimensions missed their neighbours](crowded-dimensions.md)
 - [One flipped bit undid a delete](damaged-delete.md)
 - [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [A delete missed a region that the tablet didn't know yet, or had only read](delete-missed-a-new-region.md)
+- [A tablet's delete made a deleted region exist again](delete-revived-a-region.md)
 - [A destroyed write counted as out of reach again](destroyed-write-awaited-again.md)
+- [A disk that went back never sent the captures that uploads had stepped over](disk-from-before-a-step-over.md)
 - [An earlier release lost captures in a folder that was recovering](downgrade-lost-captures.md)
 - [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
+- [A late upload got past the fence](fence-had-gaps.md)
+- [A few small dimensions were drowned by many huge ones](few-small-dimensions.md)
 - [The fixed counts in a device's code](fixed-counts.md)
+- [The CSV id `1.0` stayed `1.0` beside an id such as `12`](float-ids-among-integers.md)
 - [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
+- [A sync succeeded while a full disk kept captures from being logged again](full-disk-hid-owed-captures.md)
 - [`get` mixed two captures](get-of-two-captures.md)
+- [After a store went back, a tablet asked about one stream at a time](going-back-one-stream-at-a-time.md)
+- [A node that stood aside blamed the store](health-blamed-the-store.md)
+- [An upgrade took a key's earlier capture for the one that was written off](inquiry-went-by-the-key.md)
 - [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
 - [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
 - [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
+- [Records vanished from complete answers during a large add](large-add-hid-records.md)
 - [A capture that was sent late displaced a newer held one](late-capture-displaced-a-newer.md)
+- [Captures that were sent late kept a tablet polling](late-captures-kept-polls-short.md)
 - [A capture arrived twice if the cloud logged its upload late](late-upload-doubled.md)
+- [A write that came back undid a later one that was absent](later-write-was-absent.md)
 - [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
+- [A list and a get left out captures that they failed to read](list-left-out-unloaded-captures.md)
+- [Commands took a login page for the cloud's answer](login-page-taken-for-success.md)
+- [A filter on a 20-digit number matched its neighbours](long-integers-in-filters.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
+- [One misplaced string took 25 times its length](long-string-quoted-in-an-error.md)
 - [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)
+- [Missing objects passed for a history that never was](missing-objects-passed-for-no-history.md)
 - [A missing segment let its name and its numbers be used again](missing-segments.md)
+- [Near-ties at a score of zero were ranked by the codes' noise](near-ties-at-zero.md)
 - [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [Python changed some values in silence](numpy-values-changed.md)
 - [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
 - [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
+- [An open waited for the index of captures, at a low priority](open-waited-for-a-rebuild.md)
+- [Overlapping uploads made a lost node slow to notice](overlap-made-replies-late.md)
+- [A tablet couldn't delete its capture once a region that it only reads had the id](own-delete-refused.md)
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
+- [A step finished with the receipts of another history](receipts-of-another-history.md)
 - [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
 - [One file that the system refused kept a tablet from opening](refused-files.md)
 - [A change of working directory took a device from its folder](relative-folder.md)
+- [An add that was retried while it was absent arrived twice](retry-of-an-absent-add.md)
 - [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
+- [A second header line of numbers became a record](second-header-row.md)
+- [A thin shell's probes missed its crowd](shell-probes-missed-the-crowd.md)
 - [An add was dropped as a retry of a merely similar capture](similar-capture.md)
+- [The simulator allowed more than the promises do](simulator-excuses.md)
 - [A bit that flipped in a filter shard after its check hid matches](small-shard-flipped.md)
+- [Two words missed their documents in a large sparse index](sparse-queries.md)
 - [Stepping over an unreadable write lost an add or a delete](stepped-over-writes.md)
+- [A stray file in `captures/` kept a tablet from opening](stray-file-among-the-logs.md)
 - [Wrong calendars expired originals early or never, and stopped the daily check](tablet-clocks.md)
+- [One far outlier made a scan take blocks in any order](threshold-beside-an-outlier.md)
+- [Tiny values lost their neighbours under dot](tiny-values-under-dot.md)
+- [A torn delete was reported as damage after an outage](torn-delete-taken-for-damage.md)
 - [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
 - [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
@@ -131,8 +167,10 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A bundle gave a version to a tablet that had forgotten its uploads](bundle-and-forgotten-uploads.md)
 - [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
 - [A bundle from a restore drill took over a live tablet](bundle-of-a-drill.md)
+- [A bundle that was resumed on another release was corrupt](bundle-resumed-on-another-release.md)
 - [A sync went over its byte budget](byte-budget-overshot.md)
 - [A failed commit forgot the damage that it had found](damage-found-by-a-failed-commit.md)
+- [One region's long download kept another's deletes waiting](download-kept-another-region-waiting.md)
 - [A download of overwrites went on after their rollback](download-of-rolled-back-overwrites.md)
 - [An earlier release's bundle of a restore drill was still taken](earlier-bundle-of-a-drill.md)
 - [Captures were dropped when a restore undid a reassignment](forbidden-region-after-a-restore.md)
@@ -152,6 +190,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A replica that had gone back behind a bundle was searched](replica-behind-a-bundle.md)
 - [A comparison's request didn't fit between two cuts](requests-longer-than-a-stretch.md)
 - [Another app took the reserve, and deletes stopped](reserve-lost-to-another-app.md)
+- [A retried add was doubled, or not searched, across a reassignment](retry-across-a-reassignment.md)
 - [Tablets downloaded records that they had, after a rollback](rolled-back-records-downloaded.md)
 - [A tablet with short visits never finished a large step](short-visits.md)
 - [A slow moment on the link put off the next failover](slow-moment-put-off-a-failover.md)
@@ -161,6 +200,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A table from another history was believed](table-of-another-history.md)
 - [Over TLS, a link that was often cut carried nothing](tls-on-a-brief-link.md)
 - [One file of an index that couldn't be opened kept a tablet from opening](unusable-index-files.md)
+- [An index's folder that couldn't be used kept a tablet from opening](unusable-index-folders.md)
 - [A pending download kept a wipe away](wipe-behind-a-download.md)
 - [A wipe showed wrongly in answers and in the status](wipe-in-the-status.md)
 - [A wipe left a forgotten region's records, or never ended](wipe-left-records.md)
@@ -171,6 +211,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Codes were too coarse for short l2 queries, and under dot with huge dimensions](codes-too-coarse-for-some-queries.md)
 - [Thousands of copies of a vector stalled the encoder, and got coarse codes](copies-stalled-the-encoder.md)
 - [Damaged leaves hid records from complete answers](damaged-leaves-hid-records.md)
+- [Records of a new kind escaped the recall check](drift-escaped-the-recall-check.md)
 - [Searches during a large first download lost recall](first-download-lost-recall.md)
 - [Hard queries stopped too soon on small indexes](hard-queries-on-small-indexes.md)
 - [Means of shifted unit vectors missed their neighbours](means-in-a-thin-shell.md)
@@ -182,8 +223,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 ### Backups, restores and rollbacks
 
 - [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
+- [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
+- [A restored store kept deleted records past their erasure](backup-kept-stray-blobs.md)
 - [A backup had a new region's name and tablets, but not its log](backup-lacked-a-new-region.md)
 - [A finished backup was refused after a power loss](backup-mark-came-back.md)
+- [A backup succeeded with whole regions missing](backup-with-holes.md)
 - [A bundle that was made after a restore hid a tablet's own captures](bundle-after-restore.md)
 - [A restore overrode calls about tablets and the collection](calls-before-the-restore.md)
 - [How a restore carries a lost history over](carrying-a-lost-history.md)
@@ -191,6 +235,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost shared capture ended a newer held one](held-capture-before-the-restore.md)
 - [A restore refused a lost rollback whose version was by then over seven days old](late-restore-dropped-a-rollback.md)
 - [Without the lost store, a newer region's versions began again at 1](new-region-after-a-vanished-store.md)
+- [A backup of over 30 days kept its own assignments](old-backup-kept-its-assignments.md)
 - [A patch that a backup took before `restore` ran was overwritten](patch-before-the-restore.md)
 - [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
 - [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
@@ -198,11 +243,13 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A restore beside a running node deleted a new capture](restore-beside-a-node.md)
 - [A restore changed capture modes in three more ways](restore-changed-capture-modes.md)
 - [A restore dropped confirmed captures that only the lost store had](restore-dropped-captures.md)
+- [A restore lost the certificate authority that tablets trusted](restore-forgot-the-authority.md)
 - [One damaged slot cost a restore a whole region's deletes](restore-from-a-damaged-store.md)
 - [A restore lost the regions that were made or remade after the backup](restore-lost-new-regions.md)
 - [A restore soon after two others lowered the versions](restore-lowered-versions.md)
 - [Going back to Monday's backup and then to Tuesday's revived deletes](restore-of-a-replaced-history.md)
 - [A restore recorded its progress too soon, and not at all](restore-progress.md)
+- [Three restores stop though the lost store is sound](restores-that-stop.md)
 - [A backup that was resumed after a restore kept the lost history](resumed-backup-kept-a-lost-history.md)
 - [A rollback that waited brought a deleted region back](rollback-across-a-deletion.md)
 - [A rollback to a version of a lost history gave another version's records](rollback-to-a-lost-version.md)
@@ -256,6 +303,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A bulk load of many regions took memory for each of them](publish-queue-memory.md)
 - [A node that relayed a read resolved the dot segments of its id](relay-resolves-dot-segments.md)
 - [Four kinds of work still went through for a revoked caller](revoked-callers-missed-checks.md)
+- [After a restore, revoking a key's name left one of its keys working](revoked-name-still-worked.md)
 - [A revoked key or token finished the requests that it had begun](revoked-requests-under-way.md)
 - [Nothing said that nodes refused each other's certificates](silent-certificate-faults.md)
 - [A node refused requests after 4 s, though its slow store kept answering](slow-store-taken-for-lost.md)
@@ -284,6 +332,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Ordinary tables were imported wrongly, with no warning](misread-tables.md)
 - [Adds hung in an app's own rayon pool, and in a forked child](other-thread-pools.md)
 - [An export replaced the symbolic link that it was to write to](output-links.md)
+- [A folder of Parquet parts lost rows, ids and types](partitions-misread.md)
 - [Long commands waited for ever on a paused node](paused-node-and-long-commands.md)
 - [A tablet on a read-only disk could not be exported or verified](read-only-rescue.md)
 - [A cut link could end the app with SIGPIPE](sigpipe.md)

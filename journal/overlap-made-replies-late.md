@@ -37,6 +37,9 @@ The real run's longest stall is 3.5 s. The constants were chosen on 10,000 seeds
 **What remains.** About one tablet in 5,000 passes 5 s, by under a second. Mostly the lost node was its region's writer too, just after a cut: the takeover of 3.2 s and two slow confirmations then leave nothing over.
 Behind a balancer a probe says nothing of the tablet's own node, and a few in a hundred pass 5 s. The two tests in `lost_node::known_issues` are expected to fail.
 
+The load run still fails, by one client of 1,500 that hadn't finished its sync at the limit, with every capture read back. The median client drains in 226 s of link-up time, where it took 221 s, and the slowest in 267 s, against 247 s.
+Why the slowest lost more than the median was not traced.
+
 **Tests.** `no_tablet_stalls_for_over_five_seconds` and `a_lost_reply_does_not_idle_the_link`.
 
 **Cost.** A node gets 1.6 times as many uploads, and fewer probes. A tablet tries a dead link 12 more times in its first 7 s.

@@ -102,13 +102,15 @@ pub(super) async fn answer(
             served.log().marks(head, name, &[confirmed.stream]).await?[0] < confirmed.seq;
     }
     if device.reads(region) {
-        if let Ok(published) =
-            tokio::time::timeout(PUBLISH_PATIENCE, served.publish(answer.head)).await
+        let version_in = |header| headers.get(header)?.to_str().ok()?.parse::<u64>().ok();
+        let (goal, pending) = (version_in(routes::GOAL_HEADER), version_in(routes::PENDING_HEADER));
+        // No step by packs goes past the goal, so waiting for the head would slow each one for nothing.
+        let is_ahead = |goal: &u64| poll.holds.is_some_and(|held| held.version < *goal);
+        let wanted = goal.filter(is_ahead).map_or(answer.head, |goal| goal.min(answer.head));
+        if let Ok(published) = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await
         {
             published?;
         }
-        let version_in = |header| headers.get(header)?.to_str().ok()?.parse::<u64>().ok();
-        let (goal, pending) = (version_in(routes::GOAL_HEADER), version_in(routes::PENDING_HEADER));
         let next =
             served.publication.next_towards(name, &poll, features(headers), answer.head, goal);
         answer.next = next.await?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellsync_cloud::{ImportPart, Tuning};
+use cellsync_protocol::{Next, Poll, PollReply, open, routes, seal};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -53,4 +54,29 @@ async fn an_import_that_may_not_overwrite_gets_its_turn() {
     let staged: Value = serde_json::from_slice(staged.body()).unwrap();
     node.ok("POST /v1/regions/north/import", json!({"parts": [staged["part"]]})).await;
     node.get("/v1/regions/north/records/imported").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_on_the_way_to_a_goal_waits_for_no_later_version() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.upsert("north", &["a"]).await;
+    let Next::Step(first) = tablet.poll(&node, &Poll::default()).await.unwrap().next else {
+        panic!("it has nothing to download")
+    };
+    let goal = node.upsert("north", &["c"]).await;
+    node.region("north").await;
+    let before = Poll { holds: Some(first.target.held()), ..Poll::default() };
+    let head = node.upsert("north", &["b"]).await;
+
+    let asker = node.with_key(&tablet.token);
+    let request = asker.request(&format!("POST {}", routes::poll("north")));
+    let request = request.header(routes::GOAL_HEADER, goal).body(seal(&before).into());
+    let stored = cluster.stored("").await;
+    let reply: PollReply = open(asker.send(request.unwrap()).await.body()).unwrap();
+    let Next::Step(step) = reply.next else { panic!("{reply:?}") };
+    assert_eq!((step.target.version, reply.head), (goal, head));
+    let mut added = cluster.stored("").await.into_keys().filter(|path| !stored.contains_key(path));
+    assert_eq!(added.find(|path| !path.contains("packs")), None, "it has published the head");
 }

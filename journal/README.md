@@ -139,6 +139,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
+- [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
 - [A step finished with the receipts of another history](receipts-of-another-history.md)
 - [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
 - [One file that the system refused kept a tablet from opening](refused-files.md)

@@ -207,8 +207,8 @@ paths:
                 cursor:
                   type: string
                   description: >-
-                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, an id
-                    that may mean more than one capture gets 409.
+                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, only a
+                    replacement that the feed has not handed out is.
             example: {ids: [tablet-1/photo-17]}
       responses:
         "200":

@@ -39,3 +39,7 @@ beside its reads, and one that reaches new captures gets 503 while the store tak
 **A third tester** found that a job which had gone back one page got 409 for good, as the note didn't say how far. It now does: `a_job_that_goes_back_a_page_promotes_a_correction_of_a_capture_before_that`.
 A job that goes back and also reads its pages ahead can still share a replacement. Keeping the note until the next acknowledgement would refuse it, but one curious reader would then stop a sound job for good.
 That was weighed on paper, and `a_job_that_goes_back_and_reads_ahead_shares_no_replacement_without_a_cursor` is expected to fail.
+
+**The 409 was then undone.** The promise check's job follows the released manual, and about half of its calls were refused, each with all of its ids. That was worse than the old bug. A second reader of the tests had also shown that
+another reader's page could turn a refusal into a share. So the node now only skips a replacement that nobody has read, takes any other, and keeps no note of going back. A promotion searches twice only for an unread capture.
+What is left is `a_job_without_a_cursor_shares_no_replacement_that_has_been_read`, which is expected to fail. No rule can close it, since a job that chose the replacement sends the same requests.

@@ -218,7 +218,7 @@ class Cloud:
 
         Given the `cursor` that the feed was read up to, it skips captures that came after it.
         For ids of the page that this thread's loop over `captures` is at, that is the page's end.
-        With no cursor, an id that may mean more than one capture raises `ConflictError`.
+        With no cursor, it skips only a replacement that nobody has read from the feed.
         """
         ids, open_pages = as_names(ids), _this_thread.open_pages.copy()
         pages = [page for loop, page in open_pages.items() if loop[:2] == (self, region)]

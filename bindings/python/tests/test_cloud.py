@@ -70,10 +70,6 @@ def test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose(
                 promoted += cloud.promote("north", faults).promoted
             cloud.ack("north", page.next)
     assert (promoted, len(read)) == (["t/raised", "t/stands"], 7)
-    # A reader that is back at the first page may mean either capture.
-    next(cloud.captures("north"))
-    with pytest.raises(cellsync.ConflictError, match="several captures"):
-        cloud.promote("north", "t/late")
     assert cloud.promote("north", "t/late", cursor=page.next).promoted == ["t/late"]
 
 

@@ -91,9 +91,9 @@ impl Replay {
         imports: &dyn Imports,
     ) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
-        let (head, mut found) = match self.look_up(&wanted, &ids, cursor).await {
+        let (head, mut found) = match self.look_up(&wanted, cursor).await {
             // A collection overtook the search.
-            Err(Error::Gone(_)) => self.look_up(&wanted, &ids, cursor).await,
+            Err(Error::Gone(_)) => self.look_up(&wanted, cursor).await,
             found => found,
         }?;
         for &version in &found.imports {
@@ -135,14 +135,13 @@ impl Replay {
     async fn look_up(
         &self,
         ids: &BTreeSet<String>,
-        named: &[String],
         cursor: Option<Cursor>,
     ) -> Result<(Head, Found)> {
         let head = self.region.head().await?;
         let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
         let mut found = self.find_captures(ids, first, slots).await?;
         if cursor.is_none() {
-            self.drop_replacements(&head, &mut found, named).await?;
+            self.drop_replacements(&head, &mut found).await?;
         }
         Ok((head, found))
     }

@@ -1,9 +1,8 @@
 //! Which capture a promotion means, if it names only an id and that id has had several.
 //!
-//! Only the newest can be live, and it is taken only if the caller can't have meant another. The
-//! cloud goes by what the feed has handed out, and by what the back office has acknowledged: a job
-//! reads a page, promotes from it, and then acknowledges it. Where the caller may have meant either,
-//! the promotion is refused, as one guess shares a rejected capture and the other drops a chosen one.
+//! Only the newest can be live. If the feed has not handed it out yet, the caller must have meant an
+//! earlier one, so it is skipped. Otherwise it is taken, since a job that has chosen it sends the very
+//! same request as one that has not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,11 +15,8 @@ use super::id_index::spans;
 use super::live_captures::{Found, Wanted, adds_in};
 use super::replay::WINDOW;
 use super::{Head, Region, Replay};
+use crate::Result;
 use crate::store::{Format, leading_number, numbered};
-use crate::{Error, Result};
-
-/// It is there, followed by the page's start, while the latest page began before the acknowledged cursor.
-const WENT_BACK: &str = "again-";
 
 /// An add in the feed.
 struct Fed {
@@ -35,8 +31,6 @@ struct Fed {
 pub(crate) struct Reads {
     /// Counts of captures, rising. There are none if it has never had a reader.
     counts: Vec<u64>,
-    /// Where a reader has gone back to, who may choose again from what is acknowledged.
-    went_back: Vec<u64>,
 }
 
 impl Reads {
@@ -52,14 +46,10 @@ impl Region {
             return Ok(());
         }
         let (acknowledged, reads) = tokio::try_join!(biased; self.acknowledged(), self.reads())?;
-        let store = &self.context.store;
-        let mark = |start: u64| self.reads_folder().join(format!("{WENT_BACK}{start}"));
-        let goes_back = (start < acknowledged.passed()).then_some(start);
-        if goes_back.is_some() && !reads.went_back.contains(&start) {
-            store.put_value(&mark(start), &()).await?;
+        // What is acknowledged counts as handed out, once any reader is known.
+        if end <= acknowledged.passed() && reads.count().is_some() {
+            return Ok(());
         }
-        let earlier = reads.went_back.iter().copied().filter(|&old| Some(old) != goes_back);
-        store.delete_all(earlier.map(mark).collect()).await?;
         self.raise(reads, end).await
     }
 
@@ -83,10 +73,9 @@ impl Region {
 
     pub async fn reads(&self) -> Result<Reads> {
         let notes = self.context.store.list(&self.reads_folder()).await?;
-        let names = || notes.iter().map(|note| &note.location);
-        let start_in = |name: &Path| name.filename()?.strip_prefix(WENT_BACK)?.parse().ok();
-        let went_back = names().filter_map(start_in).collect();
-        Ok(Reads { counts: names().filter_map(leading_number).collect(), went_back })
+        Ok(Reads {
+            counts: notes.iter().filter_map(|note| leading_number(&note.location)).collect(),
+        })
     }
 
     fn reads_folder(&self) -> Path {
@@ -95,14 +84,8 @@ impl Region {
 }
 
 impl Replay {
-    /// Takes those captures out of `found` that have replaced the one that was `named`, and fails if
-    /// it can't tell.
-    pub(super) async fn drop_replacements(
-        &self,
-        head: &Head,
-        found: &mut Found,
-        named: &[String],
-    ) -> Result<()> {
+    /// Takes those captures out of `found` that nobody has read, and that have replaced another.
+    pub(super) async fn drop_replacements(&self, head: &Head, found: &mut Found) -> Result<()> {
         let live = found.last.iter().filter_map(|(id, held)| Some((id, held.as_ref()?.place)));
         let live = BTreeMap::from_iter(live.map(|(id, place)| (id.clone(), place)));
         if live.is_empty() {
@@ -110,44 +93,31 @@ impl Replay {
         }
         let (acknowledged, reads) =
             tokio::try_join!(biased; self.region.acknowledged(), self.region.reads())?;
-        let (done, read) = (acknowledged.passed(), reads.count().unwrap_or(0));
-        // The first capture that a job may be at.
-        let open = reads.went_back.iter().fold(done, |open, &start| open.min(start));
-        let is_usual = open == done && live.values().all(|place| (open..read).contains(place));
-        let first_slot = if is_usual { acknowledged.slot() } else { 0 };
-
-        let mut fed = self.fed(live.keys().cloned().collect(), first_slot, head).await?;
+        let read = acknowledged.passed().max(reads.count().unwrap_or(0));
+        let unread = live.iter().filter(|(_, place)| **place >= read).map(|(id, _)| id.clone());
+        let unread = BTreeSet::from_iter(unread);
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let mut fed = self.fed(unread, head).await?;
         fed.sort_by(|a, b| (&a.id, a.place).cmp(&(&b.id, b.place)));
-        let mut mentions = BTreeMap::<&String, usize>::new();
-        named.iter().for_each(|id| *mentions.entry(id).or_default() += 1);
         for captures in fed.chunk_by(|a, b| a.id == b.id) {
             let id = &captures[0].id;
             let Some(newest) = captures.iter().find(|fed| fed.place == live[id]) else { continue };
-            let may_be_meant = |fed: &&Fed| {
+            let may_be_meant = |fed: &Fed| {
                 fed.place < newest.place && (reads.count().is_some() || fed.is_in_earlier_format)
             };
-            let rivals = Vec::from_iter(captures.iter().filter(may_be_meant));
-            let is_open = |fed: &&&Fed| fed.place >= open || newest.place < open;
-            let is_unread = newest.place >= read.max(done) && !newest.is_in_earlier_format;
-            if is_unread && !rivals.is_empty() {
+            if !newest.is_in_earlier_format && captures.iter().any(may_be_meant) {
                 found.last.insert(id.clone(), None);
-            } else if mentions[id] <= rivals.iter().filter(is_open).count() {
-                // A job that has chosen each of the captures on its page names the id once for each.
-                return Err(Error::Conflict(format!(
-                    "{id:?} has had several captures, and any may be meant: promote it with the \
-                     cursor after the one that you chose (\"cursor\", or --cursor), or upgrade the \
-                     Python package, which passes that by itself"
-                )));
             }
         }
         Ok(())
     }
 
-    /// Every add of `ids` that the feed keeps, from `first_slot` on.
-    async fn fed(&self, ids: BTreeSet<String>, first_slot: u64, head: &Head) -> Result<Vec<Fed>> {
+    /// Every add of `ids` that the feed keeps.
+    async fn fed(&self, ids: BTreeSet<String>, head: &Head) -> Result<Vec<Fed>> {
         let (wanted, floor) = (Arc::new(Wanted::new(&ids, 0)), self.region.log.floor().await?);
-        let (slots, mut fed) =
-            (floor.max(first_slot).max(head.state.deleted_slot)..=head.slot, Vec::new());
+        let (slots, mut fed) = (floor.max(head.state.deleted_slot)..=head.slot, Vec::new());
         for span in spans(slots.clone()) {
             let mut numbers = self.slots_mentioning(span, floor, &wanted.fingerprints).await?;
             numbers.retain(|number| slots.contains(number));

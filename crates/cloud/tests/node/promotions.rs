@@ -212,7 +212,6 @@ async fn fate(node: &Member, times: usize) -> &'static str {
     match node.ask("POST /v1/regions/north/promote", asked).await {
         (200, answer) if answer["promoted"] == json!(["t/1"]) => "taken",
         (200, _) => "skipped",
-        (409, _) => "refused",
         other => panic!("{other:?}"),
     }
 }
@@ -232,37 +231,22 @@ async fn a_job_without_a_cursor_promotes_a_correction_once_it_is_at_its_page() {
         acknowledge(&node, &first).await;
         assert_eq!(fate(&other, 1).await, "skipped", "it has not been read");
         read(&node, &first, 100).await;
+        // Another reader stops no job.
         read(&node, "", 1).await;
-        assert_eq!(fate(&other, 1).await, "refused", "a job is back at the first");
-        read(&node, &first, 100).await;
         assert_eq!(fate(&other, 1).await, "taken");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_captures_on_one_page_the_last_is_promoted_only_if_all_were_chosen() {
+async fn an_acknowledged_correction_is_promoted_without_a_cursor() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     replace(&node).await;
-    replace(&node).await;
-    read(&node, "", 100).await;
-    for (times, expected) in [(1, "refused"), (2, "refused"), (3, "taken")] {
-        assert_eq!(fate(&node, times).await, expected);
-    }
+    acknowledge(&node, &read(&node, "", 100).await).await;
+    assert_eq!(fate(&node, 1).await, "taken");
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_acknowledged_correction_is_promoted_only_with_a_cursor() {
-    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
-    replace(&node).await;
-    let cursor = read(&node, "", 100).await;
-    acknowledge(&node, &cursor).await;
-    assert_eq!(fate(&node, 1).await, "refused");
-    let asked = json!({"ids": ["t/1"], "cursor": cursor});
-    assert_eq!(node.ok("POST /v1/regions/north/promote", asked).await["promoted"], json!(["t/1"]));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_correction_is_promoted_if_no_node_can_have_handed_out_the_first_capture() {
+async fn a_correction_is_promoted_if_no_reader_is_known() {
     for has_old_node in [false, true] {
         let cluster = Cluster::new(Tuning::default());
         let old = match has_old_node {
@@ -273,13 +257,8 @@ async fn a_correction_is_promoted_if_no_node_can_have_handed_out_the_first_captu
         old.inspect(|old| old.abort());
         let (node, mut replace) = with_capture(&cluster).await;
         replace(&node).await;
-        assert_eq!(fate(&node, 1).await, if has_old_node { "refused" } else { "taken" });
-        if has_old_node {
-            // The old node hands out the pages, and notes none.
-            let first = node.get("/v1/regions/north/captures?limit=1").await["next"].take();
-            acknowledge(&node, first.as_str().unwrap()).await;
-            assert_eq!(fate(&node, 1).await, "taken");
-        }
+        // An old node may have handed out both, and notes none.
+        assert_eq!(fate(&node, 1).await, "taken");
     }
 }
 
@@ -318,9 +297,18 @@ async fn a_capture_that_is_replaced_during_a_promotion_is_not_shared_in_its_plac
     }
 }
 
-/// A known bug: the request is the very one of a job that has chosen the first capture.
+/// A known bug: the request is the very one of a job that has chosen the replacement.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "refused")]
+#[should_panic(expected = "the replacement is shared")]
+async fn a_job_without_a_cursor_shares_no_replacement_that_has_been_read() {
+    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
+    read(&node, "", 1).await;
+    replace(&node).await;
+    read(&node, "", 100).await;
+    assert_ne!(fate(&node, 1).await, "taken", "the replacement is shared");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_without_a_cursor_promotes_a_correction_whose_rejected_capture_is_on_its_page() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     replace(&node).await;

@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 const DISCARDED: &str = ".discarded-";
 /// How far below the root a folder may lie: a region, its replica, the downloads and one step's.
 const DEPTH: usize = 4;
+/// Errors that strike at random pass a trial one time in four at most, so never this many in a row.
+const READ_ERROR_TRIALS: usize = 32;
 
 /// A disk that replaces such folders at or under `root`.
 #[derive(Debug)]
@@ -67,10 +69,16 @@ impl ReplacingDisk {
         let is_broken = || self.try_out(dir).is_err_and(|error| is_in_the_way(&error));
         let mut folders = dir.ancestors().take_while(|folder| folder.starts_with(&self.root));
         // A disk that fails everywhere, or only for a moment, is no reason to give records up.
+        let stays_broken = |folder| match self.try_out(dir) {
+            Err(error) if is_unreadable(&error) => {
+                (0..READ_ERROR_TRIALS).all(|_| self.has_working_neighbour(folder) && is_broken())
+            }
+            outcome => outcome.is_err_and(|error| is_in_the_way(&error)),
+        };
         folders.any(|folder| {
             is_broken()
                 && self.has_working_neighbour(folder)
-                && is_broken()
+                && stays_broken(folder)
                 && self.discard(folder).is_ok()
                 && self.disk.create_dir_all(dir).is_ok()
         })

@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync::{ErrorKind, Tuning};
 use cellsync_host::{Disk, Fault, MemoryDisk};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 use crate::hooked::*;
@@ -92,6 +95,25 @@ fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
     drop(engine);
     assert_eq!(verify(&disk), [""; 0]);
     assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..300));
+}
+
+#[test]
+fn errors_that_come_and_go_make_a_device_give_up_no_folder() {
+    let original = MemoryDisk::new(1);
+    add(&open(&original, &enrolled(tiny())).unwrap(), 0..10).unwrap();
+    let is_given_up = Arc::new(AtomicBool::new(false));
+    for seed in 0..200 {
+        let (rng, noted) = (Mutex::new(ChaCha8Rng::seed_from_u64(seed)), is_given_up.clone());
+        let flaky = move |call, path: &str| {
+            noted.fetch_or(path.ends_with(".discarded-0"), Relaxed);
+            match call != Call::Write && path.contains("/index/") && rng.lock().random_bool(0.25) {
+                true => Err(cellsync_host::unreadable()),
+                false => Ok(()),
+            }
+        };
+        _ = open_hooked(&original.copy(seed), &enrolled(tiny()), flaky).map(|it| add(&it, 10..20));
+    }
+    assert!(!is_given_up.load(Relaxed));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::code::{Code, anchor_of, set_anchor};
 use crate::kmeans::{self, Centroids};
-use crate::{AnchorId, Anchors};
+use crate::{AnchorId, Anchors, Metric, Space};
 
 pub use budget::Budget;
 use copies::Copies;
@@ -154,6 +154,7 @@ impl Group {
                 .and_then(|()| Code::parse(anchors.space(), bytes));
             if let Ok(code @ Code { anchor, fingerprint, .. }) = code {
                 let (reach, error) = (code.reach(anchors.space()), code.error(anchors.space()));
+                let error = if underflows(anchors.space(), &point) { 0.0 } else { error };
                 members.push(Member { fingerprint, copies, position, anchor, reach, error });
                 points.extend_from_slice(&point);
             }
@@ -219,6 +220,14 @@ impl Group {
 /// A short hash of an original point, by which its exact copies are known.
 pub(crate) fn fingerprint(point: &[f32]) -> u16 {
     xxh3_64(bytemuck::cast_slice(point)) as u16
+}
+
+/// Whether a point is too short for its distances to say what code it needs, so that it gets the
+/// finest. Only under dot can its scores still be told apart.
+fn underflows(space: &Space, point: &[f32]) -> bool {
+    space.metric() == Metric::Dot
+        && dense::dot(Isa::best(), point, point) < f32::MIN_POSITIVE
+        && point.iter().any(|&value| value != 0.0)
 }
 
 fn distance(a: &[f32], b: &[f32]) -> f32 {

@@ -9,7 +9,7 @@ use cellsync_kernels::{Isa, dense};
 
 use super::density::{Ball, Neighbourhood};
 use super::viterbi::{Quantized, bits_needed, log2};
-use super::{Encoded, Group, distance};
+use super::{Encoded, Group, distance, underflows};
 use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, MAX_STRETCH};
 use crate::kmeans::mean;
@@ -235,6 +235,12 @@ impl Placement<'_> {
 
     fn code(&mut self, i: usize) -> Vec<u8> {
         let (point, tolerance) = (self.group.point(i), self.neighbourhoods[i].tolerance);
+        let fingerprint = self.group.members[i].fingerprint;
+        if underflows(self.space, point) {
+            let quantized = Quantized::new(point, 0.0, MAX_BITS, None);
+            let residual = quantized.coded();
+            return Code { anchor: None, fingerprint, stretch: 0.0, residual }.to_bytes();
+        }
         let mut choice = self.choices[i];
         let too_far = |choice: Choice| bits_needed(choice.distance, tolerance) > MAX_BITS as f32;
         if too_far(choice) {
@@ -257,7 +263,6 @@ impl Placement<'_> {
             stretch =
                 Some(lost / (1.0 - lost)).filter(|share| share.abs() <= MAX_STRETCH).unwrap_or(0.0);
         }
-        let (anchor, fingerprint) = (self.sites[choice.site].id, self.group.members[i].fingerprint);
-        Code { anchor, fingerprint, stretch, residual }.to_bytes()
+        Code { anchor: self.sites[choice.site].id, fingerprint, stretch, residual }.to_bytes()
     }
 }

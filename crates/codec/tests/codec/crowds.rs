@@ -317,6 +317,19 @@ fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
     assert!(recall >= 0.95, "recall is only {recall}");
 }
 
+#[test]
+fn records_whose_squares_underflow_are_ranked_under_dot() {
+    for size in [1e-19, 1e-24, 1e-34] {
+        let vectors = nested(&[0.0; DIM], &[(300, size)], &mut seeded(14));
+        let queries = nested(&[0.0; DIM], &[(20, 1.0)], &mut seeded(15));
+        let mut region = Region::of(Metric::Dot, &vectors[..290]);
+        region.add(&vectors[290..]);
+        let recall = region.recall(&queries);
+        assert!(recall >= 0.95, "recall is only {recall} at {size}");
+        assert!(size > 1e-20 || region.mended == 0, "the finest codes were made again");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -341,15 +354,6 @@ mod known_issues {
         let region = Region::new(DIM, Metric::L2);
         let sample = Vec::from_iter(shells.flatten().flat_map(|vector| region.project(&vector)));
         assert!(is_odd(&region.space, &sample), "there are no probes");
-    }
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn records_whose_squares_underflow_are_ranked_under_dot() {
-        let vectors = nested(&[0.0; DIM], &[(300, 1e-24)], &mut seeded(14));
-        let queries = nested(&[0.0; DIM], &[(20, 1.0)], &mut seeded(15));
-        let recall = Region::of(Metric::Dot, &vectors).recall(&queries);
-        assert!(recall >= 0.95, "recall is only {recall}");
     }
 
     #[test]

@@ -103,21 +103,25 @@ impl Part<'_> {
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
 const FEW_MATCHES: usize = 1500;
 
+/// A row whose squared length underflows has a smaller product with a query whose values are under 2.
+const LEAST_PRODUCT: f32 = 2e-17;
+
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
-        return search_as_it_is(parts, query);
+        return search_as_it_is(parts, query, 0.0);
     }
     // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
     let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
     let unit = f32::from_bits(largest.to_bits() & f32::INFINITY.to_bits());
     let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
-    let mut found = search_as_it_is(parts, Query { point, ..query });
+    let mut found = search_as_it_is(parts, Query { point, ..query }, LEAST_PRODUCT);
     found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
     found
 }
 
-fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
+/// Leaves can't rank rows whose distances are under `least` in magnitude.
+fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> Found<'a> {
     let mut parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
     let rows: usize = parts.iter().map(|part| part.rows).sum();
@@ -167,10 +171,10 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
             _ => searcher.scan(task, |part, now, _| part.rule.budget(now)),
         };
         let found = Found { hits: hits(searcher.best()), work };
-        if found.hits.len() == k {
+        if found.hits.len() == k && found.hits[k - 1].distance.abs() >= least {
             return found;
         }
-        // Only damage or a rare false match leaves a search short. Speed is beside the point.
+        // Only damage, a rare false match or tiny rows lead here. Speed is beside the point.
         let work = searcher
             .score_all(task, |part, row| records(part).checked(row).is_some_and(|it| passes(&it)));
         Found { hits: hits(searcher.best()), work }

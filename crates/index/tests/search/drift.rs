@@ -145,3 +145,17 @@ fn the_length_of_a_query_changes_only_the_scores_under_dot() {
         }
     }
 }
+
+#[test]
+fn rows_whose_squares_underflow_are_found_under_dot() {
+    let mut source = Source::new();
+    let (topics, queries) = (source.blob(100, 64), source.blob(20, 64));
+    for size in [1e-24, 1e-33] {
+        let mut rows = source.around(&topics, 5000, 0.7);
+        rows.iter_mut().flatten().for_each(|value| *value *= size);
+        let mut model = Model::of(Metric::Dot, &rows);
+        model.settle();
+        let (recall, _) = model.measure(&queries, 10);
+        assert!(recall >= 0.97, "{recall} at {size}");
+    }
+}

@@ -10,6 +10,12 @@ use crate::Digest;
 /// resumed download has no header, so nothing else would tell it from a login page.
 pub const CONTENT_TYPE: &str = "application/x-cellsync";
 
+/// The messages of the cloud's 403 to an [`upload`], and to a [`poll`] or a download. They are the same
+/// in every release, and are all that tells its refusal from a gateway's.
+pub const NEVER_FIRST: &str = "that region has never been this device's first";
+/// See [`NEVER_FIRST`].
+pub const NOT_ASSIGNED: &str = "that region is not one of this device's";
+
 /// A header of a [`fetch`], with a random value that its reply repeats. A resource's bytes don't
 /// say what was asked for, so an earlier reply could otherwise pass for this one.
 pub const NONCE_HEADER: &str = "cellsync-nonce";

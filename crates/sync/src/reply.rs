@@ -146,6 +146,14 @@ impl Reply {
             bytes.extend_from_slice(&chunk);
         }
         let json: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
-        Some(json.pointer("/error/message")?.as_str()?.to_owned())
+        let field = |name| json.get("error")?.get(name)?.as_str();
+        let (code, message) = (field("code")?, field("message")?);
+        // Gateways refuse in the same shape, and a device changes its state for these two.
+        let is_clouds = match self.head.status {
+            StatusCode::UNAUTHORIZED => code == "unauthorized",
+            StatusCode::FORBIDDEN => [routes::NEVER_FIRST, routes::NOT_ASSIGNED].contains(&message),
+            _ => true,
+        };
+        is_clouds.then(|| message.to_owned())
     }
 }

@@ -255,7 +255,7 @@ impl Receiver {
     async fn authorize(&self) -> Answer<Access> {
         let access = Access::fresh(&self.cloud, Need::Token, &self.parts.headers).await?;
         if !access.enrolment().writes(&self.region) {
-            return Err(ApiError::forbidden("that region has never been this device's first"));
+            return Err(ApiError::forbidden(routes::NEVER_FIRST));
         }
         Ok(access)
     }

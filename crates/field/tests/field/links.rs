@@ -44,6 +44,27 @@ async fn fifty_lost_replies_leave_one_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateways_refusal_in_json_unconfirms_nothing_and_revokes_nothing() {
+    let refusals = [
+        (403, r#"{"error": {"code": 403, "message": "blocked", "status": "PERMISSION_DENIED"}}"#),
+        (403, r#"{"error": {"code": "forbidden", "message": "Not authorized"}}"#),
+        (401, r#"{"error": {"code": "InvalidAuthenticationToken", "message": "Log in"}}"#),
+        (401, r#"{"error": {"message": "Log in"}}"#),
+    ];
+    for (status, body) in refusals {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..110);
+        tablet.sync().await;
+        tablet.add([110]);
+        tablet.link.intercept(move |_| Delivery::Answered(reply(status, &[], body)));
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        let status = tablet.engine.status();
+        assert_eq!((status.pending, status.revoked), (1, false), "{body}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_login_page_confirms_nothing_and_is_never_followed() {
     let pages = [
         || reply(200, &[("content-type", "text/html")], "<html>Log in to the Wi-Fi</html>"),

@@ -124,7 +124,8 @@ async fn a_download_that_is_forbidden_after_a_reassignment_leads_to_the_new_regi
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
     site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
-    let forbidden = r#"{"error": {"code": "forbidden", "message": "not your region"}}"#;
+    let forbidden =
+        r#"{"error": {"code": "forbidden", "message": "that region is not one of this device's"}}"#;
     tablet.link.intercept(|request| {
         let is_download = request.uri().path().ends_with("/r/fetch");
         if is_download { Delivery::Answered(reply(403, &[], forbidden)) } else { Delivery::Passes }

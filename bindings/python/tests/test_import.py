@@ -364,6 +364,32 @@ def test_a_csv_column_has_one_type(tmp_path: Path) -> None:
     assert imported(path, "--text-fields", "m,id")["101.0"][1]["m"] == "1.5"
 
 
+def test_numbers_and_json_in_other_spellings(tmp_path: Path) -> None:
+    def column(*cells: str) -> list[Any]:
+        frame = pd.DataFrame({"x": cells, "vector": "[1, 2]"})
+        frame.to_csv(path := tmp_path / "a.csv", index=False)
+        return [payload["x"] for _, (_, payload) in sorted(imported(path).items())]
+
+    assert column(".25", "-.5", "+3.5", "3.", "+.5E+2", "+7") == [0.25, -0.5, 3.5, 3, 50, 7]
+    assert column('{"a": NaN}', "[1, -Infinity]") == [{"a": None}, [1, None]]
+    for codes in (["+49", "+1"], ["+4915112345678", "112"], ["01.5", "."], ["1.2.3", "-."]):
+        assert column(*codes) == codes
+    with pytest.raises(ValueError, match="mostly lists or objects"):
+        column('["a"]', '["b"]', '["c", ')
+
+
+def test_a_json_column_that_has_only_the_older_mark(tmp_path: Path) -> None:
+    tags = pa.array(['["a"]', '{"b": NaN}'], pa.json_())
+    table = pa.table({"tags": tags, "vector": [[1, 0], [0, 1]]})
+    pq.write_table(table, path := tmp_path / "a.parquet", store_schema=False)
+    # This takes the logical type out of the footer, as fastparquet writes it.
+    start, end = path.read_bytes().split(b"\x25\x26\x4c\xcc\x00\x00")
+    footer_bytes = int.from_bytes(end[-8:-4], "little") - 4
+    path.write_bytes(start + b"\x25\x26" + end[:-8] + footer_bytes.to_bytes(4, "little") + b"PAR1")
+    payloads = [{"tags": ["a"]}, {"tags": {"b": None}}]
+    assert imported(path) == labelled(np.eye(2, dtype="f4"), [0, 1], payloads)
+
+
 def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:
     np.save(path := tmp_path / "a.npy", vectors[:2])
     numbers, names = ["101", "102"], ["pole-1", "pole-2"]

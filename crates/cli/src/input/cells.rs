@@ -11,6 +11,10 @@ use super::fields::LEAVE_OUT;
 
 /// How R, pandas, databases and spreadsheets write a number that JSON doesn't have.
 const MISSING: [&str; 9] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n", "inf", "-inf"];
+/// Each costs another parse of its line.
+const MOST_NON_FINITE: usize = 1024;
+/// A plus and more digits than this are a telephone number.
+const MOST_SIGNED_DIGITS: usize = 6;
 
 /// The type of a column: the narrowest that fits all of its cells. One type for each cell would
 /// make the asset `123` a number and `123A` text, and no filter would find both.
@@ -20,6 +24,8 @@ pub enum CellType {
     #[default]
     Missing,
     Number,
+    /// Such as `+49`: numbers if the column has others, and else text.
+    Signed,
     Boolean,
     /// Lists or objects.
     Json,
@@ -36,6 +42,9 @@ impl CellType {
         match (self, other) {
             (known, CellType::Missing) | (CellType::Missing, known) => known,
             (one, other) if one == other => one,
+            (CellType::Number, CellType::Signed) | (CellType::Signed, CellType::Number) => {
+                CellType::Number
+            }
             _ => CellType::Text,
         }
     }
@@ -46,7 +55,17 @@ impl CellType {
             [] => CellType::Missing,
             // JSON has no leading zeros, so the postcode 01234 stays text.
             [b'0'..=b'9' | b'-', ..] if is_json(cell) => CellType::Number,
-            [b'[' | b'{', ..] if is_json(cell) => CellType::Json,
+            [b'0'..=b'9' | b'-' | b'+' | b'.', ..]
+                if cell.contains('.') && respelled(cell).is_some() =>
+            {
+                CellType::Number
+            }
+            [b'+', digits @ ..]
+                if digits.len() <= MOST_SIGNED_DIGITS && respelled(cell).is_some() =>
+            {
+                CellType::Signed
+            }
+            [b'[' | b'{', ..] if is_json(cell) || is_json(&with_nulls(cell)) => CellType::Json,
             [b'[' | b'{', b'\'', ..] => CellType::Json,
             _ if is_any(&["true", "false"]) => CellType::Boolean,
             _ if is_any(&MISSING) => CellType::Missing,
@@ -62,13 +81,18 @@ impl CellType {
             // A column of nothing else is likelier to mean the word than Python's None.
             CellType::Missing if value.eq_ignore_ascii_case("none") => RawJson::of(value)?,
             CellType::Missing => RawJson::NULL,
-            CellType::Text => RawJson::of(value)?,
+            CellType::Text | CellType::Signed => RawJson::of(value)?,
             _ if CellType::of(value) == CellType::Missing => RawJson::NULL,
             CellType::Boolean => RawJson::of(&value.eq_ignore_ascii_case("true"))?,
             CellType::Number | CellType::Json => {
-                RawJson::parse(value).ok().or_else(|| from_python(value)).with_context(|| {
-                    format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}")
-                })?
+                let as_number = || RawJson::parse(&respelled(value)?).ok();
+                parse_json(value)
+                    .ok()
+                    .or_else(as_number)
+                    .or_else(|| from_python(value))
+                    .with_context(|| {
+                        format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}")
+                    })?
             }
         })
     }
@@ -81,6 +105,9 @@ pub(super) struct Tally {
     /// Those that are numbers, or would be in some country.
     numeric: u64,
     others: u64,
+    /// Those of the others that are JSON, and the first cell that isn't.
+    nested: u64,
+    first_flat: Option<(Origin, String)>,
     /// Whether one is digits with a leading zero, which makes them all codes.
     has_codes: bool,
     first_text: Option<(Origin, String)>,
@@ -92,7 +119,12 @@ impl Tally {
         self.kind = self.kind.with(kind);
         match kind {
             CellType::Missing => {}
-            CellType::Number => self.numeric += 1,
+            CellType::Json => self.nested += 1,
+            _ => _ = self.first_flat.get_or_insert_with(|| (origin.clone(), cell.to_owned())),
+        }
+        match kind {
+            CellType::Missing => {}
+            CellType::Number | CellType::Signed => self.numeric += 1,
             _ => {
                 let is_separator = |c: char| c == ',' || c == '\u{a0}' || c == '\u{202f}';
                 let is_grouped = cell.contains(is_separator)
@@ -109,8 +141,16 @@ impl Tally {
         self.kind
     }
 
-    /// A few bad cells must not turn a column of numbers into text, which no range would match.
+    /// A few bad cells must not turn a column of numbers or lists into text, which no filter would match.
     pub fn check(&self) -> Result<()> {
+        if let Some((origin, cell)) = &self.first_flat
+            && 2 * self.nested > self.numeric + self.others
+        {
+            bail!(
+                "it is mostly lists or objects, but {origin} has {cell:.40?}: write that as JSON, \
+                 or give --text-fields to keep the column as text"
+            );
+        }
         match &self.first_text {
             Some((origin, cell)) if self.numeric > self.others && !self.has_codes => bail!(
                 "it is mostly numbers, but {origin} has {cell:.40?}: write that as a plain number \
@@ -123,6 +163,39 @@ impl Tally {
 
 fn is_json(text: &str) -> bool {
     serde_json::from_str::<IgnoredAny>(text).is_ok()
+}
+
+/// Python writes a missing number as `NaN`, which is not JSON. It becomes null, as in Parquet.
+pub fn with_nulls(line: &str) -> String {
+    let mut line = line.to_owned();
+    for _ in 0..MOST_NON_FINITE {
+        let Err(error) = serde_json::from_str::<IgnoredAny>(&line) else { break };
+        let at = error.column().saturating_sub(1);
+        let is_there = |word: &&str| line.get(at..).is_some_and(|rest| rest.starts_with(word));
+        let Some(word) = ["NaN", "Infinity"].into_iter().find(is_there) else { break };
+        let start = line[..at].trim_end_matches('-').len();
+        line.replace_range(start..at + word.len(), "null");
+    }
+    line
+}
+
+/// JSON as a program may have saved it in a cell.
+pub fn parse_json(text: &str) -> Result<RawJson<'static>> {
+    Ok(RawJson::parse(text)
+        .or_else(|error| RawJson::parse(&with_nulls(text)).map_err(|_| error))?)
+}
+
+/// JSON's spelling of a number such as `.25`, `3.` or `+3.5`, which statistics packages write.
+fn respelled(cell: &str) -> Option<String> {
+    let unsigned = cell.strip_prefix(['+', '-']).unwrap_or(cell);
+    let (mantissa, exponent) =
+        unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let sign = if cell.starts_with('-') { "-" } else { "" };
+    let zero = if whole.is_empty() { "0" } else { "" };
+    let point = if fraction.is_empty() { "" } else { "." };
+    let number = format!("{sign}{zero}{whole}{point}{fraction}{exponent}");
+    (cell.parse::<f64>().is_ok() && is_json(&number)).then_some(number)
 }
 
 /// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.

@@ -10,18 +10,16 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
 use cellsync_server::{Vector, parse_row};
-use serde::de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use super::cells::parse_list;
+use super::cells::{parse_list, with_nulls};
 use super::parallel::map_ahead;
 use super::text::within_line;
 use super::{Entry, Fields, Object, Source, Stream, Text};
 
 /// A shorter list is more likely part of a payload, and costs little by the general parser.
 const LONG_LIST: usize = 32;
-/// Each costs another parse of its line.
-const MOST_NON_FINITE: usize = 1024;
 
 /// A line's vector, and its other fields.
 type Parsed = (Vector, Object);
@@ -124,20 +122,6 @@ fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
         }
     };
     parse(line).or_else(|error| parse(&with_nulls(line)).map_err(|_| error))
-}
-
-/// Python writes a missing number as `NaN`, which is not JSON. It becomes null, as in Parquet.
-fn with_nulls(line: &str) -> String {
-    let mut line = line.to_owned();
-    for _ in 0..MOST_NON_FINITE {
-        let Err(error) = serde_json::from_str::<IgnoredAny>(&line) else { break };
-        let at = error.column().saturating_sub(1);
-        let is_there = |word: &&str| line.get(at..).is_some_and(|rest| rest.starts_with(word));
-        let Some(word) = ["NaN", "Infinity"].into_iter().find(is_there) else { break };
-        let start = line[..at].trim_end_matches('-').len();
-        line.replace_range(start..at + word.len(), "null");
-    }
-    line
 }
 
 /// Reads it as a request's field, so that an error names the bad value by its place in the list.

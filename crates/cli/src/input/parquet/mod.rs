@@ -14,13 +14,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::RecordBatch;
+use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{DataType, Field, FieldRef, Schema, TimeUnit};
 use cellsync_index::RawJson;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::basic::{LogicalType, Type as PhysicalType};
+use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::Type;
 use rayon::prelude::*;
 
@@ -182,8 +183,10 @@ impl Table {
                 && wants(field.name())
                 && (!is_leftover || fields.is_id(field.name()))
         };
-        let columns: Vec<_> = schema.fields().iter().filter(is_field).cloned().collect();
-        for column in metadata.parquet_schema().root_schema().get_fields() {
+        let saved = metadata.parquet_schema().root_schema().get_fields();
+        let columns = schema.fields().iter().zip(saved).filter(|(field, _)| is_field(field));
+        let columns = Vec::from_iter(columns.map(|(field, saved)| marked_if_json(field, saved)));
+        for column in saved {
             if has_variant(column) && columns.iter().any(|read| read.name() == column.name()) {
                 bail!(
                     "the column {:?} is a VARIANT: cast it to JSON, or {LEAVE_OUT}",
@@ -293,7 +296,8 @@ impl Table {
                     true => instants::decimals_needed(&column.slice(row, 1))?,
                     false => decimals.get(name).copied().unwrap_or(0),
                 };
-                let json = values::json(field, column, row, decimals)?;
+                let marked = self.columns.iter().find(|column| column.name() == name);
+                let json = values::json(marked.map_or(field, |it| it), column, row, decimals)?;
                 match values::float_bytes(field.data_type()).filter(|_| is_id) {
                     Some(bytes) => check_float_id(&json, bytes).map(|()| json),
                     None => Ok(json),
@@ -332,6 +336,16 @@ fn load_metadata(file: &File) -> Result<ArrowReaderMetadata> {
     let schema = Schema::new_with_metadata(fields, schema.metadata().clone());
     let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
     Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
+}
+
+/// fastparquet marks a JSON column only in the older way, which Arrow's reader passes over.
+fn marked_if_json(field: &FieldRef, saved: &Type) -> FieldRef {
+    if saved.get_basic_info().converted_type() != ConvertedType::JSON {
+        return field.clone();
+    }
+    let mut field = Field::clone(field);
+    field.metadata_mut().insert(EXTENSION_TYPE_NAME_KEY.to_owned(), "arrow.json".to_owned());
+    Arc::new(field)
 }
 
 fn in_microseconds(field: &FieldRef) -> FieldRef {

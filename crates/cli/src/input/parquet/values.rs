@@ -20,7 +20,7 @@ use cellsync_index::RawJson;
 use uuid::Uuid;
 
 use super::instants::{self, decimals_of};
-use crate::input::cells::{float32_json, list_len, parse_list};
+use crate::input::cells::{float32_json, list_len, parse_json, parse_list};
 use crate::input::fields::LEAVE_OUT;
 
 const MISSING: &str = "the vector is null or empty, or has a null in it";
@@ -128,9 +128,7 @@ pub fn json(
         Float64 => RawJson::of(&array.as_primitive::<Float64Type>().value(row))?,
         // A decimal keeps all of its digits.
         other if other.is_numeric() || *other == Boolean => RawJson::parse(&text(array, row)?)?,
-        other if other.is_string() && extension == "arrow.json" => {
-            RawJson::parse(&text(array, row)?)?
-        }
+        other if other.is_string() && extension == "arrow.json" => parse_json(&text(array, row)?)?,
         Utf8 => RawJson::of(array.as_string::<i32>().value(row))?,
         LargeUtf8 => RawJson::of(array.as_string::<i64>().value(row))?,
         Utf8View | Date32 | Time32(_) | Time64(_) => RawJson::of(&text(array, row)?)?,

@@ -16,7 +16,8 @@ removed is renamed, and the status doesn't say `wiped` until it is gone. If only
 
 A tester of the fix then found that a folder of mode 000 kept a wipe from ending, also under a new token. The tablet now opens its own folders up to remove them, and another user's no longer holds the wipe.
 
-The promise check then found that a disk which failed half of its reads passed that trial by chance, and lost a sound index. A read error must now stay with the folder for 32 trials:
+The promise check then found that a disk which failed half of its reads passed that trial by chance, and lost a sound index. A read error then had to stay with the folder for 32 trials.
+An independent tester showed that this was not enough: when the `stat` inside `create_dir_all` fails, the error is "already exists". Every kind of error must now stay that long:
 `errors_that_come_and_go_make_a_device_give_up_no_folder`.
 
 **Cost.** The folder's records are downloaded again, where a change of its owner would have brought them back.

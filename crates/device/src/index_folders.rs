@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync_host::files::{self, is_unusable};
+use cellsync_host::files::{self, TRIALS, is_unusable};
 use cellsync_host::{Disk, File, Lock, is_unreadable};
 use parking_lot::Mutex;
 
@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 const DISCARDED: &str = ".discarded-";
 /// How far below the root a folder may lie: a region, its replica, the downloads and one step's.
 const DEPTH: usize = 4;
-/// Errors that strike at random pass a trial one time in four at most, so never this many in a row.
-const READ_ERROR_TRIALS: usize = 32;
 
 /// A disk that replaces such folders at or under `root`.
 #[derive(Debug)]
@@ -63,21 +61,21 @@ impl ReplacingDisk {
         }
     }
 
+    /// An index gives up what it finds unusable, so `look` must fail each time before it hears so.
+    fn look_again<T>(&self, path: &Path, look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        if path.starts_with(&self.root) { files::insist(look) } else { look() }
+    }
+
     /// Replaces `dir`, or as few of the folders above it as will do. Says whether it has.
     fn replace(&self, dir: &Path) -> bool {
         let _replacing = self.replacing.lock();
         let is_broken = || self.try_out(dir).is_err_and(|error| is_in_the_way(&error));
         let mut folders = dir.ancestors().take_while(|folder| folder.starts_with(&self.root));
         // A disk that fails everywhere, or only for a moment, is no reason to give records up.
-        let stays_broken = |folder| match self.try_out(dir) {
-            Err(error) if is_unreadable(&error) => {
-                (0..READ_ERROR_TRIALS).all(|_| self.has_working_neighbour(folder) && is_broken())
-            }
-            outcome => outcome.is_err_and(|error| is_in_the_way(&error)),
-        };
+        let stays_broken =
+            |folder| (0..TRIALS).all(|_| self.has_working_neighbour(folder) && is_broken());
         folders.any(|folder| {
             is_broken()
-                && self.has_working_neighbour(folder)
                 && stays_broken(folder)
                 && self.discard(folder).is_ok()
                 && self.disk.create_dir_all(dir).is_ok()
@@ -114,7 +112,7 @@ impl ReplacingDisk {
 
 impl Disk for ReplacingDisk {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.disk.open(path)
+        self.look_again(path, || self.disk.open(path))
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -124,7 +122,7 @@ impl Disk for ReplacingDisk {
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         self.retry_in(dir, || {
             self.disk.create_dir_all(dir)?;
-            match dir.starts_with(&self.root).then(|| self.disk.list(dir)) {
+            match dir.starts_with(&self.root).then(|| self.list(dir)) {
                 // After a read error, an index still finds its files by their names.
                 Some(Err(error)) if is_unusable(&error) && !is_unreadable(&error) => Err(error),
                 _ => Ok(()),
@@ -133,7 +131,7 @@ impl Disk for ReplacingDisk {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        self.disk.list(dir)
+        self.look_again(dir, || self.disk.list(dir))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

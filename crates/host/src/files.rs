@@ -28,6 +28,16 @@ pub fn is_unusable(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
 }
 
+/// Errors that come and go don't last through so many tries, unless the disk fails nearly always.
+pub const TRIALS: usize = 32;
+
+/// Repeats a call that changes nothing while its error [`is_unusable`], since a caller may then give
+/// up what has the name.
+pub fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut outcomes = (1..TRIALS).map(|_| look());
+    outcomes.find(|outcome| !outcome.as_ref().is_err_and(is_unusable)).unwrap_or_else(look)
+}
+
 /// Whether a listing has failed because a file or a loop of links has the name.
 pub fn is_no_folder(error: &io::Error) -> bool {
     error.kind() == ErrorKind::NotADirectory || error.raw_os_error() == Some(libc::ELOOP)

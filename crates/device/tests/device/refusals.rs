@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use cellsync::{ErrorKind, Tuning};
 use cellsync_host::{Disk, Fault, MemoryDisk};
@@ -75,7 +75,8 @@ fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
     add(&engine, 0..30).unwrap();
     finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
     drop(engine);
-    let kept = files(&disk, ".records");
+    let kept = files(&disk, ".brief");
+    assert!(!kept.is_empty());
     // What a crash in a commit may leave, under the numbers that come next.
     for number in 1..60 {
         let name = format!("/tablet/index/r/own/{number:08}.");
@@ -88,7 +89,7 @@ fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
         false => Ok(()),
     };
     let engine = open_hooked(&disk, &enrolled(tiny()), refuse).unwrap();
-    assert_eq!((found(&engine), files(&disk, ".records")), (set(0..30), kept));
+    assert_eq!((found(&engine), files(&disk, ".brief")), (set(0..30), kept));
     for call in 3..30 {
         add(&engine, 10 * call..10 * call + 10).and_then(|_| finish_upkeep(&engine)).unwrap();
     }
@@ -102,18 +103,44 @@ fn errors_that_come_and_go_make_a_device_give_up_no_folder() {
     let original = MemoryDisk::new(1);
     add(&open(&original, &enrolled(tiny())).unwrap(), 0..10).unwrap();
     let is_given_up = Arc::new(AtomicBool::new(false));
-    for seed in 0..200 {
+    // A real disk says the last when it fails to look at a folder that it was asked to create.
+    let errors: [fn() -> io::Error; 3] = [
+        cellsync_host::unreadable,
+        || io::ErrorKind::PermissionDenied.into(),
+        || io::ErrorKind::AlreadyExists.into(),
+    ];
+    for (seed, error) in (0..200).flat_map(|seed| errors.map(|error| (seed, error))) {
         let (rng, noted) = (Mutex::new(ChaCha8Rng::seed_from_u64(seed)), is_given_up.clone());
         let flaky = move |call, path: &str| {
             noted.fetch_or(path.ends_with(".discarded-0"), Relaxed);
             match call != Call::Write && path.contains("/index/") && rng.lock().random_bool(0.25) {
-                true => Err(cellsync_host::unreadable()),
+                true => Err(error()),
                 false => Ok(()),
             }
         };
         _ = open_hooked(&original.copy(seed), &enrolled(tiny()), flaky).map(|it| add(&it, 10..20));
     }
     assert!(!is_given_up.load(Relaxed));
+}
+
+#[test]
+fn a_file_of_an_index_that_fails_to_open_a_few_times_is_kept() {
+    let original = MemoryDisk::new(1);
+    let engine = open(&original, &enrolled(tiny())).unwrap();
+    add(&engine, 0..30).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+    let kept = files(&original, "/own/0");
+    assert!(!kept.is_empty());
+    for error in [cellsync_host::unreadable, || io::ErrorKind::PermissionDenied.into()] {
+        let (disk, tries) = (original.copy(1), AtomicUsize::new(0));
+        let flaky = move |call, path: &str| {
+            let is_hit = call == Call::Open && path.contains("/index/");
+            if is_hit && tries.fetch_add(1, Relaxed) % 4 < 3 { Err(error()) } else { Ok(()) }
+        };
+        let engine = open_hooked(&disk, &enrolled(tiny()), flaky).unwrap();
+        assert_eq!((&files(&disk, "/own/0"), found(&engine)), (&kept, set(0..30)));
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use rustix::param::page_size;
 use super::mapping::Mapping;
 use super::{advise_memory, flush, system};
 use crate::disk::overwrites_lent_bytes;
-use crate::files::{if_found, is_unusable};
+use crate::files::{if_found, insist, is_unusable};
 use crate::{Advice, File, fetch, is_unreadable, unreadable};
 
 /// Warming reads a range afresh if its uncached parts would take more requests than this.
@@ -98,7 +98,7 @@ impl RealFile {
 
     /// A file that someone has removed counts as having bad sectors, so that its data is moved.
     fn reopen(&self, options: &fs::OpenOptions) -> io::Result<Arc<fs::File>> {
-        let opened = open_descriptor(&self.path, options).map_err(|error| {
+        let opened = insist(|| open_descriptor(&self.path, options)).map_err(|error| {
             // Its name no longer leads to it.
             let is_gone = is_unusable(&error) && !is_unreadable(&error);
             if is_gone { io::Error::new(io::ErrorKind::NotFound, error) } else { error }
@@ -111,7 +111,7 @@ impl RealFile {
     /// Its length. A file that was removed is as if cut to what its mapping still holds.
     fn size_in(&self, view: &View) -> io::Result<u64> {
         match if_found(self.reader())? {
-            Some(file) => Ok(file.metadata()?.len()),
+            Some(file) => Ok(insist(|| file.metadata())?.len()),
             None => Ok(view.known_size.min(view.newest.len() as u64)),
         }
     }

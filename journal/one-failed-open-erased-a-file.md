@@ -1,0 +1,15 @@
+# One failed open erased a sound file of a replica
+
+**How it showed.** An independent tester of the tablet made one `open` fail once, with `EIO` or `EACCES`, as the tablet started. The tablet removed that file, and offline it then had as few as 0 of 3,000 records,
+in answers that said `complete: false`. Commit c35b7ec failed that start, and kept everything.
+
+**Cause.** [The fix for files that can't be opened](unusable-index-files.md) took the first such error for the loss of the file, and the open committed the repair.
+
+**Fix.** A device tries 32 times to open a file of an index, or to list its folder, before the index hears that it is unusable. A running tablet opens its files again by name, and tries as often.
+A page is still read only twice, since each read of a bad sector can take seconds.
+
+An error that lasts through all of them still counts as damage, and the next sync fetches those records. Keeping the file for a later open would need a second journal, since the repair's commit forgets where its blobs lay.
+
+**Test.** `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept`.
+
+**Cost.** 31 more failed calls for a file that is really unusable.

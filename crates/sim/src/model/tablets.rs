@@ -139,8 +139,12 @@ impl Model {
         let mut uncovered = seen.clone();
         uncovered.retain(|id, tag| {
             let writes = self.writes.get(id).into_iter().flatten();
-            let own =
-                Vec::from_iter(writes.filter(|write| self.outcomes[write.0.0].author.is_some()));
+            // A delete that failed may not have been saved.
+            let is_own = |(batch, tag): &&Write| {
+                let author = self.outcomes[batch.0].author.as_ref();
+                author.is_some_and(|(_, saved)| tag.is_some() || *saved != Saved::Maybe)
+            };
+            let own = Vec::from_iter(writes.filter(is_own));
             matches!(own[..], [&(_, Some(own))] if own != *tag && captures.contains(&own))
         });
         uncovered

@@ -107,6 +107,6 @@ impl Region {
     ) -> Result<Option<Head>> {
         let CarriedCommit { mut ops, body } = commit;
         ops.push(Op::Carried(Carried::Progress(carried)));
-        self.log.append(head, Entry { ops, ..self.plan(head, &[]).0 }, body).await
+        self.log.append(head, Entry { ops, ..self.plan(head, &[]).await.0 }, body).await
     }
 }

@@ -18,7 +18,7 @@ use crate::Result;
 use crate::admission::Reply;
 use crate::context::stopped;
 use crate::log::{ATTEMPTS, Body, State};
-use crate::requests::Verdict;
+use crate::requests::{Verdict, last_unsearched};
 
 /// The most writes in one commit, however small they are.
 const MAX_COMMIT_WRITES: usize = 4096;
@@ -84,7 +84,7 @@ impl Region {
     /// Makes every commit that has chosen its slot, on any node, land now or decide again.
     pub async fn overtake_commits(&self) -> Result<()> {
         let head = self.head().await?;
-        let (entry, body, _) = self.plan(&head, [&Write::Pad]);
+        let (entry, body, _) = self.plan(&head, &[&Write::Pad]).await;
         // If another writer takes the slot, that does as well.
         self.log.append(&head, entry, body).await.map(drop)
     }
@@ -154,12 +154,15 @@ impl Region {
                 None => self.head().await?,
             };
             *group = Reply::refuse_revoked(std::mem::take(group)).await;
-            let (entry, body, versions) = match &group[..] {
+            let change;
+            let writes = match &group[..] {
                 [(Write::Promote(promotion), _)] => {
-                    self.plan(&head, &[Box::pin(promotion.after(&head)).await?])
+                    change = Box::pin(promotion.after(&head)).await?;
+                    vec![&change]
                 }
-                group => self.plan(&head, group.iter().map(|(write, _)| write)),
+                group => Vec::from_iter(group.iter().map(|(write, _)| write)),
             };
+            let (entry, body, versions) = self.plan(&head, &writes).await;
             if entry.ops.is_empty() && entry.verdicts.is_empty() && entry.acknowledged.is_none() {
                 if fresh {
                     return Ok((head, versions));
@@ -174,11 +177,13 @@ impl Region {
         Err(self.log.contended())
     }
 
-    pub(super) fn plan<'a>(
+    pub(super) async fn plan(
         &self,
         head: &Head,
-        writes: impl IntoIterator<Item = &'a Write>,
+        writes: &[&Write],
     ) -> (Entry, Body, Vec<Result<Option<u64>>>) {
+        let tickets = writes.iter().filter_map(|write| write.ticket().copied()).collect();
+        let unsearched_slot = Box::pin(last_unsearched(&self.log, head, tickets)).await;
         let (mut state, mut body) = (head.state.clone(), Body::default());
         let mut entry = Entry {
             version: state.version,
@@ -191,7 +196,7 @@ impl Region {
         };
         let slot = head.slot + 1;
         let decide = |write: &Write| {
-            if let Some(outcome) = write.settled(&state, head.slot) {
+            if let Some(outcome) = write.settled(&state, unsearched_slot) {
                 return outcome;
             }
             let mut unnamed = write.ticket();
@@ -216,7 +221,7 @@ impl Region {
             entry.verdicts.extend(verdict);
             Ok(version)
         };
-        let versions = writes.into_iter().map(decide).collect();
+        let versions = writes.iter().copied().map(decide).collect();
         (entry, body, versions)
     }
 }

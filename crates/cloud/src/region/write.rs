@@ -126,19 +126,19 @@ impl Write {
         }
     }
 
-    /// What it comes to if another copy of its request has a verdict up to `state`, which is that of
-    /// `last_slot` or of the commit after it.
+    /// What it comes to if another copy of its request has a verdict up to `state`, or may have one
+    /// that `state` doesn't recall, up to `unsearched_slot`.
     pub(super) fn settled(
         &self,
         state: &RegionState,
-        last_slot: u64,
+        unsearched_slot: u64,
     ) -> Option<Result<Option<u64>>> {
         let ticket = self.ticket()?;
         match state.recall(ticket.request) {
             Some(Fate::Done(done)) => Some(Ok(Some(done.version))),
             Some(Fate::Refused) if matches!(self, Write::Refuse(_)) => Some(Ok(None)),
             Some(Fate::Refused) => Some(Err(refused_before())),
-            None if ticket.since_slot < state.forgotten_slot(last_slot) => {
+            None if ticket.since_slot < unsearched_slot => {
                 Some(Err(Error::Unavailable("the write waited too long to be logged".into())))
             }
             None => None,

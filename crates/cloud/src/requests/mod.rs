@@ -20,7 +20,9 @@ use crate::region::Ticket;
 use crate::{Error, Result};
 use claims::{Answer, Claim, Claims, Place};
 use verdicts::answer_lost;
-pub(crate) use verdicts::{Done, Fate, Remembers, Verdict, Verdicts, refused_before, search};
+pub(crate) use verdicts::{
+    Done, Fate, Remembers, Verdict, Verdicts, last_unsearched, refused_before, search,
+};
 
 /// Which log orders a write.
 #[derive(Clone, Copy, Debug, Serialize)]

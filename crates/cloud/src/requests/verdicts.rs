@@ -5,12 +5,14 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::error::overtaken;
-use crate::log::{Log, State, Tip};
+use crate::log::{Log, Slot, State, Tip};
 use crate::region::Ticket;
 use crate::{Error, Result};
 
 /// The most slots that are read for one request. A verdict is nearly always among the first few.
 const MAX_SEARCHED_SLOTS: u64 = 1 << 14;
+/// The most that a commit reads, since the log's other writes wait for that.
+const MAX_SLOTS_IN_COMMIT: u64 = 256;
 
 /// What an entry says of a request. Older releases ignore these bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -110,6 +112,24 @@ pub(crate) async fn search<S: Remembers>(
         _ => tip.slot,
     };
     Ok(fate)
+}
+
+/// The last slot that may have a verdict on one of `tickets` which the state at `tip` doesn't recall,
+/// or 0. If other writes have overtaken them, it reads the slots that the state has forgotten since.
+pub(crate) async fn last_unsearched<S: Remembers>(
+    log: &Log<S>,
+    tip: &Tip<S>,
+    mut tickets: Vec<Ticket>,
+) -> u64 {
+    let last = tip.state.forgotten_slot(tip.slot);
+    tickets.retain(|it| it.since_slot < last && tip.state.recall(it.request).is_none());
+    let Some(since) = tickets.iter().map(|ticket| ticket.since_slot).min() else { return 0 };
+    let has_verdict =
+        |slot: &Slot<_>| tickets.iter().any(|it| S::verdict_in(&slot.entry, it.request).is_some());
+    let has_none = last - since <= MAX_SLOTS_IN_COMMIT
+        && matches!(log.find(since + 1..=last, has_verdict).await, Ok(None))
+        && log.floor().await.is_ok_and(|floor| floor <= since + 1);
+    if has_none { 0 } else { last }
 }
 
 /// The refusal of a request whose first refusal was not kept.

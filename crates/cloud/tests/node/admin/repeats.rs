@@ -182,6 +182,39 @@ async fn a_copy_that_was_paused_as_it_committed_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_takes_effect_though_more_overtake_it_than_the_state_remembers() {
+    for (mut write, _) in writes() {
+        let (cluster, node) = cluster_for(&mut write).await;
+        let slow = cluster.start_idle().await;
+        let pause = Mishap::Frozen(Instant::now() + seconds(5));
+        *slow.link.mishap.lock() = Some(("slots", pause));
+        let overtaken = tokio::spawn(send(slow, write.clone()));
+        wait(1).await;
+        move_on(&node, ("POST /v1/keys", json!({"role": "admin"}))).await;
+        assert!(!overtaken.is_finished(), "{write:?}");
+        let (status, answer) = overtaken.await.unwrap();
+        assert_eq!(status, 200, "{write:?}: {answer}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_more_slots_overtake_than_a_commit_reads_can_be_sent_again() {
+    let mut write = writes().remove(0).0;
+    let (cluster, node) = cluster_for(&mut write).await;
+    let slow = cluster.start_idle().await;
+    *slow.link.mishap.lock() = Some(("slots", Mishap::Frozen(Instant::now() + seconds(25))));
+    let overtaken = tokio::spawn(send(slow.clone(), write.clone()));
+    wait(1).await;
+    for _ in 0..300 {
+        node.upsert("north", &["a"]).await;
+    }
+    assert!(!overtaken.is_finished());
+    assert_eq!(overtaken.await.unwrap().0, 503);
+    assert_eq!(send(slow, write).await.0, 200);
+    assert_eq!(node.region("north").await, (303, 3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_is_known_for_seven_days_and_then_its_claim_is_removed() {
     let (hour, day) = (seconds(3600), 24 * 3600);
     let tuning = Tuning {

@@ -49,7 +49,7 @@ impl CopiedDeletes {
 }
 
 /// Flips back the one bit, if there is one, that keeps `bytes` at `offset` from being a delete. That
-/// is for a delete with no copy, as an older release or a full disk leaves it.
+/// is for a delete whose other copy is out of reach, or was never made by an older release or on a full disk.
 pub(super) fn mend_delete(bytes: &mut [u8], offset: u64) {
     let is_delete = |bytes: &[u8]| {
         matches!(sealed::unseal::<Entry>(bytes, offset), Ok(Some((entry, len)))
@@ -71,15 +71,22 @@ impl Log {
     pub(super) fn copied_deletes(&self, segment: &Segment) -> Result<CopiedDeletes> {
         let read = crate::files::read(&*self.disk, &self.path(segment, DELETES));
         let Some(bytes) = if_readable(read)? else { return Ok(CopiedDeletes::default()) };
-        let (bytes, mut intact) = (bytes.unwrap_or_default(), 0);
+        let (mut bytes, mut start, mut gaps) = (bytes.unwrap_or_default(), 0, Vec::new());
+        for (_, location) in entries(&bytes)? {
+            gaps.push(std::mem::replace(&mut start, location.end())..location.offset());
+        }
+        gaps.push(start..bytes.len() as u64);
+        gaps.retain(|gap| !gap.is_empty());
+        for gap in &gaps {
+            mend_delete(&mut bytes[gap.start as usize..gap.end as usize], gap.start);
+        }
         let copy = |(entry, location): (Entry<'_>, Location)| {
             let Entry { number, call_end, durable, stream, change, .. } = entry;
-            intact += location.bytes();
             let (key, bytes) = (change.key.into(), location.bytes());
             (number, CopiedDelete { call_end, durable, stream, key, bytes })
         };
         let copies = entries(&bytes)?.into_iter().map(copy).collect();
-        Ok(CopiedDeletes { copies, clean_size: (intact == bytes.len() as u64).then_some(intact) })
+        Ok(CopiedDeletes { copies, clean_size: gaps.is_empty().then_some(bytes.len() as u64) })
     }
 
     /// Adds to a segment's `writes` the deletes below `end` that only have a copy: those up to

@@ -230,6 +230,27 @@ async fn the_end_of_an_outage_leaves_such_damage_reported_if_it_follows_at_once(
 }
 
 #[tokio::test(start_paused = true)]
+async fn more_reports_of_an_outage_than_are_kept_leave_a_loss_reported() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| disk.flip_bit(&segment, (size - 24) * 8).unwrap());
+    let reports = tablet.engine.status().damage;
+    assert!(!reports.is_empty());
+
+    for first in [102, 120, 138] {
+        tablet.add(first..first + 18);
+        tablet.finish_upkeep();
+    }
+    let later = files(&tablet.disk, "log").split_off(1);
+    later.iter().for_each(|(segment, _)| Outage::Away.begin(&tablet.disk, segment));
+    assert_eq!(sync_past(&tablet).await.damage.len(), 16);
+    later.iter().for_each(|(segment, _)| Outage::Away.end(&tablet.disk, segment));
+    assert_eq!(tablet.sync().await.damage, reports, "the report is withdrawn");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_add_waits_for_no_earlier_add_of_its_key_that_is_absent() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -309,6 +330,23 @@ async fn nor_is_a_torn_add_that_no_segment_follows() {
         tablet.sync().await;
         assert_eq!(tablet.restart(|_, _| {}).engine.status().damage, [""; 0], "{outage:?}");
         assert_eq!(site.feed("r").await, [100]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_holds_while_its_segment_is_out_of_reach_and_its_copy_has_a_flipped_bit() {
+    for (outage, third) in OUTAGES.into_iter().flat_map(|it| (0..3).map(move |third| (it, third))) {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100", "t/101", "t/102"]).unwrap();
+        let (copy, size) = files(&tablet.disk, "del").remove(0);
+        let tablet = tablet.restart(|disk, _| {
+            disk.flip_bit(&copy, 8 * (third * size / 3 + 20)).unwrap();
+            outage.begin(disk, &copy.with_extension("log"));
+        });
+        assert_eq!(tablet.found(), set(0..50), "{outage:?}, {third}");
     }
 }
 

@@ -15,7 +15,7 @@ impl Model {
             bail!("the feed has {id} as {tag}, which no tablet added");
         };
         ensure!(
-            self.feed.insert(tag) || self.may_be_doubled.contains(id),
+            self.feed.insert(tag) || self.may_be_doubled.contains(&tag),
             "the feed has {id} twice"
         );
         self.confirm(batch);

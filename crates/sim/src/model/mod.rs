@@ -59,8 +59,8 @@ pub(crate) enum Mode {
 pub(crate) struct Model {
     pub mode: Mode,
     pub keep_captures: usize,
-    /// The ids whose captures a known issue may put in the feed twice.
-    pub may_be_doubled: BTreeSet<String>,
+    /// The captures that a known issue may put in the feed twice.
+    pub may_be_doubled: BTreeSet<Tag>,
     outcomes: Vec<Outcome>,
     writes: BTreeMap<String, Vec<Write>>,
     /// In the order in which clients learned of it.

@@ -110,7 +110,11 @@ impl Tablet {
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
             for region in REGIONS {
-                world.model(region).forgot_stepping_over(&self.name, &backup.stepped_over);
+                for id in &backup.stepped_over {
+                    // It may have been sent under another name.
+                    world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
+                    world.model(region).forgot_stepping_over(&self.name, id);
+                }
             }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
             (self.was_complete, self.stepped_over) = (false, backup.stepped_over);
@@ -162,7 +166,7 @@ impl Tablet {
         if fault == Fault::LogBitFlipped {
             self.release_damaged_captures();
         } else {
-            self.may_miss_log = true;
+            self.begin_missing_log();
             self.missed.extend(self.captures_near_log_damage());
         }
         Ok(())

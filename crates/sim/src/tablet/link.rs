@@ -96,7 +96,8 @@ impl TabletLink {
             *unknown.status_mut() = StatusCode::NOT_FOUND;
             return Ok(unknown);
         }
-        let (is_held, check) = (!hold_of(&request).is_zero(), self.observer.reply_check(&path));
+        let is_held = !hold_of(&request).is_zero();
+        let check = self.observer.reply_check(&path, request.body());
         let request =
             request.map(|body| Body::from_stream(carry(&world.sim, body, Fault::RequestCut)));
         let (head, chunks) = world.network.open(node, request).await?.into_parts();

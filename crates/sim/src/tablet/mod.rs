@@ -52,6 +52,8 @@ pub(crate) struct Tablet {
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
     may_miss_log: bool,
+    /// The last time before that at which the cloud had shown that it keeps generations.
+    fenced_before_outage: Option<Duration>,
     /// The captures that have been out of reach.
     missed: BTreeSet<Tag>,
     /// The ids whose writes uploads may have stepped over, and may still owe.
@@ -122,6 +124,7 @@ impl Tablet {
             log_damage: None,
             outage: None,
             may_miss_log: false,
+            fenced_before_outage: None,
             missed: BTreeSet::new(),
             stepped_over: BTreeSet::new(),
             token,

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::Engine;
-use cellsync_protocol::{Next, PollReply, Route, Step, open, routes};
+use cellsync_protocol::{
+    Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
+};
 use parking_lot::Mutex;
 
 use crate::faults::Fault;
@@ -25,7 +27,11 @@ pub(crate) struct LinkObserver {
     /// An operator has ordered a wipe, which may have reached the cloud.
     pub may_be_wiped: AtomicBool,
     /// The bytes of the largest step that the cloud has named. One that compares cells has no bound.
-    pub largest_step: Arc<AtomicU64>,
+    pub largest_step: AtomicU64,
+    /// When the cloud last answered an upload without a generation, as a store in an old format does.
+    pub last_unfenced: Mutex<Option<Duration>>,
+    /// When it last answered with one.
+    pub last_fenced: Mutex<Option<Duration>>,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -36,7 +42,8 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads, may_be_wiped, largest_step) = Default::default();
+        let (engine, uploads, may_be_wiped, largest_step, last_unfenced, last_fenced) =
+            Default::default();
         Arc::new(LinkObserver {
             world: world.clone(),
             name: name.into(),
@@ -44,6 +51,8 @@ impl LinkObserver {
             uploads,
             may_be_wiped,
             largest_step,
+            last_unfenced,
+            last_fenced,
         })
     }
 
@@ -72,14 +81,37 @@ impl LinkObserver {
         }
     }
 
-    /// Checks the reply to a request that is being sent to `path`. If it is a poll, the head that
+    /// The cloud is answering an upload, which may be an `inquiry` about adds.
+    fn answers_upload(&self, reply: &UploadReply, inquiry: Option<&Inquiry>) {
+        let (world, now) = (&self.world, self.world.sim.elapsed());
+        let last = if reply.generation.is_some() { &self.last_fenced } else { &self.last_unfenced };
+        *last.lock() = Some(now);
+        let has_expired =
+            |tag| self.uploads.lock().get(&tag).is_some_and(|&sent| world.has_expired(sent, now));
+        for ((_, key, _), &answer) in inquiry.iter().flat_map(|it| &it.adds).zip(&reply.marks) {
+            let id = capture_id(&self.name, key);
+            for region in REGIONS {
+                if [Inquiry::UNKNOWN, Inquiry::TOUCHED].contains(&answer) {
+                    world.model(region).may_send_again(&id, has_expired);
+                }
+                if answer == Inquiry::TOUCHED {
+                    world.model(region).may_take_for_deleted(&id);
+                }
+            }
+        }
+    }
+
+    /// Checks the reply to a `body` that is being sent to `path`. If it is a poll, the head that
     /// the reply names must cover every write confirmed by now, whatever the node has cached.
-    pub fn reply_check(&self, path: &str) -> impl Fn(&[u8]) + use<> {
-        let world = self.world.clone();
+    pub fn reply_check(self: &Arc<Self>, path: &str, body: &[u8]) -> impl Fn(&[u8]) + use<> {
+        let (observer, world) = (self.clone(), self.world.clone());
         let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
         let polled = polled.map(|region| (region, world.model(region).sent()));
-        let largest_step = self.largest_step.clone();
+        let inquiry = open::<Inquiry>(body).ok();
         move |chunk| {
+            if let Ok(reply) = open(chunk) {
+                observer.answers_upload(&reply, inquiry.as_ref());
+            }
             let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {
                 return;
             };
@@ -88,7 +120,7 @@ impl LinkObserver {
                 Next::Step(Step { route: Route::Compare, .. }) => u64::MAX,
                 _ => 0,
             };
-            largest_step.fetch_max(bytes, Relaxed);
+            observer.largest_step.fetch_max(bytes, Relaxed);
             if reply.next != Next::Unassigned
                 && !world.sim.has_injected(Fault::CloudRestored)
                 && let Err(error) = world.model(region).covers(sent, reply.head)

@@ -40,7 +40,8 @@ impl Tablet {
         } else if sim.injects(Fault::ReadsFail, 0.01) {
             self.disk.fail_reads(1 << sim.range(0..7));
             self.outage = Some(Outage::LooseContact);
-            (self.may_miss_log, self.may_have_index_damage) = (true, true);
+            self.may_have_index_damage = true;
+            self.begin_missing_log();
         }
         Ok(())
     }
@@ -64,7 +65,7 @@ impl Tablet {
         };
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);
-        self.may_miss_log = true;
+        self.begin_missing_log();
         self.missed.extend(Payload::tags_in(&self.bytes_of(&path)));
         self.outage = Some(if is_away {
             self.rename(&path, &away(&path))?;
@@ -97,6 +98,16 @@ impl Tablet {
         Ok(())
     }
 
+    pub(super) fn begin_missing_log(&mut self) {
+        (self.may_miss_log, self.fenced_before_outage) = (true, *self.observer.last_fenced.lock());
+    }
+
+    /// Whether the store may have been in an old format, to the tablet, since this outage began.
+    fn may_lack_fence(&self) -> bool {
+        self.world.sim.has_injected(Fault::StoreInOldFormat)
+            && *self.observer.last_unfenced.lock() >= self.fenced_before_outage
+    }
+
     /// Tells the model of the writes that uploads may be stepping over, where that has a price.
     pub(super) fn note_stepped_over(&mut self) {
         let world = self.world.clone();
@@ -106,9 +117,10 @@ impl Tablet {
         for region in REGIONS {
             let mut model = world.model(region);
             let ids = Vec::from_iter(model.ids().filter(|id| self.may_be_unreadable(id)).cloned());
-            if world.sim.has_injected(Fault::StoreInOldFormat) {
+            if self.may_lack_fence() {
                 // Such a store can't void an earlier request that is still on its way.
-                model.may_be_doubled.extend(ids.iter().cloned());
+                ids.iter()
+                    .for_each(|id| model.may_send_again(id, |it| self.first_sent(it).is_some()));
             }
             self.backup.iter_mut().for_each(|backup| backup.stepped_over.extend(ids.clone()));
             self.stepped_over.extend(ids);

@@ -20,6 +20,9 @@ undone, and one in a closed segment never reached the cloud. Now a single flippe
 back. After worse damage, the summary's hash of the key is matched with an earlier write or a record of the region, and
 the delete is logged again.
 
+The simulator later flipped a bit in a delete's copy, and then made its segment unreadable before the ledger had seen the delete. The record showed again. A flipped bit
+is now mended in the copy too.
+
 ## What lost
 
 Keeping the keys in the ledger was weighed. That is rewritten whole at each save, so many deletes made offline would
@@ -27,7 +30,7 @@ take quadratic time.
 
 ## Test
 
-`a_delete_outlives_damage_to_its_entry` and `a_destroyed_delete_with_no_copy_is_sent_if_anything_else_has_its_key` in the field tests.
+`a_delete_outlives_damage_to_its_entry`, `a_delete_holds_while_its_segment_is_out_of_reach_and_its_copy_has_a_flipped_bit` and `a_destroyed_delete_with_no_copy_is_sent_if_anything_else_has_its_key` in the field tests.
 
 ## Cost
 

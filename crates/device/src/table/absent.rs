@@ -583,7 +583,7 @@ impl WriteTable {
         runs.find(|run| run.is_unsent()).map(|run| run.numbers.start)
     }
 
-    fn tells_of_absence(description: &str) -> bool {
+    pub(super) fn tells_of_absence(description: &str) -> bool {
         [" has lost ", " unreadable bytes "].iter().any(|words| description.contains(words))
             && !description.ends_with(PERMANENT)
     }
@@ -616,8 +616,11 @@ impl WriteTable {
             let from = next.map_or(u64::MAX, |stream| stream.base.max(confirmed) + 1);
             hidden.extend(run.numbers.start.max(from)..run.numbers.end);
         }
-        hidden.retain(|number| !self.ledger.skipped.contains_key(number));
-        hidden.iter().for_each(|&number| self.step_over(number));
+        // That settles a doubt from an earlier absence too.
+        let skipped = &mut self.ledger.skipped;
+        hidden.retain(|it| matches!(skipped.get(it), None | Some(Skip::InDoubt | Skip::Unchecked)));
+        skipped.extend(hidden.iter().map(|&number| (number, Skip::Damaged)));
+        self.ledger_changed |= !hidden.is_empty();
         for run in &mut self.ledger.absence.runs {
             // Of any others, the marks that were asked for say nothing.
             run.is_confirmed &= hidden.binary_search(&(run.numbers.end - 1)).is_err();

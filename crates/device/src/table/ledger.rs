@@ -268,7 +268,12 @@ impl WriteTable {
         if self.ledger.damage.iter().all(|(_, known)| *known != description) {
             tracing::warn!("{description}");
             let damage = &mut self.edit_ledger().damage;
-            damage.drain(..damage.len().saturating_sub(MAX_DAMAGE_REPORTS - 1));
+            if damage.len() >= MAX_DAMAGE_REPORTS {
+                // Those that may be withdrawn go first, or an outage would take a loss's report along.
+                let of_read = damage.iter().position(|(_, it)| it.contains(" can't be read;"));
+                let of_absence = || damage.iter().position(|(_, it)| Self::tells_of_absence(it));
+                damage.remove(of_read.or_else(of_absence).unwrap_or(0));
+            }
             damage.push((age, description));
         }
     }

@@ -117,6 +117,9 @@ impl WriteTable {
         let after = self.last;
         for number in Vec::from_iter(self.owed().filter(is_among).map(|slot| slot.number)) {
             self.edit_ledger().skipped.insert(number, Skip::InFeed { after });
+            // If the cloud goes back, it must be sent under this name again, which a restore carries over.
+            self.ledger.replaced.insert(number);
+            self.set_state(self.position_after(number) - 1, WriteState::Deleted);
         }
     }
 

@@ -6,6 +6,7 @@ use cellsync_host::Disk;
 use serde_json::json;
 
 use super::rest;
+use super::reused::ignore_generations;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
 use crate::site::*;
 
@@ -248,6 +249,59 @@ async fn more_reports_of_an_outage_than_are_kept_leave_a_loss_reported() {
     assert_eq!(sync_past(&tablet).await.damage.len(), 16);
     later.iter().for_each(|(segment, _)| Outage::Away.end(&tablet.disk, segment));
     assert_eq!(tablet.sync().await.damage, reports, "the report is withdrawn");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_is_in_doubt_after_one_outage_is_not_taken_for_sent_after_the_next() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.engine.flush().unwrap();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        tablet.try_add("100", 101).unwrap();
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        sync_past(&tablet).await;
+        outage.end(&tablet.disk, &segment);
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, [100, 101], "{mode}, {outage:?}");
+        assert_eq!(tablet.found(), set((0..50).chain([101])));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_went_to_the_feed_alone_is_not_doubled_by_a_backup_in_an_old_format() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    let backup = site.store.fork();
+    tablet.add(100..140);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.finish_upkeep();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.sync().await;
+
+    let lost = site.store.clone();
+    site.go_back_to(backup).await;
+    let tablet = tablet.restart(|_, _| {});
+    ignore_generations(&tablet);
+    tablet.add([140]);
+    for _ in 0..2 {
+        _ = tablet.try_sync(MINUTE).await;
+        tokio::time::advance(MINUTE).await;
+        tablet.finish_upkeep();
+    }
+    assert!(site.feed("r").await.contains(&140));
+    tablet.link.heal();
+    site.restore_after(lost).await;
+    let tablet = tablet.restart(|_, _| {});
+    assert_eq!(tablet.sync().await.pending, 0);
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
 }
 
 #[tokio::test(start_paused = true)]

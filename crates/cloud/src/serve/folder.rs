@@ -1,12 +1,13 @@
 //! A local folder as a store.
 //!
-//! `LocalFileSystem` reads and lists. Writing is done here, since it lets an object be read before
-//! that is durable, even after its sync has failed. It also makes no removal durable, takes a folder
+//! `LocalFileSystem` reads. Writing and [listing] are done here, since it lets an object be read
+//! before that is durable, even after its sync has failed. It also makes no removal durable, takes a folder
 //! that has gone for an empty one, and leaves behind what a killed writer had begun.
 
 #![allow(clippy::disallowed_methods, reason = "this is the real file system")]
 
 mod disk;
+mod listing;
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
@@ -28,6 +29,10 @@ use object_store::{
 use tokio::task::spawn_blocking;
 
 use disk::Root;
+use listing::{Entry, entries};
+
+/// How many entries a listing reads in one turn of a thread.
+const LISTED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(super) struct Folder {
@@ -106,7 +111,16 @@ impl ObjectStore for Folder {
     /// Collection lists each folder that has records, so this is when they are swept.
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let folder = prefix.and_then(|prefix| self.files.path_to_filesystem(prefix).ok());
-        let (listing, store) = (self.files.list(prefix), self.clone());
+        let all = entries(&self.root, prefix.unwrap_or(&Path::default()), usize::MAX);
+        let pages = stream::try_unfold(all, |mut rest| async move {
+            let read = move || (Vec::from_iter(rest.by_ref().take(LISTED_AT_ONCE)), rest);
+            let (page, rest) = spawn_blocking(read).await?;
+            Ok::<_, Error>((!page.is_empty()).then(|| (stream::iter(page).map_err(failed), rest)))
+        });
+        let listing = pages.try_flatten().try_filter_map(|entry| async move {
+            Ok(if let Entry::Object(object) = entry { Some(object) } else { None })
+        });
+        let store = self.clone();
         let swept = async move {
             store.if_present(Ok(()))?;
             // A folder may be missing, or a backup that is read-only.
@@ -147,7 +161,17 @@ impl ObjectStore for Folder {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.if_present(self.files.list_with_delimiter(prefix).await)
+        let (all, mut objects) =
+            (entries(&self.root, prefix.unwrap_or(&Path::default()), 1), vec![]);
+        let mut common_prefixes = Vec::new();
+        for entry in spawn_blocking(|| Vec::from_iter(all)).await? {
+            match entry.map_err(failed)? {
+                Entry::Object(object) => objects.push(object),
+                Entry::Folder(folder) => common_prefixes.push(folder),
+            }
+        }
+        common_prefixes.sort();
+        self.if_present(Ok(ListResult { common_prefixes, objects, extensions: Default::default() }))
     }
 
     async fn put_multipart_opts(
@@ -190,6 +214,49 @@ mod tests {
         assert_eq!(folder.list(Some(&"slots".into())).count().await, 1);
         assert!(!slots.join("1#1").exists() && slots.join("2#1").exists());
         assert_eq!(read().await, "linked");
+    }
+
+    #[tokio::test]
+    async fn a_file_that_gives_an_error_fails_a_listing_unless_nodes_can_do_without_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(dir.path()).unwrap();
+        Arc::get_mut(&mut folder.root).unwrap().stat = |file| match file.ends_with("bad") {
+            true => Err(io::Error::other("a bad sector")),
+            false => fs::metadata(file),
+        };
+        for name in ["log/slots/1", "log/slots/bad", "nodes/1", "nodes/bad", "periods/bad/1"] {
+            folder.put(&name.into(), "".into()).await.unwrap();
+        }
+        let list =
+            async |prefix: &str| folder.list(Some(&prefix.into())).try_collect::<Vec<_>>().await;
+        assert!(list("log/slots").await.unwrap_err().to_string().contains("log/slots/bad"));
+        assert!(folder.list_with_delimiter(Some(&"periods".into())).await.is_err());
+        assert_eq!(list("nodes").await.unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_listing_is_that_of_the_library_if_nothing_fails() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        for name in ["a/b/c", "a/d e%é", "a/#", "f"] {
+            folder.put(&name.into(), name.into()).await.unwrap();
+        }
+        for number in 0..LISTED_AT_ONCE {
+            fs::write(dir.path().join(format!("a/b/{number}")), "").unwrap();
+        }
+        fs::write(dir.path().join("a/draft#1"), "").unwrap();
+        for (link, target) in [("a/dangling", "none"), ("linked", "a/b")] {
+            std::os::unix::fs::symlink(target, dir.path().join(link)).unwrap();
+        }
+        for prefix in ["", "a", "a/b", "linked", "f", "none"].map(Path::from) {
+            let list = async |store: &dyn ObjectStore| {
+                let all =
+                    store.list(Some(&prefix)).map_ok(|it| (it.location, it.size, it.last_modified));
+                let folders = store.list_with_delimiter(Some(&prefix)).await.unwrap();
+                (all.try_collect::<BTreeSet<_>>().await.unwrap(), folders.common_prefixes)
+            };
+            assert_eq!(list(&folder).await, list(&folder.files).await, "{prefix}");
+        }
     }
 
     /// A store in which the sync of a folder fails while that has a file named `broken`.

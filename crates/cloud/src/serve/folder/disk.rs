@@ -1,6 +1,7 @@
 //! The folder store's calls of the file system. They all block.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -36,7 +37,7 @@ const ONCE_OPEN: [&str; 12] = [
 /// mode is left alone, and each of the store's entries in it is for its owner alone.
 #[derive(Debug)]
 pub(super) struct Root {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     has_had_identity: AtomicBool,
     /// Which folder it was at first. That alone tells a backup, which has no identity, from another.
     inode: Option<(u64, u64)>,
@@ -44,6 +45,8 @@ pub(super) struct Root {
     durable: Mutex<HashSet<PathBuf>>,
     /// How a folder is synced. No real disk fails on demand, so tests put their own here.
     pub(super) sync: fn(&Path) -> io::Result<()>,
+    /// The same for a listing's look at a file.
+    pub(super) stat: fn(&Path) -> io::Result<fs::Metadata>,
 }
 
 impl Root {
@@ -57,6 +60,7 @@ impl Root {
             inode,
             durable,
             sync: |folder| File::open(folder)?.sync_all(),
+            stat: |file| fs::metadata(file),
         }
     }
 
@@ -154,15 +158,12 @@ impl Root {
     pub fn sweep(&self, folder: &Path) -> io::Result<()> {
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
-            let name = entry.file_name();
-            let number = name.to_str().and_then(|name| name.rsplit_once('#'));
-            let is_draft = number.is_some_and(|(_, number)| number.parse::<u64>().is_ok());
             // One that a wrong calendar dated in the future may hold a record that is due to go.
             let age = || {
                 let age = entry.metadata().ok()?.modified().ok()?.elapsed();
                 Some(age.unwrap_or_else(|ahead| ahead.duration()))
             };
-            if is_draft && age().is_some_and(|age| age > ABANDONED_AFTER) {
+            if is_draft(&entry.file_name()) && age().is_some_and(|age| age > ABANDONED_AFTER) {
                 match self.remove_if_abandoned(&entry.path()) {
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     removed => removed?,
@@ -181,6 +182,11 @@ impl Root {
         (self.sync)(draft.parent().unwrap_or(&self.path))?;
         fs::remove_file(draft)
     }
+}
+
+pub(super) fn is_draft(name: &OsStr) -> bool {
+    let number = name.to_str().and_then(|name| name.rsplit_once('#'));
+    number.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
 }
 
 fn inode_of(folder: &Path) -> Option<(u64, u64)> {

@@ -1,0 +1,66 @@
+//! Listing a folder store. It all blocks.
+//!
+//! `LocalFileSystem` leaves out a file whose metadata can't be read, as if it had been deleted. Here
+//! that fails the listing, or a backup would take it for a whole one.
+
+use std::fs::Metadata;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use walkdir::WalkDir;
+
+use super::disk::{Root, is_draft};
+
+/// Nodes do without any one object of these folders, so a bad one mustn't hide the others.
+const DISPENSABLE: [&str; 5] = ["checkpoints", "health", "ids", "nodes", "packs"];
+
+pub(super) enum Entry {
+    Object(ObjectMeta),
+    Folder(Path),
+}
+
+/// What lies under `prefix`, down to `depth`, in no order. What goes meanwhile may be left out.
+pub(super) fn entries(
+    root: &Root,
+    prefix: &Path,
+    depth: usize,
+) -> impl Iterator<Item = io::Result<Entry>> + use<> {
+    let (top, stat) = (root.path.clone(), root.stat);
+    let is_dispensable = prefix.filename().is_some_and(|name| DISPENSABLE.contains(&name));
+    let walk = WalkDir::new(top.join(prefix.as_ref())).min_depth(1).max_depth(depth);
+    walk.follow_links(true).into_iter().filter_map(move |found| {
+        let file = match found {
+            Ok(found) if is_draft(found.file_name()) => return None,
+            Ok(found) => found.into_path(),
+            Err(error) if error.io_error().is_some_and(has_gone) => return None,
+            Err(error) => return Some(Err(error.into())),
+        };
+        match stat(&file) {
+            Ok(metadata) => entry(file.strip_prefix(&top).ok()?, &metadata).transpose(),
+            Err(error) if has_gone(&error) || is_dispensable => None,
+            Err(error) => Some(Err(io::Error::other(format!("can't read {file:?}: {error}")))),
+        }
+    })
+}
+
+/// A network file system has its own word for it.
+fn has_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
+}
+
+fn entry(name: &std::path::Path, metadata: &Metadata) -> io::Result<Option<Entry>> {
+    let location = Path::parse(name.to_string_lossy()).map_err(io::Error::other)?;
+    if !metadata.is_file() {
+        return Ok(metadata.is_dir().then_some(Entry::Folder(location)));
+    }
+    let (modified, size) = (metadata.modified()?, metadata.len());
+    Ok(Some(Entry::Object(ObjectMeta {
+        location,
+        last_modified: modified.into(),
+        size,
+        e_tag: Some(format!("{}-{modified:?}-{size}", metadata.ino())),
+        version: None,
+    })))
+}

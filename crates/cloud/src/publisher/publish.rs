@@ -206,8 +206,22 @@ impl Publication {
         parent: &Latest,
         commits: &[Commit],
     ) -> Result<Option<Latest>> {
-        let mut draft = Draft::new(self, parent, commits[commits.len() - 1].version).await?;
-        draft.apply(commits, history).await?;
+        let Commit { slot, version, ref changes } = commits[commits.len() - 1];
+        let mut draft = Draft::new(self, parent, version).await?;
+        if let Err(error) = draft.apply(commits, history).await {
+            let damage = match (&error, &changes[..]) {
+                (Error::Damaged(_) | Error::Gone(_), [(_, change)]) => {
+                    Box::pin(self.damage_for(parent, change, history)).await?
+                }
+                _ => None,
+            };
+            // Stopping at a rollback would stop the region for good. Its caller is refused.
+            let cause = damage.ok_or(error)?;
+            tracing::error!(region = self.name, version, cause, "a rollback can't be made");
+            draft = Draft::new(self, parent, version).await?;
+            draft.snapshot.slot = slot;
+            draft.snapshot.skipped_rollbacks.push(version);
+        }
         self.commit(parent, draft).await
     }
 

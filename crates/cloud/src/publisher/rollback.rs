@@ -3,9 +3,10 @@
 use cellsync_protocol::Digest;
 
 use super::Publication;
+use super::draft::Draft;
 use super::snapshot::{IdHash, Link, Snapshot};
 use super::storage::decode;
-use crate::region::history::History;
+use crate::region::history::{Change, History};
 use crate::{Error, Result};
 
 impl Publication {
@@ -18,12 +19,59 @@ impl Publication {
         let window = self.shared.tuning.rollback_window;
         let with_slack = window + self.shared.context.clock.unproven();
         match self.rollback_base(&newest, version, history).await {
-            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => Ok(()),
+            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => {
+                self.check_readable(version, history).await
+            }
             Ok(_) | Err(Error::Gone(_)) => Err(Error::Gone(format!(
                 "version {version} is no longer kept: a region can be rolled back by {} days at most",
                 window.as_secs() / 86_400
             ))),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Checks that nothing is damaged that a rollback to `version` reads.
+    pub async fn check_readable(&self, version: u64, history: &dyn History) -> Result<()> {
+        let (newest, rollback) = (self.refresh().await?, Change::Rollback { to: version });
+        match self.damage_for(&newest, &rollback, history).await? {
+            Some(cause) => Err(Error::Gone(format!("version {version} is damaged: {cause}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// What is damaged or missing of an earlier version that is kept, and that `change` goes back to
+    /// from `snapshot`.
+    pub(super) async fn damage_for(
+        &self,
+        snapshot: &Snapshot,
+        change: &Change,
+        history: &dyn History,
+    ) -> Result<Option<String>> {
+        let (to, until) = match *change {
+            Change::Rollback { to } => (to, u64::MAX),
+            Change::LateRollback { to, until } => (to, until),
+            _ => return Ok(None),
+        };
+        if to >= snapshot.manifest.version {
+            return Ok(None);
+        }
+        let draft = Draft::new(self, snapshot, snapshot.manifest.version).await?;
+        let rehearsal = match self.rollback_base(snapshot, to, history).await {
+            Ok((base, _)) => draft.rehearse_rollback(&base, to, until, history).await,
+            Err(Error::Gone(_)) => Ok(()),
+            Err(error) => Err(error),
+        };
+        match rehearsal {
+            Err(Error::Damaged(cause) | Error::Gone(cause)) => Ok(Some(cause)),
+            rehearsal => rehearsal.map(|()| None),
+        }
+    }
+
+    /// Fails if the rollback that made this published `version` has changed nothing.
+    pub async fn check_not_skipped(&self, version: u64) -> Result<()> {
+        match self.covering(version).await?.skipped_rollbacks.contains(&version) {
+            true => Err(Error::Damaged("that version is damaged, so no record has changed".into())),
+            false => Ok(()),
         }
     }
 

@@ -64,6 +64,9 @@ pub struct Snapshot {
     /// The last few in that time, oldest first.
     #[serde(deserialize_with = "appended")]
     pub rollbacks: Vec<Rollback>,
+    /// The versions of the rollbacks in that time that changed nothing, as theirs was damaged.
+    #[serde(deserialize_with = "appended")]
+    pub skipped_rollbacks: Vec<u64>,
 }
 
 /// A rollback, as far as it makes the packs before it a detour.

@@ -1,19 +1,25 @@
-//! Checking that all of a region's newest snapshot can be read, and agrees with itself.
+//! Checking that all of a region's kept snapshots can be read, and that the newest agrees with itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use cellsync_codec::{AnchorId, CellSum, Space};
 use cellsync_protocol::{Pack, content_digest, open};
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 
 use super::Publication;
 use super::import::read_staged;
 use super::metadata::{RegionMetadata, Router};
 use super::publish::Latest;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot};
-use super::storage::{Blobs, Tree, decode, encode};
+use super::storage::{BlobId, Blobs, Extent, Tree, decode, encode};
+use crate::log::Slot;
 use crate::region::history::{Change, History};
 use crate::{Error, Result};
+
+/// So many of an earlier snapshot are in memory at once, while many snapshots are read together.
+const EXTENTS_AT_ONCE: usize = 32;
 
 /// An order-independent summary of a set of records, to compare trees without holding them.
 #[derive(Default, PartialEq)]
@@ -28,21 +34,47 @@ impl Tally {
 impl Publication {
     /// Reads all that is published, and lists what is wrong with it.
     pub async fn verify(&self) -> Result<Vec<String>> {
+        let (blobs, mut earlier_fault) = (&self.blobs.uncached(), None);
         let check = async {
-            self.chain.verify(|_| Vec::new()).await?;
+            earlier_fault = self.verify_chain(blobs).await?;
             self.refresh().await?;
-            let blobs = &self.blobs.uncached();
             self.reading(
                 0,
                 |snapshot| async move { check(&self.shared.space, blobs, &snapshot).await },
             )
             .await
         };
-        let faults = match check.await {
+        let mut faults = match check.await {
             Err(Error::Damaged(fault)) => vec![fault],
             faults => faults?.into_iter().map(String::from).collect(),
         };
+        if faults.is_empty() {
+            faults.extend(earlier_fault.map(|fault| format!("in an earlier version, {fault}")));
+        }
         Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
+    }
+
+    /// Checks the chain, and returns the first fault in what its snapshots have and the newest lacks.
+    async fn verify_chain(&self, blobs: &Blobs) -> Result<Option<String>> {
+        let newest = self.refresh().await?;
+        let runs = newest.every_tree().into_values().flat_map(Tree::runs);
+        let seen =
+            &Mutex::new(BTreeSet::from_iter(runs.map(|run| (run.index.blob, run.index.checksum))));
+        let fault = &OnceLock::new();
+        let check = |slot: Arc<Slot<Snapshot>>| async move {
+            match read_unseen(blobs, &slot.entry, seen).await {
+                Err(Error::Damaged(cause) | Error::Gone(cause)) => {
+                    // It may have been collected meanwhile.
+                    if slot.number >= self.chain.floor().await? {
+                        fault.get_or_init(|| cause);
+                    }
+                    Ok(())
+                }
+                read => read,
+            }
+        };
+        self.chain.verify_with(|_| Vec::new(), check).await?;
+        Ok(fault.get().cloned())
     }
 
     /// Checks that the store has all that it takes to publish the log up to the slot `last`.
@@ -60,6 +92,9 @@ impl Publication {
                 let commits = history.after(slot).await?;
                 slot = commits.last().map_or(last, |commit| commit.slot);
                 for (_, change) in commits.into_iter().flat_map(|commit| commit.changes) {
+                    if let Some(cause) = self.damage_for(&snapshot, &change, history).await? {
+                        return Err(Error::Gone(format!("a rollback can't be made: {cause}")));
+                    }
                     let Change::Import { parts } = change else { continue };
                     let staged = self.parts.load_logged(&snapshot, &parts).await?;
                     read_staged(blobs, &staged.unwrap_or_default())
@@ -73,6 +108,25 @@ impl Publication {
         self.refresh().await?;
         self.reading(0, check).await
     }
+}
+
+/// Reads the extents of `snapshot` that have not been `seen` yet, by blob and checksum.
+async fn read_unseen(
+    blobs: &Blobs,
+    snapshot: &Snapshot,
+    seen: &Mutex<BTreeSet<(BlobId, u64)>>,
+) -> Result<()> {
+    let is_unseen = |extent: &Extent| seen.lock().insert((extent.blob, extent.checksum));
+    let mut extents = Vec::from_iter(snapshot.centroids.filter(is_unseen));
+    for run in Vec::from_iter(snapshot.every_tree().into_values().flat_map(Tree::runs)) {
+        if is_unseen(&run.index) {
+            extents.extend(run.blocks(blobs).await?.iter().map(|it| it.extent).filter(is_unseen));
+        }
+    }
+    for extents in extents.chunks(EXTENTS_AT_ONCE) {
+        blobs.read(extents, false).await?;
+    }
+    Ok(())
 }
 
 async fn check(space: &Space, blobs: &Blobs, snapshot: &Snapshot) -> Result<Vec<&'static str>> {

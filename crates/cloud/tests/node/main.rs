@@ -15,6 +15,7 @@ mod promotions;
 mod regions;
 mod restore;
 mod rig;
+mod rollbacks;
 mod shared_objects;
 mod slow_store;
 mod storage;

@@ -47,7 +47,7 @@ impl Faults {
                 served.log().check_version(&head, to).await?;
             }
             match served.publication.keeps(to, &served.replay).await? {
-                true => Ok(()),
+                true => served.publication.check_readable(to, &served.replay).await,
                 false => Err(Error::Gone(format!("version {to} is no longer kept"))),
             }
         };

@@ -38,7 +38,43 @@ impl Since {
     }
 }
 
+/// How a snapshot differs from the one that a rollback starts from.
+struct Difference {
+    /// The ids whose records go.
+    removed: Vec<u128>,
+    /// The records that come back, in the trees of cells and of originals.
+    keys: Vec<u128>,
+    serials: Vec<u128>,
+    /// Whether what is undone had the whole region encoded anew.
+    was_encoded_anew: bool,
+    /// If so, the records that are the same in both, in the tree of cells.
+    unchanged: Vec<u128>,
+    /// The serial numbers of the records that stay.
+    spared: Vec<u128>,
+}
+
 impl Draft<'_> {
+    /// Reads all that a rollback from `base` needs of it and of the log, and writes nothing.
+    pub async fn rehearse_rollback(
+        &self,
+        base: &Snapshot,
+        to: u64,
+        until: u64,
+        history: &dyn History,
+    ) -> Result<()> {
+        let since = self.read_since(base, to, until, history).await?;
+        let Difference { mut keys, serials, unchanged, .. } = self.compare(base, &since).await?;
+        keys.extend(unchanged);
+        RegionMetadata::load(&self.shared.space, &self.blobs, base).await?;
+        for (tree, mut keys) in [(&base.trees.cells, keys), (&base.trees.originals, serials)] {
+            keys.sort_unstable();
+            for keys in tree.batches(&self.blobs, &keys).await? {
+                tree.get_many(&self.blobs, keys).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn roll_back(&mut self, to: u64, history: &dyn History) -> Result<()> {
         self.roll_back_until(to, u64::MAX, history).await
     }
@@ -129,12 +165,10 @@ impl Draft<'_> {
         }
     }
 
-    /// Gives every id that is not spared the record that it has in `base`, or none. If what is
-    /// undone had the whole region encoded anew, that is undone too.
-    async fn restore(&mut self, base: &Snapshot, since: &Since) -> Result<()> {
+    async fn compare(&self, base: &Snapshot, since: &Since) -> Result<Difference> {
         let (blobs, bytes) = (self.blobs.clone(), self.shared.tuning.blob_bytes);
-        let (mut removed, mut keys, mut serials) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut unchanged, mut spared) = (Vec::new(), Vec::new());
+        let [mut removed, mut keys, mut serials, mut unchanged, mut spared] =
+            [const { Vec::new() }; 5];
         let was_encoded_anew = self.snapshot.codes.extra_bits != base.codes.extra_bits;
         let catalogs = [&self.snapshot.trees.catalog, &base.trees.catalog];
         let mut scan = catalogs[0].scan_beside(catalogs[1], bytes);
@@ -155,6 +189,21 @@ impl Draft<'_> {
                 }
             }
         }
+        Ok(Difference { removed, keys, serials, was_encoded_anew, unchanged, spared })
+    }
+
+    /// Gives every id that is not spared the record that it has in `base`, or none. If what is
+    /// undone had the whole region encoded anew, that is undone too.
+    async fn restore(&mut self, base: &Snapshot, since: &Since) -> Result<()> {
+        let Difference {
+            removed,
+            mut keys,
+            mut serials,
+            was_encoded_anew,
+            mut unchanged,
+            mut spared,
+        } = self.compare(base, since).await?;
+        let blobs = self.blobs.clone();
         let bytes_before = self.snapshot.record_bytes;
         self.delete(&removed, &BTreeMap::new()).await?;
         let bytes_kept = self.snapshot.record_bytes;

@@ -1,0 +1,88 @@
+//! Rollbacks to a version that is kept, and damaged.
+
+use cellsync_cloud::{ImportPart, Tuning};
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+const ROLL_BACK: &str = "POST /v1/regions/north/rollback";
+
+/// A store whose first version is in a blob that its newest does without, and that blob's name.
+async fn with_superseded_blob() -> (Cluster, u64, String) {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, mut first) = (cluster.start_idle().await, None);
+    for round in 0..4 {
+        let mut part = ImportPart::new();
+        for id in 0..50 {
+            part.push(&id.to_string(), &round.to_string(), &vector(&format!("{round} {id}")));
+        }
+        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        let import = json!({"parts": [part], "overwrite": true});
+        let version = node.ok("POST /v1/regions/north/import", import).await["version"].take();
+        let blobs = cluster.stored("published/north/blobs").await;
+        let blob = blobs.into_keys().find(|name| name.ends_with("-part")).unwrap();
+        first.get_or_insert((version.as_u64().unwrap(), blob));
+    }
+    cluster.kill(&node);
+    let (version, blob) = first.unwrap();
+    (cluster, version, blob)
+}
+
+async fn damage(cluster: &Cluster, blob: &str, removes: bool) {
+    let mut bytes = cluster.stored("published").await[blob].to_vec();
+    bytes[100] ^= 1;
+    match removes {
+        true => cluster.objects.delete(&blob.into()).await.unwrap(),
+        false => drop(cluster.objects.put(&blob.into(), bytes.into()).await.unwrap()),
+    }
+}
+
+async fn check_takes_writes(node: &Member) {
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
+    assert_eq!(node.region("north").await.1, 49);
+    assert_eq!(node.get("/v1/regions/north/records/6").await["payload"], 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_a_damaged_version_is_refused_and_verify_names_the_damage() {
+    for removes in [false, true] {
+        let (cluster, good, blob) = with_superseded_blob().await;
+        damage(&cluster, &blob, removes).await;
+        let node = cluster.start_idle().await;
+        let faults = node.get("/v1/verify").await["faults"].to_string();
+        assert!(faults.contains("an earlier version") && faults.contains(&blob), "{faults}");
+
+        let before = node.region("north").await;
+        let (status, answer) = node.ask(ROLL_BACK, json!({"version": good})).await;
+        assert!(status == 410 && answer.to_string().contains(&blob), "{status}: {answer}");
+        assert_eq!(node.region("north").await, before);
+        check_takes_writes(&node).await;
+    }
+}
+
+/// The store is then as an earlier release left it, which checked nothing before it logged one.
+#[tokio::test(start_paused = true)]
+async fn a_logged_rollback_to_a_damaged_version_stops_no_region_and_is_never_confirmed() {
+    for removes in [false, true] {
+        let (cluster, good, blob) = with_superseded_blob().await;
+        let send = async |node: &Member| {
+            let request = node.request(ROLL_BACK).header("idempotency-key", "the rollback");
+            let body = json!({"version": good}).to_string();
+            node.send(request.body(body.into()).unwrap()).await.status()
+        };
+        let node = cluster.start_idle().await;
+        *node.link.refused.lock() = Some("published/north/editions");
+        assert!(send(&node).await.is_server_error());
+        cluster.kill(&node);
+        damage(&cluster, &blob, removes).await;
+
+        let copy = cluster.backup().start_idle().await;
+        let (status, answer) = copy.ask("POST /v1/restore", json!({"accept_loss": true})).await;
+        assert!(status == 409 && answer.to_string().contains("not whole"), "{status}: {answer}");
+        let node = cluster.start_idle().await;
+        check_takes_writes(&node).await;
+        assert_eq!(send(&node).await, 500);
+    }
+}

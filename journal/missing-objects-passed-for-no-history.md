@@ -15,7 +15,11 @@ A missing last slot that the audit had not reached, and that nothing was publish
 
 **Tests.** The last four in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
 
-**Cost.** A region whose first write failed for good is reported too, until any write or a new epoch reaches it. Logging before naming would avoid that, but not in stores of earlier releases.
+**Cost.** A region whose first write failed for good was reported too.
 
 A third tester showed that a sound backup could catch a region between its name and its first slot, and was then refused. `backup` now waits up to 10 s for that slot:
-`a_backup_waits_for_the_first_write_of_a_region_that_has_only_its_name`. A snapshot of that moment, or a backup during a cloud's first import, still needs `--accept-loss`.
+`a_backup_waits_for_the_first_write_of_a_region_that_has_only_its_name`. That left a snapshot of that moment, and a backup during a cloud's first import.
+
+So a region's log now gets a first slot, with no op, before the region gets its name. `a_snapshot_of_any_moment_in_a_regions_first_write_is_sound_and_is_restored` failed before. It costs a region's first write one more commit.
+
+A region that an earlier release named, and never wrote to, is still reported until any write reaches it. No rule can spare it: that store has the very bytes of a backup by that release which has missed the region's log.

@@ -44,4 +44,4 @@ That was weighed on paper, and `a_job_that_goes_back_and_reads_ahead_shares_no_r
 another reader's page could turn a refusal into a share. So the node now only skips a replacement that nobody has read, takes any other, and keeps no note of going back. A promotion searches twice only for an unread capture.
 What is left is `a_job_without_a_cursor_shares_no_replacement_that_has_been_read`, which is expected to fail. No rule can close it, since a job that chose the replacement sends the same requests.
 
-A tester of that change found that a listing of `read/` on a folder can miss both the note that another reader removes and the one that it adds. A correction that has been read is then skipped. No fix has been tried yet, and it has no test.
+A tester of that change found that a listing of `read/` on a folder can miss both the note that another reader removes and the one that it adds. A correction that has been read is then skipped. See [listing-missed-both-names.md](listing-missed-both-names.md).

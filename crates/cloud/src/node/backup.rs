@@ -25,7 +25,7 @@ use crate::{Error, Result};
 /// It is in a copy from its start to its end, and names the collection that is being copied.
 const UNFINISHED: &str = "unfinished-backup";
 const REQUESTS: &str = "requests";
-/// How long a copy waits for the first writes of regions that have only just been named.
+/// How long a copy waits for the first writes of regions that an earlier release has just named.
 const FIRST_WRITES: Duration = Duration::from_secs(10);
 const PARALLEL_COPIES: usize = 8;
 /// How often a copy starts again because what it was copying got collected.
@@ -160,7 +160,7 @@ impl Copier<'_> {
             {
                 tokio::time::sleep(FIRST_PAUSE).await;
             }
-            self.object(Path::from(format!("{log}/acknowledged"))).await?;
+            self.object(&Path::from(format!("{log}/acknowledged"))).await?;
             self.folder(&format!("{log}/read")).await?;
             let logs = [format!("{published}/editions"), log.clone()];
             let folders = [
@@ -180,7 +180,7 @@ impl Copier<'_> {
         }
         for _ in 0..ATTEMPTS {
             let floors = self.floors(logs).await?;
-            let mut whole = self.objects(floors.clone()).await?;
+            let mut whole = self.objects(floors.clone()).await?.is_empty();
             for log in logs {
                 whole &= self.log(log).await?;
             }
@@ -218,13 +218,19 @@ impl Copier<'_> {
         let floor = Floor::new(self.from.clone(), &log.into());
         let floor = with_retries(|| floor.read()).await?;
         let folder = Path::from(folder);
-        let has_checkpoints = self.folder(&format!("{log}/checkpoints")).await?;
+        let checkpoints = format!("{log}/checkpoints");
+        let mut has_checkpoints = self.folder(&checkpoints).await?;
+        // A listing may miss both the checkpoints that are replaced while it runs, and the new ones.
+        if floor > 1 {
+            let newest = names(self.to, &checkpoints).await?.pop_last();
+            has_checkpoints &= newest >= Some(numbered(&checkpoints.into(), floor));
+        }
         // A listing may miss a slot that was created while it ran, and yet show the next.
         let last = with_retries(|| self.from.list_numbers(&folder)).await?.pop().unwrap_or(0);
         let slots = (floor..=last).map(|number| numbered(&folder, number));
-        let has_slots = self.objects(slots.filter(|slot| !copied.contains(slot)).collect()).await?;
+        let missing = self.objects(slots.filter(|slot| !copied.contains(slot)).collect()).await?;
         self.folder(&format!("{log}/stripes")).await?;
-        Ok(has_slots && has_checkpoints)
+        Ok(missing.is_empty() && has_checkpoints)
     }
 
     async fn floors(&self, logs: &[String]) -> Result<Vec<Path>> {
@@ -243,18 +249,29 @@ impl Copier<'_> {
         if folder.ends_with("/checkpoints") || folder.ends_with("/marks") {
             copied.clear();
         }
-        self.objects(all.difference(&copied).cloned().collect()).await
+        let (mut missing, mut is_whole) = (Vec::from_iter(all.difference(&copied).cloned()), true);
+        for _ in 0..ATTEMPTS {
+            missing = self.objects(missing).await?;
+            if missing.is_empty() {
+                return Ok(is_whole);
+            }
+            // A store that is away for a moment may say that objects are missing which it has.
+            let listed = names(self.from, folder).await?;
+            is_whole &= missing.extract_if(.., |path| !listed.contains(path)).count() == 0;
+        }
+        Ok(false)
     }
 
-    async fn objects(&self, paths: Vec<Path>) -> Result<bool> {
-        let copies = stream::iter(paths).map(|path| self.object(path));
-        let copies = copies.buffer_unordered(PARALLEL_COPIES);
-        copies.try_fold(true, |all, found| async move { Ok(all && found) }).await
+    /// Copies `paths`, and returns those that are missing.
+    async fn objects(&self, paths: Vec<Path>) -> Result<Vec<Path>> {
+        let copy = |path: Path| async move { Ok((!self.object(&path).await?).then_some(path)) };
+        let copies = stream::iter(paths).map(copy).buffer_unordered(PARALLEL_COPIES);
+        copies.try_filter_map(|missing| async move { Ok(missing) }).try_collect().await
     }
 
-    async fn object(&self, path: Path) -> Result<bool> {
-        let Some(bytes) = with_retries(|| self.from.get(&path)).await? else { return Ok(false) };
-        with_retries(|| self.to.put(&path, bytes.clone())).await?;
+    async fn object(&self, path: &Path) -> Result<bool> {
+        let Some(bytes) = with_retries(|| self.from.get(path)).await? else { return Ok(false) };
+        with_retries(|| self.to.put(path, bytes.clone())).await?;
         (self.progress)(bytes.len() as u64);
         Ok(true)
     }
@@ -293,7 +310,7 @@ mod tests {
         Context::new("node", host, Arc::new(InMemory::new()), Tuning::tiny())
     }
 
-    /// A store whose one region has `count` slots.
+    /// A store whose one region has `count` writes.
     async fn written(seed: u64, count: u64) -> Cloud {
         let cloud = Cloud::alone(empty(seed), "/cache".into());
         cloud.prepare(&Control::default(), "north", None).await.unwrap();
@@ -328,7 +345,7 @@ mod tests {
         back_up(&cloud.context, &to, &count).await.unwrap();
         check_not_unfinished(&to.store).await.unwrap();
         let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
-        assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
+        assert_eq!((verified.slots, verified.faults), (402, Vec::<String>::new()));
         assert!(copied.load(Relaxed) < 420);
     }
 
@@ -399,12 +416,14 @@ mod tests {
         assert!(check_not_unfinished(&to.store).await.is_err());
         back_up(&cloud.context, &to, &|_| ()).await.unwrap();
         let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
-        assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
+        assert_eq!((verified.slots, verified.faults), (402, Vec::<String>::new()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_backup_waits_for_the_first_write_of_a_region_that_has_only_its_name() {
-        let (cloud, to) = (written(1, 0).await, empty(2));
+        let (cloud, to) = (Cloud::alone(empty(1), "/cache".into()), empty(2));
+        let name = |_: &Control| Ok(vec![crate::control::Edit::Region("north".into())]);
+        cloud.edit(None, name).await.unwrap();
         let write = async {
             tokio::time::sleep(Duration::from_secs(2)).await;
             cloud.region("north").write(Write::Pad).await

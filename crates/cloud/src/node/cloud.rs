@@ -134,6 +134,8 @@ impl Cloud {
         }
         if !control.regions.contains(region) {
             self.start_above_lost_versions(control, region).await?;
+            // Before its name, as a name with no log is how a copy that has lost one looks.
+            self.region(region).begin_log().await?;
         }
         let control = self.edit(None, edits).await?;
         // Now, so that a new region's version doesn't move by itself a moment later.

@@ -105,7 +105,8 @@ pub(super) fn short_log(name: &str, end: u64, reached: u64) -> Option<Error> {
 /// The fault of a region that the control log names, and whose own log is empty.
 pub(super) fn lacks_log(region: &str) -> Error {
     Error::Damaged(format!(
-        "the log of {region} is missing, unless no write to it has ever succeeded"
+        "the log of {region} is missing, unless an earlier release made that region and no write \
+         to it has ever succeeded"
     ))
 }
 

@@ -4,7 +4,7 @@
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
 //! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
 //! regions/REGION/acknowledged                         how far the back office has the feed
-//! regions/REGION/read/N                               how far the feed has been handed out
+//! regions/REGION/read/{N,latest}                      how far the feed has been handed out
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! ```
 
@@ -41,7 +41,7 @@ use tokio::time::Instant;
 
 use crate::Result;
 use crate::context::Context;
-use crate::log::{Coalesced, Log, Tip};
+use crate::log::{ATTEMPTS, Coalesced, Log, Tip};
 pub(crate) use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub(crate) use batch::{Batch, fault};
 pub(crate) use carried_commit::CarriedCommit;
@@ -97,6 +97,18 @@ impl Region {
     /// The same for a device, which on a busy node waits to share the read with others.
     pub async fn head_in_turn(&self) -> Result<Head> {
         self.polls.run_after(self.context.poll_rate.turn(), || self.head()).await
+    }
+
+    /// Gives the log a first slot that changes nothing, unless it has one.
+    pub async fn begin_log(&self) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let head = self.head().await?;
+            let (entry, body, _) = self.plan(&head, &[]);
+            if head.slot > 0 || self.log.append(&head, entry, body).await?.is_some() {
+                return Ok(());
+            }
+        }
+        Err(self.log.contended())
     }
 
     /// Reads the whole log and its archives from the store, and counts its slots.

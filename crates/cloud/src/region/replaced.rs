@@ -15,8 +15,11 @@ use super::id_index::spans;
 use super::live_captures::{Found, Wanted, adds_in};
 use super::replay::WINDOW;
 use super::{Head, Region, Replay};
-use crate::Result;
 use crate::store::{Format, leading_number, numbered};
+use crate::{Error, Result};
+
+/// The one note of reads that is overwritten, and never removed.
+const LATEST: &str = "latest";
 
 /// An add in the feed.
 struct Fed {
@@ -29,13 +32,16 @@ struct Fed {
 
 /// What the feed has handed out.
 pub(crate) struct Reads {
-    /// Counts of captures, rising. There are none if it has never had a reader.
+    /// The counts of captures that have a note of their own, rising.
     counts: Vec<u64>,
+    /// The count that was noted last, which may be a slow node's.
+    latest: Option<u64>,
 }
 
 impl Reads {
+    /// There is none if the feed has never had a reader.
     pub fn count(&self) -> Option<u64> {
-        self.counts.last().copied()
+        self.counts.last().copied().max(self.latest)
     }
 }
 
@@ -64,18 +70,22 @@ impl Region {
         }
         let (store, folder) = (&self.context.store, self.reads_folder());
         // A name for each, so that a slow node can't take a later note back.
-        store.put_value(&numbered(&folder, count), &()).await?;
-        // The first stays, so that no listing finds none.
-        store
-            .delete_all(reads.counts.iter().skip(1).map(|&old| numbered(&folder, old)).collect())
-            .await
+        let (own, latest) = (numbered(&folder, count), folder.clone().join(LATEST));
+        tokio::try_join!(biased; store.put_value(&own, &()), store.put_value(&latest, &count))?;
+        store.delete_all(reads.counts.iter().map(|&old| numbered(&folder, old)).collect()).await
     }
 
+    /// A listing may miss both the note that a reader removes and the one that it adds. That reader
+    /// has written the latest count before the removal, so it is read after the listing.
     pub async fn reads(&self) -> Result<Reads> {
-        let notes = self.context.store.list(&self.reads_folder()).await?;
-        Ok(Reads {
-            counts: notes.iter().filter_map(|note| leading_number(&note.location)).collect(),
-        })
+        let (store, folder) = (&self.context.store, self.reads_folder());
+        let notes = store.list(&folder).await?;
+        let counts = notes.iter().filter_map(|note| leading_number(&note.location)).collect();
+        let latest = match store.get_value(&folder.join(LATEST)).await {
+            Err(Error::Damaged(_)) => None,
+            latest => latest?,
+        };
+        Ok(Reads { counts, latest })
     }
 
     fn reads_folder(&self) -> Path {

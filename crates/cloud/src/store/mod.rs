@@ -425,7 +425,12 @@ fn turns() -> Arc<[Semaphore; 2]> {
 
 fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match outcome {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        // A bucket that is away says nothing of its objects. The S3 client gives the code only as text.
+        Err(object_store::Error::NotFound { source, .. })
+            if !source.to_string().contains("<Code>NoSuchBucket<") =>
+        {
+            Ok(None)
+        }
         outcome => outcome.map(Some),
     }
 }

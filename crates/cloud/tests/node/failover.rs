@@ -216,6 +216,7 @@ async fn a_paused_writer_confirms_nothing_in_a_slot_that_was_collected() {
     let other = cluster.start().await;
     wait(5).await;
     stale.upsert("north", &["first"]).await;
+    let next_slot = format!("{SLOTS}/{:016}", cluster.stored(SLOTS).await.len() + 1);
     *paused.link.mishap.lock() = Some((SLOTS, Mishap::Frozen(Instant::now() + seconds(600))));
     let write = paused.ask("POST /v1/regions/north/changes", upserts(&["late"]));
     let (write, ()) = tokio::join!(write, async {
@@ -223,8 +224,7 @@ async fn a_paused_writer_confirms_nothing_in_a_slot_that_was_collected() {
         other.upsert("north", &["second"]).await;
         other.upsert("north", &["third"]).await;
     });
-    let second_slot = format!("{SLOTS}/{:016}", 2);
-    assert!(cluster.stored(SLOTS).await.contains_key(&second_slot), "the slot was created again");
+    assert!(cluster.stored(SLOTS).await.contains_key(&next_slot), "the slot was created again");
     assert_eq!(write.0, 503);
 
     // Nor does a node that stopped at the slot before it take that one for the next.

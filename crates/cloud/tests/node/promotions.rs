@@ -238,6 +238,41 @@ async fn a_job_without_a_cursor_promotes_a_correction_once_it_is_at_its_page() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_correction_that_has_been_read_is_promoted_while_another_reader_moves_on() {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, mut replace) = with_capture(&cluster).await;
+    let first = read(&node, "", 1).await;
+    replace(&node).await;
+    let mut after = read(&node, &first, 1).await;
+    let (other, tablet) = (cluster.start_idle().await, Tablet::enroll(&node, "u", "north").await);
+    for seq in 1..=20 {
+        tablet.capture(&node, seq).await;
+    }
+    *node.link.slow_listing.lock() = Some(("/read", Duration::from_millis(50)));
+    let move_on = async {
+        for _ in 0..20 {
+            sleep(Duration::from_millis(20)).await;
+            after = read(&other, &after, 1).await;
+        }
+    };
+    assert_eq!(tokio::join!(fate(&node, 1), move_on).0, "taken");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_takes_back_no_later_read() {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, mut replace) = with_capture(&cluster).await;
+    replace(&node).await;
+    let slow = cluster.start_idle().await;
+    *slow.link.write_delay.lock() = Duration::from_millis(200);
+    tokio::join!(read(&slow, "", 1), async {
+        sleep(Duration::from_millis(50)).await;
+        read(&node, "", 2).await
+    });
+    assert_eq!(fate(&node, 1).await, "taken");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_acknowledged_correction_is_promoted_without_a_cursor() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     replace(&node).await;

@@ -133,7 +133,7 @@ async fn a_node_notices_that_the_store_was_put_back_under_it() {
     for id in ["a", "b", "c"] {
         node.upsert("north", &[id]).await;
     }
-    for name in cluster.stored("regions/north/slots").await.into_keys().skip(1) {
+    for name in cluster.stored("regions/north/slots").await.into_keys().rev().take(2) {
         cluster.objects.delete(&name.into()).await.unwrap();
     }
     assert_eq!(node.upsert("north", &["d"]).await, 2);

@@ -102,3 +102,75 @@ async fn a_backup_that_is_killed_after_any_write_is_no_store_until_it_is_finishe
         check(&copy, 9).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_a_checkpoint_though_each_that_it_listed_was_replaced_meanwhile() {
+    let cluster = Cluster::new(Tuning { checkpoint_slots: 4, ..Tuning::tiny() });
+    let (node, copy) = (cluster.start().await, Cluster::new(Tuning::tiny()));
+    node.upsert("north", &["a"]).await;
+    wait(600).await;
+    assert!(!cluster.stored("regions/north/floors").await.is_empty());
+    cluster.kill(&node);
+    let (node, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    *node.link.slow_listing.lock() = Some(("regions/north/checkpoints", seconds(1)));
+    let write = async {
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(40)).await;
+            other.upsert("north", &["b"]).await;
+        }
+    };
+    tokio::join!(node.node.back_up(slow_link(&copy, 0)), write).0.unwrap();
+    assert_eq!(copy.start_idle().await.get("/v1/verify").await["faults"], json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_any_moment_in_a_regions_first_write_is_sound_and_is_restored() {
+    for is_import in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let node = cluster.start_idle().await;
+        Tablet::enroll(&node, "t", "north").await;
+        let mut part = ImportPart::new();
+        part.push("a", "", &vector("a"));
+        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        *node.link.write_delay.lock() = Duration::from_millis(100);
+        let write = match is_import {
+            true => node.ok("POST /v1/regions/north/import", json!({"parts": [part]})),
+            false => node.ok(CHANGE, upserts(&["a"])),
+        };
+        let (mut write, mut snapshots) = (std::pin::pin!(write), Vec::new());
+        while tokio::time::timeout(Duration::from_millis(70), &mut write).await.is_err() {
+            snapshots.push(cluster.backup());
+        }
+        for snapshot in snapshots {
+            let copy = snapshot.backup().start_idle().await;
+            assert_eq!(copy.get("/v1/verify").await["faults"], json!([]));
+            restore(&copy, &cluster, false).await.unwrap();
+            // The same moment, as the one at which a store was lost.
+            restore(&snapshot.backup().start_idle().await, &snapshot, false).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_takes_no_object_for_collected_while_its_store_is_away() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for seq in 1..=8 {
+        write(&node, &tablet, seq).await;
+    }
+    let cursor = node.get("/v1/regions/north/captures").await["next"].take();
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+    let no_bucket = "<Error><Code>NoSuchBucket</Code></Error>";
+    for (folder, body) in [("blobs", "a proxy's page"), ("marks", ""), ("acknowledged", no_bucket)]
+    {
+        let copy = Cluster::new(Tuning::tiny());
+        *node.link.false_404s.lock() = Some((2, folder, body));
+        node.node.back_up(slow_link(&copy, 0)).await.unwrap();
+        let names = async |store: &Cluster| {
+            Vec::from_iter(store.stored("").await.into_keys().filter(|name| name.contains(folder)))
+        };
+        assert_eq!(names(&copy).await, names(&cluster).await);
+    }
+}

@@ -7,12 +7,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use cellsync_host::Clock;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -81,9 +82,14 @@ pub struct Link {
     pub cut: watch::Sender<bool>,
     pub write_delay: Mutex<Duration>,
     pub read_delay: Mutex<Duration>,
+    /// A listing whose folder has this text takes this long, and leaves out what has gone meanwhile,
+    /// as that of a file system does.
+    pub slow_listing: Mutex<Option<(&'static str, Duration)>>,
     pub tail: Mutex<Option<Tail>>,
     /// Every read fails with this text.
     pub complaint: Mutex<Option<&'static str>>,
+    /// So many reads of names with the first text get a 404 with the second, whatever is stored.
+    pub false_404s: Mutex<Option<(usize, &'static str, &'static str)>>,
     /// Every write whose name has this text is refused.
     pub refused: Mutex<Option<&'static str>>,
     /// A longer write is never answered.
@@ -175,6 +181,12 @@ impl ObjectStore for Link {
         if let Some(text) = *self.complaint.lock() {
             return Err(Error::Generic { store: "test", source: text.into() });
         }
+        if let Some((left @ 1.., text, body)) = &mut *self.false_404s.lock()
+            && path.as_ref().contains(*text)
+        {
+            *left -= 1;
+            return Err(Error::NotFound { path: path.to_string(), source: (*body).into() });
+        }
         let mut found = self.objects.get_opts(path, options).await?;
         let own = self.versioned.filter(|text| path.as_ref().contains(text));
         found.meta.version = own.or(self.version).map(String::from);
@@ -191,7 +203,18 @@ impl ObjectStore for Link {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let dates = self.dates.clone();
-        self.objects.list(prefix).map_ok(move |object| dated(&dates, object)).boxed()
+        let listing = self.objects.list(prefix).map_ok(move |object| dated(&dates, object));
+        let is_slow = |(text, _): &(&str, _)| prefix.is_some_and(|at| at.as_ref().contains(text));
+        let Some((_, delay)) = self.slow_listing.lock().filter(is_slow) else {
+            return listing.boxed();
+        };
+        let objects = self.objects.clone();
+        let if_left = move |object: ObjectMeta| {
+            let objects = objects.clone();
+            async move { Ok(objects.head(&object.location).await.ok().map(|_| object)) }
+        };
+        let late = tokio::time::sleep(delay).map(|()| listing.try_filter_map(if_left));
+        late.flatten_stream().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

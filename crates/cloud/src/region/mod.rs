@@ -103,7 +103,7 @@ impl Region {
     pub async fn begin_log(&self) -> Result<()> {
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
-            let (entry, body, _) = self.plan(&head, &[]);
+            let (entry, body, _) = self.plan(&head, &[]).await;
             if head.slot > 0 || self.log.append(&head, entry, body).await?.is_some() {
                 return Ok(());
             }

@@ -39,8 +39,6 @@ pub struct SavedState {
 pub struct FirstRegion {
     /// Empty if that is not known.
     pub name: String,
-    /// Its writes up to this one were made while it was the first for the cloud too.
-    pub confirmed: u64,
     /// The regions that were the first before it. The cloud takes the device's writes there too.
     pub earlier: BTreeSet<String>,
 }

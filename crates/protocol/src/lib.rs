@@ -5,6 +5,7 @@
 //! its next [`Step`]: usually a [`Pack`] of per-cell changes, and the [`Receipts`] that say which
 //! of its own writes that version covers. Every message travels in a checksummed [envelope](seal).
 
+mod briefing;
 mod collection;
 mod deferred;
 mod envelope;
@@ -21,6 +22,7 @@ pub mod routes;
 mod token;
 mod upload;
 
+pub use briefing::Briefing;
 pub use collection::{
     Collection, Dtype, MAX_NAME_BYTES, RecordError, capture_id, check_id, check_name,
     check_payload, split_capture_id,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{appended, message};
-use crate::{Collection, Kind, Message, PackedVectors, WireError};
+use crate::{Briefing, Collection, Kind, Message, PackedVectors, WireError};
 
 /// The longest body of an upload.
 pub const MAX_UPLOAD_BYTES: usize = 4 << 20;
@@ -200,5 +200,15 @@ pub struct UploadReply {
     /// The device's generation, if the upload named one and the cloud keeps them.
     #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
     pub generation: Option<u64>,
+    /// Only after a generation.
+    #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
+    pub briefing: Option<Briefing>,
 }
 message!(UploadReply);
+
+impl UploadReply {
+    /// The device's regions, if the upload was turned away because it has been moved.
+    pub fn moved_to(&self) -> Option<&[String]> {
+        self.briefing.as_ref()?.moved_to.as_deref()
+    }
+}

@@ -57,6 +57,7 @@ impl BatchPlan {
             after,
             end: None,
             inquired: Vec::new(),
+            has_deletes: false,
         }
     }
 
@@ -98,6 +99,8 @@ pub struct Batch {
     /// The number and name of its last write, if it has any.
     pub(crate) end: Option<(u64, Position)>,
     inquired: Vec<Position>,
+    /// Whether any of its writes is a delete.
+    pub has_deletes: bool,
 }
 
 impl Batch {
@@ -109,6 +112,11 @@ impl Batch {
     /// The adds that it asks about, if it is an [`Inquiry`].
     pub fn inquired(&self) -> &[Position] {
         &self.inquired
+    }
+
+    /// Whether it has any of the writes whose turn it is.
+    pub fn has_writes(&self) -> bool {
+        self.end.is_some()
     }
 
     /// The generation that it names.

@@ -132,11 +132,15 @@ impl Answer {
             return if order.nonce == nonce { Ok(Answer::Wipe) } else { Err(STALE) };
         }
         let reply: PollReply = open(bytes)?;
-        let names: BTreeSet<_> =
-            reply.assigned.iter().filter(|name| check_name(name).is_ok()).collect();
-        let is_assigned = !names.is_empty() && names.len() == reply.assigned.len();
-        if reply.nonce == nonce && is_assigned { Ok(Answer::Reply(reply)) } else { Err(STALE) }
+        let is_sound = reply.nonce == nonce && is_assignment(&reply.assigned);
+        if is_sound { Ok(Answer::Reply(reply)) } else { Err(STALE) }
     }
+}
+
+/// Whether these can be a device's regions.
+pub fn is_assignment(names: &[String]) -> bool {
+    let valid = BTreeSet::from_iter(names.iter().filter(|name| check_name(name).is_ok()));
+    !valid.is_empty() && valid.len() == names.len()
 }
 
 #[cfg(test)]

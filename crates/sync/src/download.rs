@@ -245,8 +245,6 @@ impl<T: Tablet> Syncer<T> {
         }
         if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
-        } else {
-            self.tablet.confirm_assignment(region.name(), cursor.confirmed.0);
         }
         let is_in_step = match decision {
             Decision::Step(step) => {
@@ -270,6 +268,21 @@ impl<T: Tablet> Syncer<T> {
             self.tablet.note(Contact::InStep(region.name()));
         }
         Ok(Outcome { head: Some(head), in_step: is_in_step.then_some(settings), must_wait: false })
+    }
+
+    /// Takes an upload's word that `region` is no longer the device's first.
+    pub(crate) async fn move_from(
+        &self,
+        region: &Arc<T::Region>,
+        names: Vec<String>,
+    ) -> Attempt<()> {
+        let is_first = || Arc::ptr_eq(&self.tablet.regions().all[0], region);
+        if !is_first() {
+            return Ok(());
+        }
+        let lane = Some(self.downloads.clone().lock_owned().await);
+        let mut turn = Turn { lane, budget: Budget::default(), is_awaited: false };
+        if is_first() { self.reassign(&mut turn, region, names).await } else { Ok(()) }
     }
 
     async fn reassign(

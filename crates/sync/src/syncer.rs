@@ -102,6 +102,8 @@ pub struct Syncer<T: Tablet> {
     /// When a poll was last answered, or one that wasn't held last failed.
     pub(crate) polled_at: Mutex<Option<Instant>>,
     pub(crate) hold_length: Mutex<HoldLength>,
+    /// Whether deletes have failed to follow the device, as on a full disk. They are then sent without.
+    pub(crate) is_move_stuck: Mutex<bool>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
     /// What is going wrong now, by activity and region.
@@ -154,6 +156,7 @@ impl<T: Tablet> Syncer<T> {
             goals: Mutex::default(),
             polled_at: Mutex::default(),
             hold_length: Mutex::default(),
+            is_move_stuck: Mutex::default(),
             changed: Notify::new(),
             errors: Mutex::default(),
         };

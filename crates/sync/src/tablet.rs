@@ -28,8 +28,15 @@ pub trait Tablet: Send + Sync + 'static {
     /// Takes the cloud's word on which regions are the device's. It keeps the others as former ones.
     fn assign(&self, names: &[String]) -> Result<(), LocalError>;
 
-    /// Notes that its regions were still right after the cloud had `region`'s writes up to `confirmed`.
-    fn confirm_assignment(&self, _region: &str, _confirmed: u64) {}
+    /// Whether the unsent deletes of `region` are yet to follow the device, should it have been moved. Quick.
+    fn hands_on_deletes(&self, _region: &str) -> bool {
+        false
+    }
+
+    /// Has them follow, if it has been moved and the marks have shown which they are.
+    fn hand_on_deletes(&self) -> Result<(), LocalError> {
+        Ok(())
+    }
 
     /// Lets go of former regions' records, if the assigned ones are complete.
     fn leave_former_regions(&self) -> Result<(), LocalError> {

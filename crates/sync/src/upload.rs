@@ -5,12 +5,13 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{Position, UploadReply, WireError, open, routes};
+use cellsync_protocol::{Briefing, Position, UploadReply, WireError, open, routes};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tokio::time::{Instant, sleep_until};
 
 use crate::budget::{Budget, MESSAGE_BYTES};
+use crate::decide::is_assignment;
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
 use crate::pace::{Pace, Sample};
@@ -223,7 +224,11 @@ impl<T: Tablet> Syncer<T> {
         reply: UploadReply,
     ) -> Attempt<()> {
         let (name, confirmed_before) = (region.name(), batch.confirmed());
-        let should_confirm = batch.end.is_some() && reply.refused.is_none();
+        let moved_to = reply.moved_to().filter(|names| is_assignment(names)).map(<[_]>::to_vec);
+        let should_confirm = batch.has_writes() && reply.refused.is_none() && moved_to.is_none();
+        if should_confirm && batch.has_deletes {
+            *self.is_move_stuck.lock() = false;
+        }
         let is_known =
             self.offload(region, move |_, region| region.apply_ack(&batch, reply)).await?;
         let confirmed = region.backlog().confirmed;
@@ -239,7 +244,32 @@ impl<T: Tablet> Syncer<T> {
         if should_confirm && confirmed == confirmed_before {
             return Err(WireError::Malformed("it confirms none of the writes sent").into());
         }
+        if is_known {
+            self.hand_on_deletes(region, moved_to).await;
+        }
         Ok(())
+    }
+
+    /// Has a region's unsent deletes follow a device that has been moved, before they are sent. Polls
+    /// and upkeep report any failure.
+    async fn hand_on_deletes(&self, region: &Arc<T::Region>, moved_to: Option<Vec<String>>) {
+        let was_turned_away = moved_to.is_some();
+        if let Some(names) = moved_to {
+            _ = self.move_from(region, names).await;
+        }
+        let is_owed = || self.tablet.hands_on_deletes(region.name());
+        if is_owed() && !Arc::ptr_eq(&self.tablet.regions().all[0], region) {
+            _ = self.offload(region, |tablet, _| tablet.hand_on_deletes()).await;
+        }
+        *self.is_move_stuck.lock() |= was_turned_away && is_owed();
+    }
+
+    /// What the cloud should check before it logs a batch.
+    fn conditions(&self, region: &T::Region, batch: &Batch) -> Vec<(&'static str, String)> {
+        let if_first = batch.has_deletes
+            && self.tablet.hands_on_deletes(region.name())
+            && !*self.is_move_stuck.lock();
+        Vec::from_iter(if_first.then(|| (Briefing::IF_FIRST_HEADER, "1".into())))
     }
 
     /// Makes a request, which sets off when its reply is first awaited.
@@ -272,7 +302,10 @@ impl<T: Tablet> Syncer<T> {
         let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
         let purpose =
             Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
-        let request = Request::post(purpose, routes::upload(region.name()), body, budget);
+        let request = Request {
+            headers: self.conditions(region, &batch),
+            ..Request::post(purpose, routes::upload(region.name()), body, budget)
+        };
         let read = move |bytes: &[u8]| {
             let is_fresh =
                 |reply: &UploadReply| reply.nonce == plan.nonce && reply.marks.len() == streams;
@@ -307,7 +340,13 @@ fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
     loop {
         let batch = region.next_batch(plan)?;
         let marks = vec![0; batch.streams().len()];
-        let reply = UploadReply { nonce: plan.nonce, marks, refused: None, generation: None };
+        let reply = UploadReply {
+            nonce: plan.nonce,
+            marks,
+            refused: None,
+            generation: None,
+            briefing: None,
+        };
         if region.apply_ack(&batch, reply)? || region.backlog().confirmed >= batch.confirmed() {
             return Ok(());
         }

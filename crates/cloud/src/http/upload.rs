@@ -17,8 +17,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::{
-    MAX_UPLOAD_STREAMS, OvertakenHead, Refusal, UploadHead, UploadReply, WireError, open, routes,
-    seal,
+    Briefing, MAX_UPLOAD_STREAMS, OvertakenHead, Refusal, UploadHead, UploadReply, WireError, open,
+    routes, seal,
 };
 use cellsync_server::ApiError;
 use futures::TryFutureExt;
@@ -149,8 +149,28 @@ impl Receiver {
         Ok((outcome?, last_read))
     }
 
-    /// Logs a chunk, as an upload of its own.
+    /// Logs a chunk, as an upload of its own, on the conditions that the device has set.
     async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
+        let moved_to = Box::pin(self.moved_to(head)).await?;
+        let frames = if moved_to.is_some() { Vec::new() } else { frames };
+        let mut reply = self.log_frames(head, frames).await?;
+        if moved_to.is_some() && reply.generation.is_some() {
+            reply.briefing.get_or_insert_default().moved_to = moved_to;
+        }
+        Ok(reply)
+    }
+
+    /// The device's regions, if it wants this one to be the first, and it isn't.
+    async fn moved_to(&self, head: &[u8]) -> Answer<Option<Vec<String>>> {
+        let is_asked = self.parts.headers.contains_key(Briefing::IF_FIRST_HEADER);
+        if !is_asked || self.open_head(head)?.0.generation.is_none() {
+            return Ok(None);
+        }
+        let regions = self.authorize().await?.enrolment().regions.clone();
+        Ok((regions[0] != self.region).then_some(regions))
+    }
+
+    async fn log_frames(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
         if let Some(reply) = Box::pin(self.log_by_reference(head, &frames)).await? {
             return Ok(reply);
         }
@@ -204,7 +224,7 @@ impl Receiver {
         };
         match standing {
             Ok(Standing { marks, generation }) => {
-                Ok(Some(UploadReply { nonce, marks, refused, generation }))
+                Ok(Some(UploadReply { nonce, marks, refused, generation, briefing: None }))
             }
             Err(error) if !error.status.is_client_error() => Err(error),
             Err(_) if in_doubt => Err(unknown_outcome()),
@@ -233,7 +253,7 @@ impl Receiver {
             let served = self.cloud.served(access.control(), &self.region)?;
             Box::pin(inquiry::answer(&served, &access.device, inquiry, &mut marks)).await?;
         }
-        Ok(UploadReply { nonce, marks, refused, generation })
+        Ok(UploadReply { nonce, marks, refused, generation, briefing: None })
     }
 
     /// It also says whether the upload is of overtaken adds.

@@ -116,8 +116,12 @@ impl Tablet for Core {
         Ok(handover::hand_over(self)?)
     }
 
-    fn confirm_assignment(&self, region: &str, confirmed: u64) {
-        handover::confirm(self, region, confirmed);
+    fn hands_on_deletes(&self, region: &str) -> bool {
+        self.saved.lock().first_region.name == region
+    }
+
+    fn hand_on_deletes(&self) -> Result<(), LocalError> {
+        Ok(handover::hand_over(self)?)
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {

@@ -1,7 +1,7 @@
 //! What a device's deletes need when it is given another first region.
 //!
 //! It may have been moved long before it hears so, and the new region may have its records. So the
-//! deletes that it has made since the cloud last confirmed its regions are made there too.
+//! deletes that the old region lacks are made there too. Until then the cloud turns them away.
 //! A delete that is made twice may end a later capture, so each that is in doubt stays behind.
 
 use cellsync_codec::Key;
@@ -13,14 +13,6 @@ use crate::Result;
 use crate::region::{READ_WRITES, Region, Write};
 use crate::saved_state::FirstRegion;
 use crate::table::WriteState;
-
-/// Notes that the device's regions were right after `region` had its writes up to `confirmed`.
-pub fn confirm(core: &Core, region: &str, confirmed: u64) {
-    let first = &mut core.saved.lock().first_region;
-    if first.name == region && *core.regions.load().all[0].name == *region {
-        first.confirmed = confirmed;
-    }
-}
 
 /// Does nothing unless the first region has changed. It may have to wait for the old one's marks, and
 /// is safe to repeat after a failure.
@@ -35,13 +27,7 @@ pub fn hand_over(core: &Core) -> Result<()> {
         return Ok(());
     }
     if let Some(former) = others.iter().find(|region| *region.name == old.name) {
-        // A folder from a backup has deletes as pending that the cloud took long ago.
-        let logged = former.logged_before_open();
-        let known = logged.unwrap_or_else(|| former.state().table.ledger().confirmed);
-        let deletes = deletes_after(former, old.confirmed.max(known));
-        if logged.is_none() && !deletes.is_empty() {
-            return Ok(());
-        }
+        let Some(deletes) = former.unsent_deletes() else { return Ok(()) };
         repeat_deletes(core, former, &deletes, first)?;
         let is_unseen = former.state().table.ledger().acknowledged() == 0
             && !core.context.view.load().versions.contains_key(&old.name);
@@ -50,11 +36,8 @@ pub fn hand_over(core: &Core) -> Result<()> {
             former.remember_every_key()?;
         }
     }
-    // Those that it has just been handed go no further.
-    let confirmed = first.state().table.last();
     let earlier = old.earlier.into_iter().chain([old.name]).collect();
-    core.saved.lock().first_region =
-        FirstRegion { name: first.name.to_string(), confirmed, earlier };
+    core.saved.lock().first_region = FirstRegion { name: first.name.to_string(), earlier };
     core.saved.save(&core.context.reserve)
 }
 
@@ -74,12 +57,6 @@ pub fn leave(core: &Core, region: &Region) -> Result<()> {
     region.leave()
 }
 
-fn deletes_after(region: &Region, number: u64) -> Vec<u64> {
-    let table = &region.state().table;
-    let deletes = table.after(number).iter().filter(|slot| slot.state == WriteState::Delete);
-    deletes.map(|slot| slot.number).collect()
-}
-
 fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> Result<()> {
     for numbers in numbers.chunks(READ_WRITES) {
         let read = Vec::from_iter(from.read(numbers)?.into_iter().flatten());
@@ -89,13 +66,15 @@ fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> R
         }));
         batch.sort_by_key(|delete| delete.hash);
         batch.dedup_by_key(|delete| delete.hash);
-        // Had the add come first, the delete would have followed it there already.
-        let had = to.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
-        let state = to.state();
-        let is_added =
-            |key| state.table.newest(key).is_some_and(|slot| slot.state != WriteState::Delete);
-        batch.retain(|delete| !is_added(delete.hash) && !had.contains(&delete.hash));
-        drop(state);
+        // An add in another region is a later one, or the delete would have followed it there already.
+        for other in core.regions.load().all.iter().filter(|other| other.name != from.name) {
+            let had = other.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
+            let table = &other.state().table;
+            batch.retain(|delete| match table.newest(delete.hash) {
+                Some(slot) => slot.state == WriteState::Delete && other.name != to.name,
+                None => !had.contains(&delete.hash),
+            });
+        }
         core.context.reserve.retry_borrowing(&to.replica_reserve(), || to.write(&batch))?;
     }
     Ok(())

@@ -8,10 +8,10 @@ use cellsync_protocol::{
 };
 use cellsync_sync::{Batch, BatchPlan};
 
-use super::{Content, Region};
+use super::{Content, Region, State};
 use crate::Result;
 use crate::log::Original;
-use crate::table::{Skip, Successor};
+use crate::table::{Skip, Successor, WriteState};
 
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
@@ -21,11 +21,18 @@ const INQUIRY_BYTES: usize = 56;
 
 /// The unconfirmed writes that requests have carried. The cloud may log a request however late, so
 /// such a write mustn't be stepped over and sent under another name, even if the disk stops giving it.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct InFlight {
     writes: BTreeMap<u64, Original>,
-    /// The last write that the cloud had before this open sent any.
-    logged_before: Option<u64>,
+    /// The unconfirmed deletes up to this one may have been logged all the same.
+    unsure_deletes: u64,
+}
+
+impl Default for InFlight {
+    /// Any may have been sent by an earlier open, or by the folder of which this is a backup.
+    fn default() -> InFlight {
+        InFlight { writes: BTreeMap::new(), unsure_deletes: u64::MAX }
+    }
 }
 
 impl InFlight {
@@ -35,10 +42,12 @@ impl InFlight {
 }
 
 impl Region {
-    /// The last write that the cloud had before this open sent any, once it has said so.
-    #[allow(dead_code)]
-    pub fn logged_before_open(&self) -> Option<u64> {
-        self.state().in_flight.logged_before
+    /// The deletes that the cloud lacks, unless only its marks can tell.
+    pub fn unsent_deletes(&self) -> Option<Vec<u64>> {
+        let State { table, in_flight, .. } = &*self.state();
+        let unconfirmed = table.sendable_after(table.ledger().confirmed);
+        let deletes = unconfirmed.filter(|slot| slot.state == WriteState::Delete);
+        deletes.map(|slot| Some(slot.number).filter(|&it| it > in_flight.unsure_deletes)).collect()
     }
 
     pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
@@ -87,7 +96,12 @@ impl Region {
             };
             let frame = self.seal_frame(first, after, &originals);
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
-            self.state().in_flight.writes.extend(numbers.into_iter().zip(originals));
+            let in_flight = &mut self.state().in_flight;
+            if originals.iter().any(|write| write.is_delete) {
+                batch.has_deletes = true;
+                in_flight.unsure_deletes = in_flight.unsure_deletes.max(numbers[more]);
+            }
+            in_flight.writes.extend(numbers.into_iter().zip(originals));
             failed_reads = 0;
         }
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.
@@ -206,9 +220,8 @@ impl Region {
         state.table.check_generation();
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
-        if is_known && state.in_flight.logged_before.is_none() {
-            state.in_flight.logged_before = Some(confirmed);
-            self.context.upkeep_is_due.notify_one();
+        if is_known && (!batch.has_writes() || reply.moved_to().is_some()) {
+            state.in_flight.unsure_deletes = 0;
         }
         if confirmed < batch.confirmed() && self.revive_unconfirmed(&mut state) {
             self.publish(&mut state);

@@ -74,7 +74,13 @@ async fn a_payload_that_an_earlier_release_refuses_stays_pending_until_a_node_ta
         let UploadHead { nonce, streams, generation } = open(head).unwrap();
         let reason = "the payload is not usable JSON: invalid type: integer `100`".into();
         let refused = Some(Refusal { position: open::<Frame>(frame).unwrap().first, reason });
-        let body = seal(&UploadReply { nonce, marks: vec![0; streams.len()], refused, generation });
+        let body = seal(&UploadReply {
+            nonce,
+            marks: vec![0; streams.len()],
+            refused,
+            generation,
+            briefing: None,
+        });
         let head = reply(200, &[("content-type", cellsync_protocol::routes::CONTENT_TYPE)], "");
         Delivery::Answered(
             head.map(|_| Box::pin(futures::stream::iter([Ok(body.into())])) as cellsync::Body),

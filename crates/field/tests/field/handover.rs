@@ -27,6 +27,10 @@ async fn count(site: &Site, region: &str) -> Value {
     site.call("GET", &format!("regions/{region}"), Value::Null).await["count"].take()
 }
 
+pub fn only_polls(request: &mut Request<Bytes>) -> Delivery {
+    if request.uri().path().ends_with("/upload") { Delivery::Ignored } else { Delivery::Passes }
+}
+
 fn imaged_again(tablet: &Tablet) -> Tablet {
     Tablet::on(MemoryDisk::new(2), tablet.link.clone(), tablet.options.clone())
 }
@@ -268,10 +272,6 @@ async fn a_large_add_that_is_retried_across_a_move_is_searched_and_arrives_once(
     while pending() == 0 {
         std::thread::yield_now();
     }
-    let only_polls = |request: &mut Request<Bytes>| match request.uri().path().ends_with("poll") {
-        true => Delivery::Passes,
-        false => Delivery::Ignored,
-    };
     tablet.link.intercept(only_polls);
     tablet.try_sync(SECOND).await.unwrap_err();
     assert_eq!(tablet.engine.status().regions, ["s", "r"]);
@@ -299,7 +299,6 @@ async fn a_tablet_that_was_imaged_with_an_old_token_knows_a_retry_in_its_second_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy is returned")]
 async fn a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
@@ -308,4 +307,84 @@ async fn a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news
     let tablet = tablet.restart(|_, _| {});
     tablet.sync().await;
     assert_eq!(tablet.found(), set([60]), "the copy is returned");
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_wherever_the_power_fails_during_that_upload() {
+    for operation in 0..60 {
+        let (site, tablet) = split("share").await;
+        assign(&site, &["s"]).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.disk.inject(operation, Fault::PowerLoss);
+        upload(&tablet).await;
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.sync().await;
+        assert_eq!(
+            (tablet.found(), count(&site, "r").await),
+            (set([60]), json!(50)),
+            "{operation}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_cannot_follow_for_want_of_room_is_uploaded_all_the_same() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.add([101]);
+    tablet.disk.set_capacity(Some(0));
+    upload(&tablet).await;
+    assert_eq!((count(&site, "r").await, site.feed("r").await), (json!(51), vec![100, 101]));
+}
+
+/// Uploads with no poll.
+async fn upload(tablet: &Tablet) {
+    tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_was_logged_before_a_move_is_not_pending_again_and_ends_no_correction() {
+    for (captures, is_reply_lost) in [("hold", false), ("share", false), ("hold", true)] {
+        let (site, tablet) = split(captures).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 101).unwrap();
+        if is_reply_lost {
+            tablet.link.intercept(|_| Delivery::ReplyCut(0));
+        }
+        upload(&tablet).await;
+        assert_eq!(site.feed("r").await, [100, 101]);
+        let pending = tablet.engine.status().pending;
+        site.upsert("s", [("t/100".into(), 101)]).await;
+        assign(&site, &["s"]).await;
+
+        tablet.link.intercept(only_polls);
+        _ = tablet.try_sync(MINUTE).await;
+        assert!(tablet.engine.status().pending <= pending, "{captures}, {is_reply_lost}");
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set([60, 101]), "{captures}, {is_reply_lost}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unsent_delete_follows_a_second_move_unless_its_key_was_added_again() {
+    for is_added_again in [false, true] {
+        let (site, tablet) = split("share").await;
+        assign(&site, &["s"]).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        if is_added_again {
+            tablet.try_add("100", 101).unwrap();
+        }
+        tablet.link.intercept(|request| match request.uri().path().contains("/regions/s/upload") {
+            true => Delivery::Ignored,
+            false => Delivery::Passes,
+        });
+        tablet.try_sync(10 * MINUTE).await.unwrap_err();
+        site.upsert("u", [("t/100".into(), 100 + u64::from(is_added_again))]).await;
+        assign(&site, &["u"]).await;
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set(is_added_again.then_some(101)));
+    }
 }

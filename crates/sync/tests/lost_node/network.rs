@@ -210,6 +210,7 @@ impl Network {
                 marks: vec![mark.unwrap()],
                 refused: None,
                 generation: None,
+                briefing: None,
             });
             Deferred { status: 200, headers, body }
         });

@@ -123,6 +123,8 @@ class Connection:
                 response = self._http.request(
                     method, url, body, headers=headers, redirect=False, preload_content=not stream
                 )
+                if not stream and _is_cut(response):
+                    raise urllib3.exceptions.ProtocolError("its answer broke off")
                 if response.status == _RUNNING:
                     self._check_echo(self._decode(response))
                     continue
@@ -136,6 +138,17 @@ class Connection:
                 asked = 0
             self._turn = turn + 1
             time.sleep(max(pauses.pop(0), asked))
+
+
+def _is_cut(response: urllib3.BaseHTTPResponse) -> bool:
+    """Whether an answer ended early where no length shows it: in its head, or at a proxy."""
+    if response.chunked or response.headers.get("Content-Length", "").isdigit():
+        return False
+    try:
+        response.json()
+    except ValueError:
+        return response.data[:1] in (b"", b"{")
+    return False
 
 
 def save_stream(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:

@@ -66,3 +66,9 @@ def test_a_login_page_in_json_is_no_revocation(status: bytes) -> None:
     reply = b"HTTP/1.0 " + status + b' OK\r\n\r\n{"code": 401}'
     with answering(reply, reply) as cloud, pytest.raises(cellsync.CloudError, match="not a cell"):
         cloud.revoke("t")
+
+
+@pytest.mark.parametrize("cut", [b"con", b"Content-Length: ", b'\r\n{"wipe": fa'])
+def test_an_answer_that_is_cut_is_asked_for_again(cut: bytes) -> None:
+    with answering(OK + cut, OK + b"Content-Length: 2\r\n\r\n{}") as cloud:
+        cloud.revoke("t")

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::harness::{Site, npy, vectors};
 
@@ -95,4 +96,20 @@ fn nor_is_one_in_json() {
     for command in ["revoke t", "keys revoke k"] {
         site.refuses(&format!("{command} --url {portal}"), &["not a cellsync node"]);
     }
+}
+
+#[test]
+fn an_answer_that_is_cut_is_asked_for_again() {
+    static REPLIES: AtomicUsize = AtomicUsize::new(0);
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(20, 1)));
+    site.run("import --region north rows.npy");
+    let cutting =
+        editing_proxy(&site, u64::MAX, |_, reply| match REPLIES.fetch_add(1, Relaxed) % 3 {
+            0 => reply.truncate(reply.len() - 1),
+            1 => *reply = b"HTTP/1.0 200 OK\r\n\r\n{\"regions\":".into(),
+            _ => {}
+        });
+    site.run(&format!("region north --url {cutting}"));
+    assert!(REPLIES.load(Relaxed) >= 3);
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::http;
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
 use cellsync_host::Host;
@@ -18,7 +19,7 @@ use cellsync_server::{ErrorBody, Key};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{ClientBuilder, Method, Response, StatusCode};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Map;
 use tokio::time::timeout;
 use url::Url;
@@ -89,7 +90,7 @@ impl ClientError {
     }
 
     fn is_transient(&self) -> bool {
-        matches!(self, ClientError::Network(_) | ClientError::Silent)
+        matches!(self, ClientError::Network(_) | ClientError::Silent | ClientError::Cut)
             || matches!(self.status().map(|status| status.as_u16()), Some(429 | 502..=504))
     }
 }
@@ -158,9 +159,10 @@ impl Client {
             loop {
                 let response = send(attempt).await?;
                 if response.status() != StatusCode::ACCEPTED {
-                    return check(response).await;
+                    let response = check(response).await?;
+                    return if is_stream(path) { Ok(response) } else { whole(response).await };
                 }
-                done(response).await?;
+                done(whole(response).await?).await?;
             }
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
@@ -186,6 +188,29 @@ async fn check(response: Response) -> Result<Response> {
         Err(_) => NOT_A_NODE.into(),
     };
     Err(ClientError::Refused { status, message })
+}
+
+/// Whether the answer is a download, which its caller reads as it comes.
+fn is_stream(path: &str) -> bool {
+    ["export", "bundle", "leaves"].contains(&last_segment(path)) && path.matches('/').count() == 2
+}
+
+fn last_segment(path: &str) -> &str {
+    let route = path.split_once('?').map_or(path, |(route, _)| route);
+    route.rsplit_once('/').map_or(route, |(_, last)| last)
+}
+
+/// Reads an answer to its end, while a cut can still be retried under the request's key.
+async fn whole(response: Response) -> Result<Response> {
+    let (status, has_length) = (response.status(), response.content_length().is_some());
+    let body = body_of(response).await?;
+    // A proxy may end such a body early, and so pass it off as whole.
+    if !has_length && serde_json::from_slice::<IgnoredAny>(&body).is_err_and(|it| it.is_eof()) {
+        return Err(ClientError::Cut);
+    }
+    let mut read = http::Response::new(body);
+    *read.status_mut() = status;
+    Ok(read.into())
 }
 
 async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {

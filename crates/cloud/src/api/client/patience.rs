@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Client, TIMEOUT};
+use super::{Client, TIMEOUT, last_segment};
 
 const LONG_ROUTES: [&str; 8] =
     ["import", "bundle", "leaves", "export", "search", "retrain", "restore", "verify"];
@@ -19,8 +19,7 @@ const FIRST_SILENCE: Duration = Duration::from_secs(5);
 const FIRST_DEADLINE: Duration = Duration::from_secs(600);
 
 pub(super) fn is_long(path: &str) -> bool {
-    let route = path.split('?').next().unwrap_or(path);
-    route.rsplit('/').next().is_some_and(|last| LONG_ROUTES.contains(&last))
+    LONG_ROUTES.contains(&last_segment(path))
 }
 
 impl Client {

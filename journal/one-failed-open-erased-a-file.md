@@ -6,10 +6,10 @@ in answers that said `complete: false`. Commit c35b7ec failed that start, and ke
 **Cause.** [The fix for files that can't be opened](unusable-index-files.md) took the first such error for the loss of the file, and the open committed the repair.
 
 **Fix.** A device tries 32 times to open a file of an index, or to list its folder, before the index hears that it is unusable. A running tablet opens its files again by name, and tries as often.
-A page is still read only twice, since each read of a bad sector can take seconds.
+With that alone, the tester's script still lost records on a disk that failed half of its reads: compaction read a page twice, and then copied it as zeros. A read is now tried as often before it is salvaged page by page.
 
 An error that lasts through all of them still counts as damage, and the next sync fetches those records. Keeping the file for a later open would need a second journal, since the repair's commit forgets where its blobs lay.
 
-**Test.** `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept`.
+**Tests.** `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept` and `a_read_that_fails_a_few_times_is_not_salvaged_as_zeros`.
 
-**Cost.** 31 more failed calls for a file that is really unusable.
+**Cost.** 31 more failed calls for a file that is really unusable, and for each blob or small file with a bad sector.

@@ -86,7 +86,7 @@ pub trait File: Debug + Send + Sync {
     /// Like [`File::read_at`], but a page that the disk refuses to read comes back as zeros. It is
     /// for bytes that have a checksum.
     fn salvage_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        match self.read_at(offset, buffer) {
+        match crate::files::insist(|| self.read_at(offset, buffer)) {
             Err(error) if is_unreadable(&error) => {}
             outcome => return outcome,
         }

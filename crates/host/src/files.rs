@@ -33,7 +33,7 @@ pub const TRIALS: usize = 32;
 
 /// Repeats a call that changes nothing while its error [`is_unusable`], since a caller may then give
 /// up what has the name.
-pub fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub fn insist<T>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let mut outcomes = (1..TRIALS).map(|_| look());
     outcomes.find(|outcome| !outcome.as_ref().is_err_and(is_unusable)).unwrap_or_else(look)
 }

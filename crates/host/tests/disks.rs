@@ -232,3 +232,13 @@ fn a_simulated_host_repeats_from_its_seed() {
     assert_eq!(random(1), random(1));
     assert_ne!(random(1), random(2));
 }
+
+#[test]
+fn a_read_that_fails_a_few_times_is_not_salvaged_as_zeros() {
+    let disk = MemoryDisk::new(0);
+    let (file, mut buffer) = (disk.create(Path::new("/file")).unwrap(), vec![9; 10_000]);
+    file.write_at(0, &[1; 10_000]).unwrap();
+    disk.fail_reads(10);
+    file.salvage_at(0, &mut buffer).unwrap();
+    assert!(buffer == [1; 10_000]);
+}

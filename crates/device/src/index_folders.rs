@@ -11,6 +11,8 @@ use cellsync_host::files::{self, TRIALS, is_unusable};
 use cellsync_host::{Disk, File, Lock, is_unreadable};
 use parking_lot::Mutex;
 
+use crate::spare_names;
+
 /// Begins the name of whatever waits to be removed.
 const DISCARDED: &str = ".discarded-";
 /// How far below the root a folder may lie: a region, its replica, the downloads and one step's.
@@ -59,6 +61,10 @@ impl ReplacingDisk {
             Err(error) if is_in_the_way(&error) && self.replace(dir) => call(),
             outcome => outcome,
         }
+    }
+
+    fn with_spare_names<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        spare_names::spend_on(&*self.disk, self.root.parent().unwrap_or(&self.root), create)
     }
 
     /// An index gives up what it finds unusable, so `look` must fail each time before it hears so.
@@ -116,12 +122,14 @@ impl Disk for ReplacingDisk {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.retry_in(path.parent().unwrap_or(path), || self.disk.create(path))
+        self.retry_in(path.parent().unwrap_or(path), || {
+            self.with_spare_names(|| self.disk.create(path))
+        })
     }
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         self.retry_in(dir, || {
-            self.disk.create_dir_all(dir)?;
+            self.with_spare_names(|| self.disk.create_dir_all(dir))?;
             match dir.starts_with(&self.root).then(|| self.list(dir)) {
                 // After a read error, an index still finds its files by their names.
                 Some(Err(error)) if is_unusable(&error) && !is_unreadable(&error) => Err(error),

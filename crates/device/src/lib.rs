@@ -35,6 +35,7 @@ mod requests;
 mod reserve;
 mod saved_state;
 mod sealed;
+mod spare_names;
 mod stopwatch;
 mod table;
 mod unloaded;

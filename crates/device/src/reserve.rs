@@ -1,6 +1,6 @@
 //! Keeping some of the disk for deletes and compaction, even when another app fills it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +9,7 @@ use cellsync_host::{Disk, ReserveFile};
 use cellsync_index::ReserveHandle;
 use parking_lot::RwLock;
 
-use crate::{Error, Result};
+use crate::{Error, Result, spare_names};
 
 /// The most that the reserve grows by in one step of upkeep.
 const STEP_BYTES: u64 = 1 << 20;
@@ -25,6 +25,8 @@ const LEAST_LOAN_BYTES: u64 = 4 << 10;
 /// Space that is given up when the disk is full.
 #[derive(Debug)]
 pub struct DiskReserve {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
     file: ReserveFile,
     /// Free space that adds and downloads leave alone, beside the reserve.
     margin: u64,
@@ -36,8 +38,15 @@ pub struct DiskReserve {
 
 impl DiskReserve {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, margin: u64) -> Result<DiskReserve> {
-        let (file, margin) = (ReserveFile::open(disk, dir)?, margin.min(MAX_MARGIN_BYTES));
-        Ok(DiskReserve { file, margin, wanted: margin.into(), spending: RwLock::new(()) })
+        let (file, margin) = (ReserveFile::open(disk.clone(), dir)?, margin.min(MAX_MARGIN_BYTES));
+        Ok(DiskReserve {
+            disk,
+            dir: dir.to_owned(),
+            file,
+            margin,
+            wanted: margin.into(),
+            spending: RwLock::new(()),
+        })
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
@@ -118,6 +127,10 @@ impl DiskReserve {
         self.wanted.store(wanted, Relaxed);
         if self.file.size() < wanted && !self.is_short() {
             self.file.resize(wanted.min(self.file.size() + STEP_BYTES))?;
+        }
+        if !self.is_short() {
+            // A disk that has no inodes to give is asked again at the next step.
+            _ = spare_names::hold(&*self.disk, &self.dir);
         }
         Ok(())
     }

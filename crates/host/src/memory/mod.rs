@@ -58,6 +58,7 @@ struct State {
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
     names_need_room: bool,
+    most_names: usize,
     /// The fault, and the value of `counters.changes` from which it strikes.
     injected: Option<(u64, Fault)>,
     counters: Counters,
@@ -79,7 +80,8 @@ impl State {
     }
 
     fn check_room_for_name(&self) -> io::Result<()> {
-        let is_full = self.names_need_room && self.free_bytes() == 0;
+        let is_full = self.names_need_room && self.free_bytes() == 0
+            || self.tree.name_count() >= self.most_names;
         if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
@@ -138,6 +140,7 @@ impl MemoryDisk {
             locks: BTreeSet::new(),
             capacity: None,
             names_need_room: false,
+            most_names: usize::MAX,
             injected: None,
             counters: Counters::default(),
         }))))
@@ -184,6 +187,12 @@ impl MemoryDisk {
     /// Has a full disk refuse new folders and empty files too, as XFS and btrfs do.
     pub fn need_room_for_names(&self) {
         self.0.lock().names_need_room = true;
+    }
+
+    /// Allows no more files and folders than it has now, as when another app has taken every inode.
+    pub fn use_up_inodes(&self) {
+        let mut state = self.0.lock();
+        state.most_names = state.tree.name_count();
     }
 
     /// The total size of the files.

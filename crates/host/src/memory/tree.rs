@@ -63,6 +63,10 @@ impl Tree {
         Ok(names)
     }
 
+    pub fn name_count(&self) -> usize {
+        self.files.len() + self.folders.len()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.files.values().map(|inode| inode.lock().cached.len() as u64).sum()
     }

@@ -242,3 +242,21 @@ async fn deletes_go_on_arriving_while_another_app_takes_all_space_that_comes_fre
     }
     assert_eq!(tablet.found(), set(400..600));
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletes_arrive_on_a_disk_that_has_no_free_inodes() {
+    let site = Site::new("hold").await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    tablet.disk.use_up_inodes();
+    for number in 0..40 {
+        site.delete(&[&format!("r{number}")]).await;
+        tablet.sync().await;
+        _ = tablet.engine.maintain();
+        if number == 20 {
+            tablet = tablet.restart(|_, _| {});
+        }
+    }
+    assert_eq!(tablet.found(), set(40..50));
+}

@@ -37,7 +37,11 @@ impl Outage {
     pub fn end(self, disk: &MemoryDisk, path: &Path) {
         match self {
             Outage::ReadError => disk.mend_sectors(path).unwrap(),
-            Outage::Away => disk.rename(&path.with_extension("away"), path).unwrap(),
+            Outage::Away => {
+                disk.rename(&path.with_extension("away"), path).unwrap();
+                // Or a power loss could take it away again.
+                disk.sync_dir(path.parent().unwrap()).unwrap();
+            }
         }
     }
 }

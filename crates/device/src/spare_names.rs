@@ -1,0 +1,44 @@
+//! Empty folders that hold inodes back, since a disk can run out of those with blocks to spare.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use cellsync_host::Disk;
+
+/// Enough to stage a version, and to start a file of each kind in its index.
+const SPARE_NAMES: usize = 16;
+/// A disk that refuses a new name with so much free lacks inodes.
+const AMPLE_BYTES: u64 = 256 << 10;
+
+fn folder(device: &Path) -> PathBuf {
+    device.join("reserve-names")
+}
+
+/// Takes as many as are missing, if the disk has them.
+pub fn hold(disk: &dyn Disk, device: &Path) -> io::Result<()> {
+    let held = disk.list(&folder(device)).unwrap_or_default();
+    let mut missing = (0..SPARE_NAMES).map(|it| it.to_string()).filter(|it| !held.contains(it));
+    missing.try_for_each(|name| disk.create_dir_all(&folder(device).join(name)))
+}
+
+/// Runs `create`, and gives up one at a time for as long as it lacks inodes.
+pub fn spend_on<T>(
+    disk: &dyn Disk,
+    device: &Path,
+    create: impl Fn() -> io::Result<T>,
+) -> io::Result<T> {
+    let give_up_one = || {
+        let name = disk.list(&folder(device)).ok()?.pop()?;
+        disk.remove_dir_all(&folder(device).join(name)).ok()
+    };
+    for _ in 0..SPARE_NAMES {
+        match create() {
+            Err(error)
+                if error.kind() == ErrorKind::StorageFull
+                    && disk.free_bytes(device).is_ok_and(|free| free >= AMPLE_BYTES)
+                    && give_up_one().is_some() => {}
+            outcome => return outcome,
+        }
+    }
+    create()
+}

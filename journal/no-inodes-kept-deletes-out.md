@@ -1,0 +1,12 @@
+# A disk with no free inodes kept the cloud's deletes out
+
+**How it showed.** An independent tester of the tablet used up the inodes of an ext4 volume that had blocks to spare. Every sync then failed with 507, also after a restart, and a deleted record stayed searchable.
+
+**Cause.** The reserves hold only blocks. A download makes a folder and a few files, and shrinking a reserve frees no inode.
+
+**Fix.** A device keeps 16 empty folders in `reserve-names`. When the disk refuses a new name although it has room, the device gives them up one at a time, and upkeep takes them back.
+Like the reserve, they also serve the inserts before a delete, and so can run out.
+
+**Test.** `deletes_arrive_on_a_disk_that_has_no_free_inodes`.
+
+**Cost.** 17 inodes, and 68 KB on ext4. Earlier releases ignore the folder.

@@ -161,10 +161,7 @@ impl Cluster {
         is_from_newcomer: bool,
         headers: &HeaderMap,
     ) -> (StatusCode, [(&'static str, HeaderValue); 1]) {
-        let is_unknown = headers.get(SENDER).is_some_and(|url| {
-            let is_sender = |peer: &Arc<Peer>| *url == peer.info.url && peer.is_alive();
-            !self.peers().iter().any(|peer| is_sender(peer) && peer.liveness.lock().proven)
-        });
+        let is_unknown = !self.knows_sender(headers);
         self.has_newcomer.fetch_or(is_from_newcomer || is_unknown, Relaxed);
         let is_steady = !is_unknown && self.is_recent(*self.watched.lock()) && !self.is_stalled();
         let status = if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
@@ -187,6 +184,20 @@ impl Cluster {
         relays.retain(|number| self.in_hand.lock().contains_key(number));
         let (condition, store_ms) = (self.condition(), self.context.steady_unix_ms());
         (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
+    }
+
+    /// A ping that names no sender may be from any node of 0.1.0, so all of those must be known to live.
+    fn knows_sender(&self, headers: &HeaderMap) -> bool {
+        let peers = self.peers();
+        let lives = |url: &[u8]| {
+            let mut runs = peers.iter().filter(|peer| peer.info.url.as_bytes() == url);
+            runs.any(|peer| peer.is_alive() && peer.liveness.lock().proven)
+        };
+        if let Some(url) = headers.get(SENDER) {
+            return lives(url.as_bytes());
+        }
+        let mut unnamed = peers.iter().filter(|peer| peer.format == Format::First).peekable();
+        unnamed.peek().is_some() && unnamed.all(|peer| lives(peer.info.url.as_bytes()))
     }
 
     async fn ping(&self, peer: &Peer) {

@@ -96,6 +96,21 @@ async fn a_call_that_needs_format_2_is_refused_until_the_old_node_has_gone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_of_the_first_release_that_is_taken_for_dead_is_told_to_beat() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
+    let node = cluster.start().await;
+    wait(5).await;
+    assert_eq!(cluster.ping_unnamed(&node).await, 200);
+    // It rests, since its pings are answered, and none reaches it.
+    old.abort();
+    for rest in [20, 3600] {
+        wait(rest).await;
+        assert_eq!(cluster.ping_unnamed(&node).await, 503);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     let interval = seconds(60);
     let tuning =

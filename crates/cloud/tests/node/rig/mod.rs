@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::http::{Request, Response, request};
+use axum::http::{HeaderValue, Request, Response, request};
 use bytes::Bytes;
 pub use calendar::Calendar;
 use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
@@ -26,6 +26,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tower::ServiceExt;
 
+const PEER_KEY: &str = "cellsync-peer-key";
 pub const KEY: &str = "the admin key";
 pub const DIM: usize = 4;
 
@@ -51,8 +52,9 @@ pub struct Cluster {
     pub stays_booted: bool,
 }
 
+/// The nodes, and the key that they last showed each other.
 #[derive(Default)]
-struct Network(Mutex<BTreeMap<String, Member>>);
+struct Network(Mutex<BTreeMap<String, Member>>, Mutex<Option<HeaderValue>>);
 
 /// A running node.
 #[derive(Clone)]
@@ -72,6 +74,7 @@ pub struct Member {
 #[async_trait::async_trait]
 impl Peers for Network {
     async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
+        *self.1.lock() = request.headers().get(PEER_KEY).cloned();
         let member =
             self.0.lock().get(url).cloned().ok_or(std::io::ErrorKind::ConnectionRefused)?;
         // A request that was sent arrives, even if its sender has given up.
@@ -188,6 +191,13 @@ impl Cluster {
         };
         self.network.0.lock().insert(url, member.clone());
         Ok(member)
+    }
+
+    /// The status of a ping that names no sender, as one from 0.1.0 doesn't.
+    pub async fn ping_unnamed(&self, member: &Member) -> u16 {
+        let key = self.network.1.lock().clone().expect("no node has asked another");
+        let ping = member.request("GET /peer/v1/ping?new=false").header(PEER_KEY, key);
+        member.send(ping.body(Body::empty()).unwrap()).await.status().as_u16()
     }
 
     pub fn kill(&self, member: &Member) {

@@ -1,0 +1,11 @@
+# A running node of 0.1.0 that the others couldn't reach was shut out
+
+**How it showed.** An independent tester of the operator's tools gave a node of 0.1.0 a certificate that the new node refused. The first call that needed format 2 switched the store, and the old node then answered 500 to everything.
+
+**Cause.** A node tells a pinger that it takes for dead to beat in the store. But a ping of 0.1.0 names no sender, so it was told that all was steady, rested between its heartbeats, and passed for dead.
+
+**Fix.** Such a ping gets that answer only while every known node of 0.1.0 is seen to live, and there is one.
+
+**Test.** `a_node_of_the_first_release_that_is_taken_for_dead_is_told_to_beat`.
+
+**Cost.** After one node of 0.1.0 has died, the others beat in the store until its heartbeat is removed.

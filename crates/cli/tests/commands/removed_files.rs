@@ -241,3 +241,26 @@ fn a_stray_file_among_the_logs_lets_a_tablet_open() {
     eventually(|| request(&tablet.url, "POST /v1/sync", KEY, "{}".into()).unwrap().0 == 200);
     assert_eq!(tablet.get("/v1/status")["regions"], json!(["dangling"]));
 }
+
+#[test]
+fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
+    let (site, rows) = (Site::with_cloud(), vectors(10, 1));
+    site.write("rows.npy", npy(&rows));
+    site.run("import --region north rows.npy");
+    site.run("region south --captures hold");
+    let tablet = site.tablet("t", &site.run("enroll t --region north"), "");
+    tablet.call("POST /v1/add", json!({"records": [{"vector": rows[0]}]}));
+    site.run("reassign t --region south");
+    tablet.sync();
+    tablet.terminate();
+    fs::rename(site.path("t/captures/north"), site.path("away")).unwrap();
+    symlink(site.path("card"), site.path("t/captures/north")).unwrap();
+    site.write("good", "earlier");
+    for _ in 0..2 {
+        for command in ["export --device t good", "verify --device t"] {
+            site.refuses(command, &[]);
+        }
+        assert_eq!(fs::read(site.path("good")).unwrap(), b"earlier");
+        _ = fs::remove_dir_all(site.path("t/index"));
+    }
+}

@@ -41,12 +41,22 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
 /// The regions that have a log.
 pub fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
     let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
-    // A file, or a link that leads nowhere.
-    let is_stray = |name: &str| {
-        let listed = host.disk.list(&folder.logs().join(name));
-        listed.is_err_and(|error| is_no_folder(&error) || error.kind() == ErrorKind::NotFound)
+    let is_stray = |name: &str| match host.disk.list(&folder.logs().join(name)) {
+        // A link that leads nowhere may be a log on a card that is out.
+        Err(error) if error.kind() == ErrorKind::NotFound => !was_opened(host, folder, name),
+        listed => listed.is_err_and(|error| is_no_folder(&error)),
     };
     Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_stray(name)).collect())
+}
+
+/// Whether the folder shows, apart from a log, that it has had this region.
+fn was_opened(host: &Host, folder: &Folder, name: &str) -> bool {
+    let was_first = |saved: StateFile| {
+        let first = &saved.lock().first_region;
+        first.name == name || first.earlier.contains(name)
+    };
+    host.disk.list(&folder.indexes(name)).is_ok()
+        || StateFile::open(&host.read_only(), &folder.0).is_ok_and(was_first)
 }
 
 /// Opens a device's folder, or creates it.

@@ -4,8 +4,10 @@
 
 **Cause.** A node tells a pinger that it takes for dead to beat in the store. But a ping of 0.1.0 names no sender, so it was told that all was steady, rested between its heartbeats, and passed for dead.
 
-**Fix.** Such a ping gets that answer only while every known node of 0.1.0 is seen to live, and there is one.
+**Fix.** A node of an earlier release gets that answer only while it answers pings itself. For a ping with no sender, that must hold of every known node of 0.1.0, and there must be one.
 
-**Test.** `a_node_of_the_first_release_that_is_taken_for_dead_is_told_to_beat`.
+**What failed.** At first it only had to be seen alive. It then rested, passed for dead, was told to beat, and so on in turn, and the tester's script still met a moment when it seemed dead.
+
+**Test.** `a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat`.
 
 **Cost.** After one node of 0.1.0 has died, the others beat in the store until its heartbeat is removed.

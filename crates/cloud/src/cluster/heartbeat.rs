@@ -191,7 +191,11 @@ impl Cluster {
         let peers = self.peers();
         let lives = |url: &[u8]| {
             let mut runs = peers.iter().filter(|peer| peer.info.url.as_bytes() == url);
-            runs.any(|peer| peer.is_alive() && peer.liveness.lock().proven)
+            runs.any(|peer| {
+                // An earlier release mustn't rest unless pings reach it, or a switch would shut it out.
+                let is_heard = peer.format == Format::NEWEST || self.is_steady(peer);
+                is_heard && peer.is_alive() && peer.liveness.lock().proven
+            })
         };
         if let Some(url) = headers.get(SENDER) {
             return lives(url.as_bytes());

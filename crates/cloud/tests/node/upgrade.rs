@@ -96,13 +96,12 @@ async fn a_call_that_needs_format_2_is_refused_until_the_old_node_has_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_of_the_first_release_that_is_taken_for_dead_is_told_to_beat() {
+async fn a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat() {
     let cluster = Cluster::new(Tuning::default());
     let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
-    let node = cluster.start().await;
+    let (node, _other) = (cluster.start().await, cluster.start().await);
     wait(5).await;
-    assert_eq!(cluster.ping_unnamed(&node).await, 200);
-    // It rests, since its pings are answered, and none reaches it.
+    assert_eq!(cluster.ping_unnamed(&node).await, 503);
     old.abort();
     for rest in [20, 3600] {
         wait(rest).await;

@@ -52,9 +52,9 @@ pub struct Cluster {
     pub stays_booted: bool,
 }
 
-/// The nodes, and the key that they last showed each other.
+/// The nodes, and the key that each was last shown by another.
 #[derive(Default)]
-struct Network(Mutex<BTreeMap<String, Member>>, Mutex<Option<HeaderValue>>);
+struct Network(Mutex<BTreeMap<String, Member>>, Mutex<BTreeMap<String, HeaderValue>>);
 
 /// A running node.
 #[derive(Clone)]
@@ -74,7 +74,7 @@ pub struct Member {
 #[async_trait::async_trait]
 impl Peers for Network {
     async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
-        *self.1.lock() = request.headers().get(PEER_KEY).cloned();
+        self.1.lock().extend(request.headers().get(PEER_KEY).map(|key| (url.into(), key.clone())));
         let member =
             self.0.lock().get(url).cloned().ok_or(std::io::ErrorKind::ConnectionRefused)?;
         // A request that was sent arrives, even if its sender has given up.
@@ -195,7 +195,7 @@ impl Cluster {
 
     /// The status of a ping that names no sender, as one from 0.1.0 doesn't.
     pub async fn ping_unnamed(&self, member: &Member) -> u16 {
-        let key = self.network.1.lock().clone().expect("no node has asked another");
+        let key = self.network.1.lock()[&member.url].clone();
         let ping = member.request("GET /peer/v1/ping?new=false").header(PEER_KEY, key);
         member.send(ping.body(Body::empty()).unwrap()).await.status().as_u16()
     }

@@ -256,6 +256,9 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
     fs::rename(site.path("t/captures/north"), site.path("away")).unwrap();
     symlink(site.path("card"), site.path("t/captures/north")).unwrap();
     site.write("good", "earlier");
+    fs::rename(site.path("t/captures"), site.path("all")).unwrap();
+    site.refuses("export --device t good", &["captures/south is missing"]);
+    fs::rename(site.path("all"), site.path("t/captures")).unwrap();
     for _ in 0..2 {
         for command in ["export --device t good", "verify --device t"] {
             site.refuses(command, &[]);

@@ -29,13 +29,26 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
     }
 }
 
+/// The regions that have a log. One that the device has used and that lacks it is an error, since the
+/// folder was copied without it, or its card is out.
+fn regions_of(host: &Host, folder: &Folder, assigned: &[String]) -> Result<Vec<String>> {
+    let logged = logged_regions(host, folder)?;
+    let has_index = |name: &&String| host.disk.list(&folder.indexes(name)).is_ok();
+    match assigned.iter().filter(has_index).find(|name| !logged.contains(name)) {
+        Some(name) => {
+            Err(Error::Damaged(format!("{} is missing", folder.logs().join(name).display())))
+        }
+        None => Ok(logged),
+    }
+}
+
 /// Reads everything, and describes each fault.
 pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
     let host = &host.read_only();
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
     let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
-    for name in logged_regions(host, &folder)? {
+    for name in regions_of(host, &folder, &identity.regions)? {
         faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
     }
     Ok(faults)
@@ -58,7 +71,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
         identity.ok_or(Error::Damaged(faults.join("; ")))?;
     let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
     let folder = Folder(dir.to_owned());
-    let mut regions = logged_regions(host, &folder)?;
+    let mut regions = regions_of(host, &folder, &assigned)?;
     // If two regions have a capture with one id, the region that the device writes to has the newer.
     regions.sort_by_key(|name| assigned.first() != Some(name));
     let (mut written, mut damage) = (HashSet::new(), Vec::new());

@@ -40,17 +40,18 @@ impl DoubleWriteFile {
     ) -> Result<(DoubleWriteFile, Option<T>)> {
         let mut paths = ["a", "b"].map(|half| dir.join(format!("{name}.{half}")));
         let (mut copies, mut found) = (Vec::new(), Vec::new());
-        let (mut are_apart, mut refused) = (true, 0);
+        let (mut are_apart, mut unopened, mut with_bad_sectors) = (true, 0, 0);
         for (half, path) in paths.iter().enumerate() {
-            let Some(opened) = files::if_readable(files::if_found(disk.open(path)))? else {
-                refused += 1;
+            let opened = files::if_found(files::insist(|| disk.open(path)));
+            let Some(opened) = files::if_readable(opened)? else {
+                unopened += 1;
                 found.push((false, Vec::new()));
                 continue;
             };
             let Some(file) = opened else { continue };
             let mut bytes = vec![0; file.size()? as usize];
             file.salvage_at(0, &mut bytes)?;
-            refused += usize::from(file.has_bad_sectors());
+            with_bad_sectors += usize::from(file.has_bad_sectors());
             let at = |start| sealed::unseal::<(u64, T)>(bytes.get(start..).unwrap_or_default(), 0);
             let second = at((bytes.len() / 2).next_multiple_of(PAGE_BYTES))?;
             are_apart &= second.is_some();
@@ -74,7 +75,7 @@ impl DoubleWriteFile {
             serial,
             agree,
             was_damaged,
-            is_unreadable: copies.is_empty() && refused == 2,
+            is_unreadable: copies.is_empty() && (unopened > 0 || with_bad_sectors == 2),
             names_are_durable: false,
         };
         Ok((file, copies.pop().map(|copy| copy.2)))
@@ -85,8 +86,8 @@ impl DoubleWriteFile {
         self.agree
     }
 
-    /// Fails if the disk refused to give any copy from either file. It is then the disk that has
-    /// failed, and not one sector, so the value may well be intact and mustn't be replaced.
+    /// Fails if there is no copy, and a file wouldn't open or both had bad sectors. It is then the disk
+    /// that has failed, and not one sector, so the value may well be intact and mustn't be replaced.
     pub fn check_readable(&self) -> Result<()> {
         if !self.is_unreadable {
             return Ok(());

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use cellsync_host::files::{if_found, is_no_folder, open_or_create, read};
+pub use cellsync_host::files::{if_found, insist, is_no_folder, open_or_create, read};
 use cellsync_host::{Disk, File, is_unreadable};
 
 /// Whether a write failed for want of room.
@@ -23,7 +23,8 @@ pub fn if_readable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 /// Overwrites a file in place, without syncing it. One with a bad sector is removed, so that the next
 /// try makes it anew.
 pub fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
-    let written = open_or_create(disk, path).and_then(|it| it.write_at(0, bytes).map(|()| it));
+    let opened = insist(|| open_or_create(disk, path));
+    let written = opened.and_then(|it| it.write_at(0, bytes).map(|()| it));
     if written.as_ref().is_err_and(is_unreadable) {
         disk.remove_file(path)?;
     }

@@ -144,6 +144,22 @@ fn a_file_of_an_index_that_fails_to_open_a_few_times_is_kept() {
 }
 
 #[test]
+fn a_ledger_whose_only_file_will_not_open_is_not_replaced() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    add(&engine, 0..10).and_then(|_| engine.flush()).unwrap();
+    drop(engine);
+    disk.remove_file("/tablet/captures/r/ledger.a".as_ref()).unwrap();
+    let refuse = |call, path: &str| match call == Call::Open && path.ends_with("ledger.b") {
+        true => Err(cellsync_host::unreadable()),
+        false => Ok(()),
+    };
+    let error = open_hooked(&disk, &enrolled(tiny()), refuse).err().expect("it has a new ledger");
+    assert!(error.to_string().contains("try again"), "{error}");
+    assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..10));
+}
+
+#[test]
 fn a_full_disk_that_cannot_even_overwrite_lets_a_killed_device_open() {
     let (disk, is_full) = (MemoryDisk::new(1), Arc::new(AtomicBool::new(true)));
     let engine = open(&disk, &enrolled(Tuning::default())).unwrap();

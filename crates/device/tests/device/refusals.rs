@@ -154,7 +154,7 @@ fn a_ledger_whose_only_file_will_not_open_is_not_replaced() {
         true => Err(cellsync_host::unreadable()),
         false => Ok(()),
     };
-    let error = open_hooked(&disk, &enrolled(tiny()), refuse).err().expect("it has a new ledger");
+    let error = open_hooked(&disk, &enrolled(tiny()), refuse).expect_err("it has a new ledger");
     assert!(error.to_string().contains("try again"), "{error}");
     assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..10));
 }

@@ -94,7 +94,7 @@ fn named(
 fn check_reads(access: &Access, region: &str) -> Answer<()> {
     match access.enrolment().reads(region) {
         true => Ok(()),
-        false => Err(ApiError::forbidden("that region is not one of this device's")),
+        false => Err(ApiError::forbidden(routes::NOT_ASSIGNED)),
     }
 }
 

@@ -1,7 +1,7 @@
 //! How large an upload is, how long it may take, and when the next one starts.
 //!
-//! On a steady link the next request, a *follower*, starts just as the last byte of the one ahead
-//! leaves, so the link doesn't idle while that one is confirmed.
+//! On a steady link the next request, a *follower*, starts just as the last bytes of the one ahead
+//! leave, so the link doesn't idle while that one is confirmed.
 
 use std::time::Duration;
 
@@ -13,6 +13,10 @@ use tokio::time::Instant;
 const REQUEST_TIME: Duration = Duration::from_millis(1200);
 /// How many requests after a cut are half as long, as they may wait for handshakes too.
 const REQUESTS_WITH_HANDSHAKES: u32 = 2;
+/// A follower starts early by as much as the cloud confirms quicker than this. Handshakes and queues
+/// make the link seem slower than it is, and time for which it idles is lost for good. But an overlap
+/// puts off the reply ahead, and beside slow confirmations a failover has no time to spare for that.
+const QUICK_LOGGING: Duration = Duration::from_millis(300);
 /// What a confirmation is taken to need beyond a round trip and the cloud's own reported time.
 const LATENCY_MARGIN: Duration = Duration::from_millis(300);
 /// The longest that a confirmation is expected to take.
@@ -145,7 +149,8 @@ impl Pace {
         let is_first = !is_follower && self.short_requests > 0;
         let slack = if is_first { self.connecting_time().min(LEEWAY) } else { Duration::ZERO };
         let sent = start + self.lost_to_overlap(start) + self.expected(bytes) + slack;
-        self.is_pipelining().then_some(sent)
+        let early = QUICK_LOGGING.saturating_sub(self.logging_time.unwrap_or(QUICK_LOGGING));
+        self.is_pipelining().then(|| sent - early)
     }
 
     /// What a request from `start` on lost to the one ahead. While they overlapped, each had half the link.

@@ -4,6 +4,7 @@
 //! reply is late, the device asks other URLs whether they are there. An answer shows that the link
 //! works, and leaves a connection open to a live node, even behind a balancer. A dead link is sent nothing.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Transport;
+use crate::urls::is_recent;
 
 /// Probes start this long before an allowance runs out, so that they have an outcome by then.
 pub const PROBE_TIME: Duration = Duration::from_millis(800);
@@ -54,53 +56,83 @@ impl Allowance {
     }
 }
 
-/// Asks `urls` in turn, again and again, and gives the place of the first that is healthy, with the
-/// time that its answer took.
-pub async fn first_healthy(transport: &Arc<dyn Transport>, urls: &[String]) -> (usize, Duration) {
-    let (mut probes, mut pause, mut next) = (FuturesUnordered::new(), HEAD_START, Instant::now());
-    let mut sent = 0;
-    loop {
-        tokio::select! {
-            biased;
-            Some(answer) = probes.next() => if let Some(answer) = answer { return answer },
-            () = sleep_until(next) => {
-                if sent == urls.len() {
-                    // The earlier probes may have taken idle connections to a lost node.
-                    transport.reconnect();
+/// Asks nodes whether they are there.
+#[derive(Clone, Debug)]
+pub struct Prober {
+    transport: Arc<dyn Transport>,
+    /// By URL, when it last answered, and whether it was healthy.
+    answers: Arc<Mutex<BTreeMap<String, (Instant, bool)>>>,
+}
+
+impl Prober {
+    pub fn new(transport: Arc<dyn Transport>) -> Prober {
+        Prober { transport, answers: Arc::default() }
+    }
+
+    /// Whether a node has lately said that it isn't healthy, as one does that stands aside.
+    pub fn was_refused_by(&self, url: &str) -> bool {
+        matches!(self.answers.lock().get(url), Some(&(then, false)) if is_recent(Some(then)))
+    }
+
+    pub fn has_been_healthy_since(&self, url: &str, since: Instant) -> bool {
+        matches!(self.answers.lock().get(url), Some(&(then, true)) if then > since)
+    }
+
+    /// Asks `urls` in turn, again and again, and gives the place of the first that is healthy, with the
+    /// time that its answer took.
+    pub async fn first_healthy(&self, urls: &[String]) -> (usize, Duration) {
+        let (mut probes, mut pause, mut next) =
+            (FuturesUnordered::new(), HEAD_START, Instant::now());
+        let mut sent = 0;
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = probes.next() => match answer {
+                    Some(answer) => return answer,
+                    // A node that stands aside, or is down, needs no more of its head start.
+                    None if sent < urls.len() => next = Instant::now(),
+                    None => {}
+                },
+                () = sleep_until(next) => {
+                    if sent == urls.len() {
+                        // The earlier probes may have taken idle connections to a lost node.
+                        self.transport.reconnect();
+                    }
+                    let (place, asked) = (sent % urls.len(), Instant::now());
+                    probes.push(async move {
+                        self.is_healthy(&urls[place]).await.then(|| (place, asked.elapsed()))
+                    });
+                    (next, pause, sent) = (Instant::now() + pause, LONGEST_PAUSE.min(2 * pause), sent + 1);
                 }
-                let (place, asked) = (sent % urls.len(), Instant::now());
-                probes.push(async move {
-                    is_healthy(transport, &urls[place]).await.then(|| (place, asked.elapsed()))
-                });
-                (next, pause, sent) = (Instant::now() + pause, LONGEST_PAUSE.min(2 * pause), sent + 1);
             }
         }
     }
-}
 
-/// Sends a probe at once. It outlasts its future by a moment, as ending it would close its connection,
-/// and the next would need a handshake.
-pub fn is_healthy(transport: &Arc<dyn Transport>, url: &str) -> impl Future<Output = bool> + use<> {
-    let (transport, url, (mut sender, answer)) =
-        (transport.clone(), url.to_owned(), oneshot::channel());
-    tokio::spawn(async move {
-        let mut probe = pin!(probe(&*transport, &url));
-        tokio::select! {
-            biased;
-            is_healthy = &mut probe => sender.send(is_healthy).unwrap_or(()),
-            () = sender.closed() => { _ = timeout(AFTERLIFE, probe).await }
-        }
-    });
-    async { answer.await == Ok(true) }
-}
+    /// Sends a probe at once. It outlasts its future by a moment, as ending it would close its connection,
+    /// and the next would need a handshake.
+    pub fn is_healthy(&self, url: &str) -> impl Future<Output = bool> + use<> {
+        let (prober, url, (mut sender, answer)) =
+            (self.clone(), url.to_owned(), oneshot::channel());
+        tokio::spawn(async move {
+            let mut probe = pin!(prober.probe(&url));
+            tokio::select! {
+                biased;
+                is_healthy = &mut probe => sender.send(is_healthy).unwrap_or(()),
+                () = sender.closed() => { _ = timeout(AFTERLIFE, probe).await }
+            }
+        });
+        async { answer.await == Ok(true) }
+    }
 
-async fn probe(transport: &dyn Transport, url: &str) -> bool {
-    let Ok(request) = http::Request::get(format!("{url}/healthz")).body(Bytes::new()) else {
-        return false;
-    };
-    let Ok(reply) = transport.send(request).await else { return false };
-    let is_healthy = reply.status().is_success();
-    // Read to its end, the connection serves the request's copy.
-    reply.into_body().take(MAX_REPLY_CHUNKS).count().await;
-    is_healthy
+    async fn probe(&self, url: &str) -> bool {
+        let Ok(request) = http::Request::get(format!("{url}/healthz")).body(Bytes::new()) else {
+            return false;
+        };
+        let Ok(reply) = self.transport.send(request).await else { return false };
+        let is_healthy = reply.status().is_success();
+        self.answers.lock().insert(url.into(), (Instant::now(), is_healthy));
+        // Read to its end, the connection serves the request's copy.
+        reply.into_body().take(MAX_REPLY_CHUNKS).count().await;
+        is_healthy
+    }
 }

@@ -12,6 +12,9 @@ use crate::Error;
 const DISTRUST: Duration = Duration::from_secs(60);
 /// A cut is more often the radio's doing than the node's, so only one retry in this many goes elsewhere.
 const CUTS_PER_DETOUR: usize = 3;
+/// How often a hint has a URL probed whose trial was cut. That may have been the radio's doing, and
+/// meanwhile the device stays at a node that has sent it away, as a slow one does.
+const PROBES_AFTER_A_CUT: u32 = 3;
 
 /// Checks a cloud's URL, and returns it without a closing slash.
 pub fn base_url(text: &str, allow_http: bool) -> Result<String, Error> {
@@ -46,10 +49,21 @@ pub struct Visit {
     number: usize,
 }
 
+/// A URL, and how it has fared.
+#[derive(Clone, Debug)]
+struct Known {
+    url: String,
+    /// When it last failed on trial, or for more than a cut.
+    failed: Option<Instant>,
+    /// Whether a trial of it has been cut since it last answered.
+    was_cut_on_trial: bool,
+    /// How many more probes it gets, if a healthy answer would undo its failure.
+    probes_left: Option<u32>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Urls {
-    /// Each with when it last failed for more than a cut.
-    all: Vec<(String, Option<Instant>)>,
+    all: Vec<Known>,
     visit: usize,
     /// The place of the URL that answered last, unless that has failed since for more than a cut.
     home: Option<usize>,
@@ -61,7 +75,10 @@ pub struct Urls {
 
 impl Urls {
     pub fn new(all: Vec<String>) -> Urls {
-        let all = all.into_iter().map(|url| (url, None)).collect();
+        let all = all
+            .into_iter()
+            .map(|url| Known { url, failed: None, was_cut_on_trial: false, probes_left: None })
+            .collect();
         Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false }
     }
 
@@ -70,20 +87,22 @@ impl Urls {
     }
 
     pub fn current(&self) -> Visit {
-        Visit { url: self.all[self.place()].0.clone(), number: self.visit }
+        Visit { url: self.all[self.place()].url.clone(), number: self.visit }
     }
 
     /// Every URL, in the order to try them once `silent` is overdue.
     pub fn after(&self, silent: &str) -> Vec<String> {
         let mut order = self.all.clone();
         order.rotate_left(self.place());
-        order.sort_by_key(|(url, failed)| (url == silent, is_recent(*failed)));
-        order.into_iter().map(|(url, _)| url).collect()
+        order.sort_by_key(|known| (known.url == silent, is_recent(known.failed)));
+        order.into_iter().map(|known| known.url).collect()
     }
 
     pub fn answered(&mut self, visit: &Visit) {
         if visit.number == self.visit {
-            (self.home, self.cuts, self.is_on_trial) = (Some(self.place()), 0, false);
+            let place = self.place();
+            (self.home, self.cuts, self.is_on_trial) = (Some(place), 0, false);
+            self.all[place].was_cut_on_trial = false;
         }
     }
 
@@ -94,7 +113,10 @@ impl Urls {
         }
         let place = self.place();
         if self.is_on_trial || !was_cut {
-            self.all[place].1 = Some(Instant::now());
+            let known = &mut self.all[place];
+            let is_first_cut = was_cut && !std::mem::replace(&mut known.was_cut_on_trial, true);
+            known.failed = Some(Instant::now());
+            known.probes_left = is_first_cut.then_some(PROBES_AFTER_A_CUT);
             self.home.take_if(|home| *home == place);
         }
         self.cuts += 1;
@@ -120,13 +142,24 @@ impl Urls {
         if current.url == url { current } else { Visit { url: url.into(), ..*silent } }
     }
 
-    /// Goes to the node that the cloud has named, if the device was given its URL.
-    pub fn follow(&mut self, hint: &str) {
+    /// Goes to the node that the cloud has named, if the device was given its URL. If only a probe
+    /// can show whether that works, it returns the URL instead.
+    pub fn follow(
+        &mut self,
+        hint: &str,
+        has_been_healthy_since: impl Fn(&str, Instant) -> bool,
+    ) -> Option<String> {
         let hinted = base_url(hint, true).ok().and_then(|url| self.place_of(&url));
-        if let Some(place) = hinted.filter(|&at| at != self.place() && !is_recent(self.all[at].1)) {
-            self.go_to(place);
-            self.is_on_trial = true;
+        let place = hinted.filter(|&place| place != self.place())?;
+        let Known { url, failed, probes_left, .. } = &mut self.all[place];
+        failed.take_if(|then| probes_left.is_some() && has_been_healthy_since(url, *then));
+        if is_recent(*failed) {
+            *probes_left = Some((*probes_left)?.checked_sub(1)?);
+            return Some(url.clone());
         }
+        self.go_to(place);
+        self.is_on_trial = true;
+        None
     }
 
     fn place(&self) -> usize {
@@ -134,7 +167,7 @@ impl Urls {
     }
 
     fn place_of(&self, url: &str) -> Option<usize> {
-        self.all.iter().position(|(known, _)| known == url)
+        self.all.iter().position(|known| known.url == url)
     }
 
     fn go_to(&mut self, place: usize) {
@@ -143,7 +176,7 @@ impl Urls {
     }
 }
 
-fn is_recent(failed: Option<Instant>) -> bool {
+pub fn is_recent(failed: Option<Instant>) -> bool {
     failed.is_some_and(|then| then.elapsed() < DISTRUST)
 }
 
@@ -178,13 +211,24 @@ mod tests {
     async fn only_hints_to_a_url_that_has_lately_failed_are_ignored() {
         let mut urls = at_a();
         assert_eq!(fail(&mut urls, false), 'b');
-        urls.follow("http://a");
+        urls.follow("http://a", |_, _| true);
         assert_eq!(host(&urls), 'b');
-        urls.follow("http://c");
+        urls.follow("http://c", |_, _| true);
         assert_eq!(urls.after("http://c"), ["http://b", "http://a", "http://c"]);
         tokio::time::sleep(DISTRUST).await;
-        urls.follow("http://a");
+        urls.follow("http://a", |_, _| true);
         assert_eq!(host(&urls), 'a');
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_url_whose_trial_was_cut_once_is_tried_again_if_it_answers_a_probe() {
+        let mut urls = at_a();
+        urls.follow("http://b", |_, _| false);
+        assert_eq!(fail(&mut urls, true), 'a');
+        assert_eq!((0..9).filter_map(|_| urls.follow("http://b", |_, _| false)).count(), 3);
+        assert_eq!((urls.follow("http://b", |_, _| true), host(&urls)), (None, 'b'));
+        assert_eq!(fail(&mut urls, true), 'a');
+        assert_eq!((urls.follow("http://b", |_, _| true), host(&urls)), (None, 'a'));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Link, Purpose, Request};
 use crate::failure::{Attempt, Failure};
-use crate::probe::{Allowance, PROBE_TIME, first_healthy, is_healthy};
+use crate::probe::{Allowance, PROBE_TIME};
 use crate::reply::{MessageBytes, Reply};
 use crate::urls::Visit;
 
@@ -134,7 +134,7 @@ impl Link {
                     if other == visit.url {
                         is_link_slow = true;
                     } else if earlier == 0 && self.moves.load(Relaxed) == moves {
-                        let probe = is_healthy(&self.transport, &visit.url);
+                        let probe = self.prober.is_healthy(&visit.url);
                         checks.push(timeout(took + PROBE_SPREAD, probe));
                     }
                     url = other;
@@ -220,7 +220,7 @@ impl Link {
             tokio::select! {
                 biased;
                 other = only_others => return other,
-                true = is_healthy(&self.transport, silent) => {}
+                true = self.prober.is_healthy(silent) => {}
             }
             (late, limit, has_answered) = (Instant::now() + PROBE_TIME + least / 2, latest, true);
         }
@@ -236,8 +236,8 @@ impl Link {
         overdue: Instant,
     ) -> (String, Duration) {
         sleep_until(overdue - PROBE_TIME).await;
-        let mut urls = self.urls(purpose).after(silent);
-        let (healthy, took) = Box::pin(first_healthy(&self.transport, &urls)).await;
+        let mut urls = self.urls_after(purpose, silent);
+        let (healthy, took) = Box::pin(self.prober.first_healthy(&urls)).await;
         // A slow probe shows a slow link, on which the reply may still be on its way.
         sleep_until(overdue.max(Instant::now() + took.saturating_sub(USUAL_PROBE_TIME))).await;
         (urls.swap_remove(healthy), took)
@@ -248,9 +248,16 @@ impl Link {
     fn prepare_probes(&self, own: &str, purpose: Purpose) {
         let reconnects = self.reconnects.load(Relaxed);
         if self.url_count() > 1 && self.prepared_after.swap(reconnects, Relaxed) != reconnects {
-            let next = self.urls(purpose).after(own).swap_remove(0);
-            drop([own, &next].map(|url| is_healthy(&self.transport, url)));
+            let next = self.urls_after(purpose, own).swap_remove(0);
+            drop([own, &next].map(|url| self.prober.is_healthy(url)));
         }
+    }
+
+    /// Every URL, in the order to probe them once `silent` is overdue.
+    fn urls_after(&self, purpose: Purpose, silent: &str) -> Vec<String> {
+        let mut urls = self.urls(purpose).after(silent);
+        urls.sort_by_cached_key(|url| (url == silent, self.prober.was_refused_by(url)));
+        urls
     }
 
     fn move_to(&self, url: &str, visit: &mut Visit, purpose: Purpose) {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::failure::{Attempt, Failure};
-use crate::probe::Allowance;
+use crate::probe::{Allowance, Prober};
 use crate::reply::{MessageBytes, Reply};
 use crate::urls::{Urls, Visit};
 use crate::{Body, Traffic, Transport};
@@ -31,6 +31,7 @@ const MAX_PATIENCE: u32 = 4;
 #[derive(Debug)]
 pub struct Link {
     transport: Arc<dyn Transport>,
+    prober: Prober,
     /// Any node takes uploads, while a region's writer answers polls best. So each has its own URL.
     upload_urls: Mutex<Urls>,
     download_urls: Mutex<Urls>,
@@ -133,6 +134,7 @@ impl Link {
             HeaderValue::try_from(format!("Bearer {}", token.expose())).expect("a token is base64");
         bearer.set_sensitive(true);
         Link {
+            prober: Prober::new(transport.clone()),
             transport,
             upload_urls: Mutex::new(urls.clone()),
             download_urls: Mutex::new(urls),
@@ -233,7 +235,10 @@ impl Link {
                 }
             }
         }
-        hint.inspect(|hint| urls.follow(hint));
+        let is_back = |url: &str, since| self.prober.has_been_healthy_since(url, since);
+        if let Some(in_doubt) = hint.and_then(|hint| urls.follow(&hint, is_back)) {
+            drop(self.prober.is_healthy(&in_doubt));
+        }
         outcome
     }
 

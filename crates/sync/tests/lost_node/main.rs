@@ -4,6 +4,7 @@
 //! are virtual, so they are the same on every machine. `--nocapture` shows them.
 
 mod network;
+mod shift_change;
 mod tablet;
 
 use std::sync::Arc;
@@ -20,26 +21,28 @@ use tablet::{Backlogged, Drain};
 const TABLETS: u64 = 2000;
 const RUN: Duration = Duration::from_secs(100);
 
+fn start(network: &Arc<Network>, urls: &[String], seed: u64) -> (Syncer<Backlogged>, Arc<Drain>) {
+    let drain = Arc::new(Drain::new(network.clone()));
+    let collection = Collection {
+        id: 1,
+        dim: 384,
+        metric: Default::default(),
+        model: Default::default(),
+        dtype: Dtype::F32,
+    };
+    let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
+    let settings = Settings { urls: urls.to_vec(), ..Settings::default() };
+    let (host, tablet) = (Host::simulated(MemoryDisk::new(seed), seed), Backlogged::new(&drain));
+    (Syncer::new(host, Arc::new(tablet), network.clone(), &token, &settings).unwrap(), drain)
+}
+
 /// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
 /// Returns the longest of all.
 async fn drain_through_a_loss(urls: &[String], first_seed: u64) -> Duration {
     let (mut stalls, mut used) = (Vec::new(), 0.0);
     for seed in first_seed..first_seed + TABLETS {
         let network = Arc::new(Network::new(seed));
-        let drain = Arc::new(Drain::new(network.clone()));
-        let collection = Collection {
-            id: 1,
-            dim: 384,
-            metric: Default::default(),
-            model: Default::default(),
-            dtype: Dtype::F32,
-        };
-        let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
-        let settings = Settings { urls: urls.to_vec(), ..Settings::default() };
-        let (host, tablet) =
-            (Host::simulated(MemoryDisk::new(seed), seed), Backlogged::new(&drain));
-        let syncer =
-            Syncer::new(host, Arc::new(tablet), network.clone(), &token, &settings).unwrap();
+        let (syncer, drain) = start(&network, urls, seed);
         timeout(RUN, syncer.upload_forever()).await.unwrap_err();
         stalls.push(drain.longest_stall());
         used += drain.share_of_link() / TABLETS as f64;

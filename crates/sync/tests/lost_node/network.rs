@@ -31,6 +31,10 @@ const ROUND_TRIP: Duration = Duration::from_millis(200);
 const TAKEOVER: Duration = Duration::from_millis(3200);
 const EJECTION: Duration = Duration::from_millis(1500);
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(3);
+/// In a shift change: the node that is paused for 400 ms in every 500, and so stands aside.
+const SLOW_NODE: usize = 2;
+/// And for how long the download of the region's changes shares the link.
+const CATCHING_UP: Duration = Duration::from_secs(90);
 
 /// At 200 kbps.
 pub fn air_time(bytes: usize) -> Duration {
@@ -50,6 +54,10 @@ pub struct Network {
     lost_at: Instant,
     /// Whether the region's writer is the lost node too.
     loses_writer: bool,
+    /// The node that the cloud names for uploads, unless it is lost.
+    named: usize,
+    /// Whether the store is quick, one node is slow, and downloads come to an end.
+    is_shift_change: bool,
     mark: Arc<watch::Sender<u64>>,
     state: Arc<Mutex<State>>,
 }
@@ -88,7 +96,27 @@ impl Network {
         let state =
             State { random, uplink_free: began, lost_replies: 0, idle: Vec::new(), reconnects: 0 };
         let (mark, state) = (Arc::default(), Arc::new(Mutex::new(state)));
-        Network { began, cuts, lost_at, loses_writer, mark, state }
+        Network {
+            began,
+            cuts,
+            lost_at,
+            loses_writer,
+            named: 0,
+            is_shift_change: false,
+            mark,
+            state,
+        }
+    }
+
+    /// As in the load test with faults, where one tablet in five uploads to the node that is lost.
+    pub fn of_shift_change(seed: u64) -> Network {
+        let (network, named) = (Network::new(seed), [0, 1, 3, 4, 5][seed as usize % 5]);
+        let lost_at = network.began + Duration::from_secs(60);
+        Network { lost_at, named, is_shift_change: true, ..network }
+    }
+
+    fn is_slow(&self, node: usize) -> bool {
+        self.is_shift_change && node == SLOW_NODE
     }
 
     pub fn usage(&self) -> Usage {
@@ -121,7 +149,11 @@ impl Network {
         if node == 0 && Instant::now() >= self.lost_at {
             pending().await
         }
-        sleep(ROUND_TRIP + self.millis(0..336)).await;
+        if self.is_slow(node) {
+            sleep(self.millis(0..400)).await;
+        }
+        let is_downloading = !self.is_shift_change || self.usage().up_time < CATCHING_UP;
+        sleep(ROUND_TRIP + self.millis(0..if is_downloading { 336 } else { 1 })).await;
     }
 
     /// An idle connection, and whether it has yet to be opened.
@@ -147,14 +179,16 @@ impl Network {
 
     /// Logs whole frames, if they follow those that are logged, and gives the mark.
     async fn log(self, node: usize, frames: Bytes) -> u64 {
-        sleep(self.millis(100..300)).await;
+        let [storing, committing] =
+            if self.is_shift_change { [10..80, 10..120] } else { [100..300, 100..600] };
+        sleep(self.millis(storing)).await;
         if node == 0 && Instant::now() >= self.lost_at {
             pending().await
         }
         if self.loses_writer && Instant::now() >= self.lost_at {
             sleep_until(self.lost_at + TAKEOVER).await;
         }
-        sleep(self.millis(100..600)).await;
+        sleep(self.millis(committing)).await;
         if frames.len() >= FRAME_BYTES {
             let after = u64::from_le_bytes(frames[..8].try_into().unwrap()) - 1;
             let (mut mark, last) =
@@ -183,7 +217,8 @@ impl Network {
         if body.is_empty() {
             self.transmit(HEAD_BYTES / 4).await;
             self.receive(to.node).await;
-            return Ok(Response::new(self.then_idle(to, stream::empty().boxed())));
+            let health = Response::builder().status(if self.is_slow(to.node) { 503 } else { 200 });
+            return Ok(health.body(self.then_idle(to, stream::empty().boxed())).unwrap());
         }
         let head_bytes = sealed_len(&body).unwrap();
         let UploadHead { nonce, .. } = open(&body[..head_bytes]).unwrap();
@@ -194,15 +229,18 @@ impl Network {
             arriving.bytes += burst.len();
         }
         self.transmit(HEAD_BYTES).await;
+        if self.is_slow(to.node) {
+            sleep(self.millis(0..1000)).await;
+        }
         let (arrived, network) = (Instant::now(), self.clone());
         let logging = tokio::spawn(self.clone().log(to.node, std::mem::take(&mut arriving.frames)));
         let mut answering = logging.map(move |mark| {
-            let is_named = Instant::now() < network.lost_at + TAKEOVER;
+            let least = usize::from(Instant::now() >= network.lost_at + TAKEOVER);
             let headers = [
                 (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
                 (routes::FEATURES_HEADER, Features::ALL.to_string()),
                 (routes::LOGGING_HEADER, arrived.elapsed().as_millis().to_string()),
-                (routes::UPLOAD_TO_HEADER, format!("https://node-{}", u8::from(!is_named))),
+                (routes::UPLOAD_TO_HEADER, format!("https://node-{}", network.named.max(least))),
             ];
             let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
             let body = seal(&UploadReply {

@@ -45,6 +45,10 @@ impl Drain {
         self.state.lock().longest_stall
     }
 
+    pub fn confirmed(&self) -> u64 {
+        self.state.lock().confirmed
+    }
+
     pub fn share_of_link(&self) -> f64 {
         let sending = air_time(self.state.lock().confirmed as usize * FRAME_BYTES);
         sending.div_duration_f64(self.network.usage().up_time)

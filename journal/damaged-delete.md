@@ -21,7 +21,8 @@ back. After worse damage, the summary's hash of the key is matched with an earli
 the delete is logged again.
 
 The simulator later flipped a bit in a delete's copy, and then made its segment unreadable before the ledger had seen the delete. The record showed again. A flipped bit
-is now mended in the copy too.
+is now mended in the copy too. That also saves a delete which an open accepted from its copy alone, after a crash. It used to stay pending for good, as a write that the disk
+wouldn't give, and still does if worse damage destroys that copy.
 
 ## What lost
 

@@ -181,6 +181,11 @@ impl WriteTable {
         else {
             return asked.is_empty() && !self.needs_fence();
         };
+        // Absent writes may have come back while the request was out, and it didn't ask about those.
+        let first_unconfirmed = self.sendable_after(self.ledger.confirmed).next();
+        if newest.is_none() && first_unconfirmed.is_some_and(|slot| slot.number <= confirmed) {
+            return false;
+        }
         // After a restore, another copy of this folder may have sent only the writes that it still
         // had. The next upload follows the last write that is kept here, so that one must be logged.
         while let Some(last) = self.last_sendable(confirmed).and_then(|slot| self.name(slot))

@@ -8,6 +8,7 @@ use serde_json::json;
 use super::rest;
 use super::reused::ignore_generations;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
+use crate::link::Delivery;
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -302,6 +303,35 @@ async fn an_add_that_went_to_the_feed_alone_is_not_doubled_by_a_backup_in_an_old
     let tablet = tablet.restart(|_, _| {});
     assert_eq!(tablet.sync().await.pending, 0);
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_that_come_back_while_the_cloud_is_asked_about_later_ones_stay_pending() {
+    for outage in OUTAGES {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.engine.flush().unwrap();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        tablet.add([103]);
+        let (disk, engine, mut is_back) = (tablet.disk.clone(), tablet.engine.clone(), false);
+        tablet.link.intercept(move |request| {
+            if !request.uri().path().ends_with("/upload") || std::mem::replace(&mut is_back, true) {
+                return Delivery::RequestCut(0);
+            }
+            outage.end(&disk, &segment);
+            while engine.maintain().unwrap() {}
+            Delivery::Passes
+        });
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        let (arrived, status) = (site.feed("r").await.len() as u64, tablet.engine.status());
+        assert_eq!(arrived + status.pending, 4, "{outage:?}");
+
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..104));
+    }
 }
 
 #[tokio::test(start_paused = true)]

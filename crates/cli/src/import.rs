@@ -240,7 +240,10 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
         |outcome: &Result<_, ClientError>| outcome.as_ref().err()?.status().map(|s| s.as_u16());
     for id in &unanswered {
         if status(&outcome) == Some(409) {
-            outcome = cloud.import_as(region, request, id).await;
+            let earlier = cloud.import_as(region, request, id).await;
+            if earlier.is_err() || is_still_there(cloud, region, request).await? {
+                outcome = earlier;
+            }
         }
     }
     if outcome.is_ok() || status(&outcome).is_some_and(|status| status < 500) {
@@ -249,6 +252,14 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
         file.disable_cleanup(true);
     }
     Ok(outcome?)
+}
+
+/// Whether an import that once took effect has not been undone. A node of 0.1.0 can't say.
+async fn is_still_there(cloud: &Client, region: &str, request: &Import) -> Result<bool> {
+    match cloud.preview_import(region, request).await {
+        Err(error) if error.status().is_some_and(|status| status == 404) => Ok(true),
+        preview => Ok(preview.map(|it| it.added + it.changed == 0)?),
+    }
 }
 
 /// Cuts the file into parts, each with its number of rows, and counts them all.

@@ -182,6 +182,21 @@ fn an_import_that_never_saw_its_answer_succeeds_when_run_again() {
 }
 
 #[test]
+fn it_does_not_once_that_import_has_been_undone() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(30_000, 1)));
+    site.write("other.npy", npy(&vectors(1, 2)));
+    let import = "import --region north rows.npy";
+    let mut killed = site.command(import).spawn().unwrap();
+    eventually(|| site.cloud().get("/v1/status")["regions"][0]["version"].as_u64() > Some(0));
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    site.run("region north --delete");
+    site.run("import --region north other.npy");
+    site.refuses(import, &["overwrite"]);
+}
+
+#[test]
 fn an_export_imports_as_it_was() {
     let site = Site::with_cloud();
     site.write("rows.npy", npy(&vectors(3, 1)));

@@ -6,7 +6,8 @@
 **Cause.** A stream's end mark was checked only if the reply announced one, as 0.1.0 has none. Calls whose answer says nothing never read it.
 
 **Fix.** A stream with no end mark must have a node's content type, and in Python a stated length or chunks. An answer that says only that a write is done must be an empty object, or have a field that a node's has.
-Any JSON object passed at first, and any 202 meant that a command was still running. A second tester showed both with a gateway's page, so a 202 is now checked in the same way.
+Any JSON object passed at first, and any 202 meant that a command was still running. A second tester showed both with a gateway's page, so a 202 is now checked too.
+A third showed that a page with an OAuth `state` still passed, and that Python's `retrain` took any object. Now `state` counts only in a 202, and only as `running`, and each answer that Python passes on must have a field of its own.
 
 **Tests.** `a_login_page_is_no_success_and_replaces_no_file`, `nor_is_one_in_json`, and those in `test_streams.py`.
 

@@ -24,8 +24,8 @@ _ERRORS = {
 _TRANSIENT = (429, 502, 503, 504)
 _ATTEMPTS = 8
 _RUNNING = 202
-# An answer that only says that a write is done, or running, is empty, or has one of these fields.
-_ECHOED = {"state", "metric", "captures", "regions", "wipe"}
+# An answer that only says that a write is done is empty, or has one of these fields.
+_ECHOED = {"metric", "captures", "regions", "wipe"}
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
 _CHECKED_END = "cellsync-checked-end"
 _END_MARK = b"cellsync-end"
@@ -74,12 +74,19 @@ class Connection:
 
     def write(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
         """A call whose answer says only that it is done, which a login page must not pass for."""
-        return self._check_echo(self.call(method, path, **fields))
-
-    def _check_echo(self, answer: dict[str, Any]) -> dict[str, Any]:
-        if not isinstance(answer, dict) or (answer and _ECHOED.isdisjoint(answer)):
-            raise CloudError(f"what answered at {self.url} is not a cellsync node")
+        answer = self.call(method, path, **fields)
+        self._check_origin(not answer or not _ECHOED.isdisjoint(answer))
         return answer
+
+    def call_for(self, field: str, method: str, path: str, /, **fields: object) -> dict[str, Any]:
+        """A call whose answer is passed on whole. A node's always has `field`."""
+        answer = self.call(method, path, **fields)
+        self._check_origin(field in answer)
+        return answer
+
+    def _check_origin(self, is_from_node: bool) -> None:
+        if not is_from_node:
+            raise CloudError(f"what answered at {self.url} is not a cellsync node")
 
     def call_with(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
         return self._decode(self._send(method, path, body))
@@ -100,6 +107,7 @@ class Connection:
         try:
             answer: dict[str, Any] = response.json()
             if response.status < 300:
+                self._check_origin(isinstance(answer, dict))
                 return answer
             message = answer["error"]["message"]
         except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as error:
@@ -126,7 +134,7 @@ class Connection:
                 if not stream and _is_cut(response):
                     raise urllib3.exceptions.ProtocolError("its answer broke off")
                 if response.status == _RUNNING:
-                    self._check_echo(self._decode(response))
+                    self._check_origin(self._decode(response).get("state") == "running")
                     continue
                 if response.status not in _TRANSIENT or not pauses:
                     return response

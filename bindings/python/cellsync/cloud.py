@@ -131,7 +131,7 @@ class Cloud:
 
     def region(self, region: str) -> dict[str, Any]:
         """Its `version`, `epoch` and `count`, with every write confirmed so far."""
-        return self._http.call("GET", _path("regions", region))
+        return self._http.call_for("version", "GET", _path("regions", region))
 
     def delete_region(self, region: str) -> None:
         """Delete a region that has no tablets, and no held captures that are not acknowledged."""
@@ -183,7 +183,8 @@ class Cloud:
     ) -> dict[str, Any]:
         """The answer of the HTTP API: `hits`, `versions`, `complete` and `took_us`."""
         path = _path("regions", region, "search")
-        return self._http.call("POST", path, vector=as_vector(query).tolist(), k=k, filter=filter)
+        vector = as_vector(query).tolist()
+        return self._http.call_for("hits", "POST", path, vector=vector, k=k, filter=filter)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
@@ -284,7 +285,7 @@ class Cloud:
 
     def device(self, name: str) -> dict[str, Any]:
         """One device's line of the status."""
-        return self._http.call("GET", _path("devices", name))
+        return self._http.call_for("regions", "GET", _path("devices", name))
 
     # `read_only`: Off by default, as most keys are made to write. It limits the harm of a leaked
     # key, which is no gain to measure. Turn it on for dashboards and metrics. It has no journal
@@ -314,11 +315,11 @@ class Cloud:
 
     def retrain(self) -> dict[str, Any]:
         """Train a new epoch. `outcome` says whether every region has published it, or why not."""
-        return self._http.call("POST", "retrain")
+        return self._http.call_for("outcome", "POST", "retrain")
 
     def status(self) -> dict[str, Any]:
         """Nodes, regions, epochs and devices."""
-        return self._http.call("GET", "status")
+        return self._http.call_for("nodes", "GET", "status")
 
     def _change(self, region: str, body: bytes) -> int:
         return int(

@@ -175,7 +175,8 @@ def test_each_write_has_a_key_of_its_own_and_keeps_it_when_sent_again() -> None:
             if status := (200, None, 503, 202)[len(keys) % 4]:
                 self.send_response(status)
                 self.end_headers()
-                self.wfile.write(b"{}")
+                done = b'{"outcome": "published"}' if self.path.endswith("retrain") else b"{}"
+                self.wfile.write(b'{"state": "running"}' if status == 202 else done)
 
         do_POST = do_PUT = do_DELETE = answer  # noqa: N815
 

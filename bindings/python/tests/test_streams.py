@@ -72,3 +72,12 @@ def test_a_login_page_in_json_is_no_revocation(status: bytes) -> None:
 def test_an_answer_that_is_cut_is_asked_for_again(cut: bytes) -> None:
     with answering(OK + cut, OK + b"Content-Length: 2\r\n\r\n{}") as cloud:
         cloud.revoke("t")
+
+
+@pytest.mark.parametrize(
+    "call", [lambda it: it.revoke("t"), lambda it: it.region("r"), Cloud.retrain, Cloud.status]
+)
+def test_a_login_page_with_a_state_is_no_answer(call: Callable[[Cloud], object]) -> None:
+    reply = OK + b'\r\n{"login": "https://portal", "state": "xyz"}'
+    with answering(reply) as cloud, pytest.raises(cellsync.CloudError, match="not a cell"):
+        call(cloud)

@@ -91,7 +91,7 @@ fn nor_is_one_in_json() {
     let site = Site::with_cloud();
     let portal = editing_proxy(&site, 0, |request, reply| {
         let status = if request.contains("/keys/") { 202 } else { 200 };
-        *reply = format!("HTTP/1.0 {status} OK\r\n\r\n{{\"code\": 401}}").into();
+        *reply = format!("HTTP/1.0 {status} OK\r\n\r\n{{\"code\": 401, \"state\": \"a\"}}").into();
     });
     for command in ["revoke t", "keys revoke k"] {
         site.refuses(&format!("{command} --url {portal}"), &["not a cellsync node"]);

@@ -28,8 +28,8 @@ use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, LAYOUT_HEADER, PREFER, RESPOND_
 use crate::serve::http_client;
 
 const NOT_A_NODE: &str = "what answered is not a cellsync node";
-/// An answer that only says that a write is done, or running, is empty, or has one of these fields.
-const ECHOED: [&str; 5] = ["state", "metric", "captures", "regions", "wipe"];
+/// An answer that only says that a write is done is empty, or has one of these fields.
+const ECHOED: [&str; 4] = ["metric", "captures", "regions", "wipe"];
 const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -221,7 +221,10 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
 async fn done(response: Response) -> Result<()> {
     let status = response.status();
     let answer: Map<_, _> = decode(response).await?;
-    let is_own = answer.is_empty() || ECHOED.iter().any(|&field| answer.contains_key(field));
+    let is_own = match status {
+        StatusCode::ACCEPTED => answer.get("state").is_some_and(|state| state == "running"),
+        _ => answer.is_empty() || ECHOED.iter().any(|&field| answer.contains_key(field)),
+    };
     is_own.then_some(()).ok_or_else(|| not_a_node(status))
 }
 

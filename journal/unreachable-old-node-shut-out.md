@@ -6,8 +6,9 @@
 
 **Fix.** A node of an earlier release gets that answer only while it answers pings itself. For a ping with no sender, that must hold of every known node of 0.1.0, and there must be one.
 
-**What failed.** At first it only had to be seen alive. It then rested, passed for dead, was told to beat, and so on in turn, and the tester's script still met a moment when it seemed dead.
+**What failed.** At first it only had to be seen alive. It then rested, passed for dead, was told to beat, and so on in turn, so it could still be met in a moment when it seemed dead.
+Neither fix mended the tester's script, since there the old node had never heard of the new one, and sent no pings at all. So a node whose certificate is refused now counts as running.
 
-**Test.** `a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat`.
+**Tests.** `a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat` and `a_resting_node_whose_certificate_is_refused_holds_a_switch_back`.
 
 **Cost.** After one node of 0.1.0 has died, the others beat in the store until its heartbeat is removed.

@@ -1,5 +1,6 @@
 //! Noticing nodes that can't read a store format.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,10 @@ impl Cluster {
     }
 
     fn lacking(&self, format: Format) -> impl Iterator<Item = Arc<Peer>> + use<> {
-        self.peers().into_iter().filter(move |peer| peer.format < format && peer.is_alive())
+        // One whose certificate is refused is there, though it may rest and never hear of this node.
+        let is_there = |peer: &Peer| {
+            peer.is_alive() || peer.liveness.lock().ping_failure == Some(ErrorKind::InvalidData)
+        };
+        self.peers().into_iter().filter(move |peer| peer.format < format && is_there(peer))
     }
 }

@@ -110,6 +110,18 @@ async fn a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_resting_node_whose_certificate_is_refused_holds_a_switch_back() {
+    let cluster = Cluster::new(Tuning::default());
+    let beat = postcard::to_stdvec(&((UNTRUSTED_URL, "0.1.0", Digest::default()), [0u8; 8]));
+    cluster.objects.put(&"nodes/old".into(), sealed(1, &beat.unwrap()).into()).await.unwrap();
+    let node = cluster.start().await;
+    node.hold("south").await;
+    wait(60).await;
+    let (status, answer) = node.ask("DELETE /v1/regions/south", Value::Null).await;
+    assert!(status == 409 && answer.to_string().contains(UNTRUSTED_URL), "{answer}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     let interval = seconds(60);
     let tuning =

@@ -78,7 +78,10 @@ impl Peers for HttpPeers {
 fn io_error(error: reqwest::Error) -> io::Error {
     let causes =
         || std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let kind = causes().filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
+    // An I/O error that wraps another doesn't give it as its source.
+    let outer = causes().filter_map(|cause| cause.downcast_ref::<io::Error>()).last();
+    let wrapped = std::iter::successors(outer, |error| error.get_ref()?.downcast_ref());
+    let kind = wrapped.last().map(io::Error::kind);
     let words = causes().last().expect("it begins with the error").to_string();
     io::Error::new(kind.unwrap_or(io::ErrorKind::Other), words)
 }
@@ -106,6 +109,7 @@ mod tests {
         let peers = HttpPeers::new(Some(trusted.cert.pem().as_bytes())).unwrap();
         let error = peers.send(&url, Request::new(Bytes::new())).await.unwrap_err();
         assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 
     #[tokio::test]

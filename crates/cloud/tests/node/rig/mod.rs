@@ -26,6 +26,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tower::ServiceExt;
 
+/// What answers there has a certificate that the nodes refuse.
+pub const UNTRUSTED_URL: &str = "https://untrusted";
 const PEER_KEY: &str = "cellsync-peer-key";
 pub const KEY: &str = "the admin key";
 pub const DIM: usize = 4;
@@ -75,6 +77,9 @@ pub struct Member {
 impl Peers for Network {
     async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
         self.1.lock().extend(request.headers().get(PEER_KEY).map(|key| (url.into(), key.clone())));
+        if url == UNTRUSTED_URL {
+            return Err(std::io::ErrorKind::InvalidData.into());
+        }
         let member =
             self.0.lock().get(url).cloned().ok_or(std::io::ErrorKind::ConnectionRefused)?;
         // A request that was sent arrives, even if its sender has given up.

@@ -21,10 +21,11 @@ and one whose tablet was moved again before it could send it. Another independen
 
 **What lost.** The cloud knows every region that a device has written to, and could repeat a delete in all of them. But regions have no common order, so a delete that
 was uploaded late could end a newer capture in another region. A folder that leaves its token's region before it has downloaded that sends every delete there too.
-That was rejected at first, since such an upload [made a deleted region exist again](delete-revived-a-region.md). A re-imaged folder still knows of no other former region, and has never shown a record of one:
-`it_does_where_not_even_the_token_names_that_region` is expected to fail. Having the poll list them has not been tried.
+That was rejected at first, since such an upload [made a deleted region exist again](delete-revived-a-region.md). A new folder now asks the cloud for the device's other former regions, and sends them every delete from that open on.
+One that it made in an earlier open, before it had ever synced, stays behind: `so_does_one_from_an_earlier_open` is expected to fail. A backup of such a folder is the same, and its delete could end a later capture there.
 
 After a restart the copy shows until an upload is answered. The folder can't tell an unsent delete from a backup's, which the cloud took long ago, and hiding the record on a guess could hide a later capture.
+`a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` is expected to fail.
 
-**Cost.** A tablet that was moved before its first download logs each delete twice from then on.
+**Cost.** A tablet that was moved before its first download logs each delete twice from then on, and a re-imaged one once for each former region.
 The saved state has a new field at its end, which earlier releases ignore.

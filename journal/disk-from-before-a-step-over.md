@@ -1,20 +1,25 @@
-# A disk that went back never sent the captures that uploads had stepped over
+# A ledger that went back, or was lost, never sent the writes that uploads had stepped over
 
 **How it showed.** In the simulator, uploads stepped over an unreadable add, and then the disk went back to a backup from before that. The add was intact, lay below
-its stream's mark, and counted as confirmed.
+its stream's mark, and counted as confirmed. An independent tester of the first fix lost it again by letting a poll through before the first upload. Reading the code gave the same for a
+delete, and for a lost ledger. The simulator then showed an old disk that sent the end of a stream under its first name, and so brought back a capture that had been sent late and deleted.
 
-**Cause.** Only the ledger knew that the mark had passed it.
+**Cause.** Only the ledger knew that the mark had passed a write, and that it had been logged again.
 
-**Fix.** A step-over follows a raise of the generation, and the ledger now keeps the last that it saw. If an open's first reply has a higher one, the tablet asks the cloud
-about each add that the marks have confirmed since the open, and sends those that it lacks.
+**Fix.** The cloud keeps each stream's gaps, and gives them with an open's first poll and first marks. Where a stream's end was passed, its own mark shows that. Receipts don't retire such a write.
+The tablet asks how its id stands, and sends it unless that would undo a later write. If the cloud has a higher generation than the ledger, it asks the same about its other unsent writes.
+An add that the cloud has already is replaced by a stand-in, a delete of an unused key. So marks and receipts work as ever, and the store needs no new entry.
 
-**Test.** `a_disk_from_before_uploads_stepped_over_a_capture_still_sends_it` and `a_disk_from_before_a_capture_was_logged_again_does_not_send_it_once_more`.
+**Test.** `tablets::passed`, and `nor_does_it_if_the_capture_was_the_last_of_its_stream`, in the field tests.
 
-**What lost.** The first try doubled held captures that had been logged again under new names, so the cloud now also looks for a held capture with the same content. It also didn't save the ledger for a raise alone. The simulator
-then showed a tablet that took its own raise for another's after a power loss, and doubled captures that the cloud had erased. The ledger is now saved before a raise is asked for.
+**What failed.** The first fix went by the generation alone: if an open's first upload met a higher one, the tablet asked about every add that the marks had confirmed. That missed a poll's receipts,
+a backup from the middle of an open, and a lost ledger. It also doubled held captures that the cloud had erased, and took a delete from before an add for one after it.
 
-An add at the end of its stream lies above the mark, so the old disk sends it under its first name, though it has been logged again:
-`nor_does_it_if_the_capture_was_the_last_of_its_stream` is expected to fail. A tablet that has lost its ledger doesn't ask. It would have to ask about every
-held capture that it keeps, and would send again all that the cloud has erased.
+**What lost.** Holding downloads back until an upload is answered stalls a tablet whose uploads are blocked. A list of passed writes beside the ledger is only one more copy of the ledger.
+Asking about every kept add after a lost ledger would double all the held captures that the cloud has erased.
 
-**Cost.** A few requests, and a save of the ledger for each raise.
+**What is left.** A capture that was sent late and has been deleted since reaches the feed again from an old disk: `nor_is_that_capture_in_the_feed_twice` is expected to fail. Once the log has
+expired, the store and that disk are the same whether it had been sent or was deleted while it was still owed, and in the second case the feed lacks it.
+
+**Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. A few requests for the questions, and a version for each stand-in in a region that holds.
+A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.

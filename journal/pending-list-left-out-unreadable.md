@@ -23,3 +23,8 @@ Failing the call, as `get` does, would let one bad sector hide all the other pen
 ## Cost
 
 A page that meets such a write lists the device's own records up to it.
+
+## Later
+
+The simulator showed a list that was longer than the count. The count left out a write that had been found destroyed, and the list had it if the next read succeeded. The two now
+go by the same rules: `a_capture_that_was_found_destroyed_is_listed_only_if_it_counts_as_pending`.

@@ -5,12 +5,14 @@
 **Cause.** The key of an absent write is unknown, so the retry is a new write. The first was left out later only if uploads had passed it and its payload was spelled alike.
 
 **Fix.** While writes are absent, an add is compared with the region's record of its key. An unsent first try that comes back is left out also if no upload has passed it,
-and is compared by value.
+and is compared by value. A held capture has no record, so the cloud is asked about each add of that time before it is sent. If it holds the same capture, [a stand-in](disk-from-before-a-step-over.md) goes instead.
 
-**Test.** `a_shared_add_that_is_retried_while_it_is_absent_arrives_once` and `an_add_that_is_retried_while_it_is_absent_arrives_once_if_it_returns_before_any_sync`.
+**Test.** `a_held_add_that_is_retried_while_it_is_absent_arrives_once` and its neighbours in `tablets::reused`.
 
-**What lost.** A held capture that had arrived has no record, and one in a former region isn't compared later, so those still arrive twice:
-`a_held_add_that_is_retried_while_it_is_absent_arrives_once` is expected to fail. A conflict for every add with a key would let one missing file stop all such adds.
-Asking the cloud about each new add first would close the first case, and was not built.
+**What lost.** A conflict for every add with a key would let one missing file stop all such adds. Keeping the keys in the ledger would narrow that to the right ones, but an app answers a conflict with
+a new key, and the feed has the capture twice all the same.
 
-**Cost.** A look at the replica for each add while writes are absent.
+A retry after a move still reaches both regions' feeds: `an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_once` is expected to fail. The former region could be asked too, but
+a stand-in would leave the new region's receipt to say that it has a capture which it lacks. And a key that has left the tablet with its region is free, so the second may be a new capture that must not be dropped.
+
+**Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.

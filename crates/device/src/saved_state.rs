@@ -41,6 +41,8 @@ pub struct FirstRegion {
     pub name: String,
     /// The regions that were the first before it. The cloud takes the device's writes there too.
     pub earlier: BTreeSet<String>,
+    /// Whether those include the ones from before this folder was made.
+    pub knows_all: bool,
 }
 
 /// What the cloud last said of the token.
@@ -116,7 +118,7 @@ impl StateFile {
                     .is_some_and(|then| then.abs_diff(*now) < MAX_SYNC_LAG_MS)
             };
             (saved.access, saved.scrub) == (current.access, current.scrub)
-                && saved.first_region.name == current.first_region.name
+                && saved.first_region == current.first_region
                 && saved.unchecked_ms.abs_diff(current.unchecked_ms) < MAX_UNCHECKED_LAG_MS
                 && current.in_step_ms.iter().all(is_near)
         };

@@ -10,6 +10,7 @@ mod collection;
 mod deferred;
 mod envelope;
 mod export;
+mod facts;
 mod features;
 mod fetch;
 mod floats;
@@ -22,7 +23,7 @@ pub mod routes;
 mod token;
 mod upload;
 
-pub use briefing::Briefing;
+pub use briefing::{Briefing, Gap};
 pub use collection::{
     Collection, Dtype, MAX_NAME_BYTES, RecordError, capture_id, check_id, check_name,
     check_payload, split_capture_id,
@@ -32,6 +33,7 @@ pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, appended, open, seal, sealed_len, unseal,
 };
 pub use export::{exported_payload, may_be_object_as_text};
+pub use facts::{Facts, Since};
 pub use features::Features;
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,

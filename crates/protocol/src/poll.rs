@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::message;
-use crate::{Digest, Held, Manifest, Position};
+use crate::envelope::{appended, message};
+use crate::{Briefing, Digest, Held, Manifest, Position};
 
 /// The most of [`Health::last_error`] that a device sends, so that an idle poll stays small.
 pub const MAX_ERROR_BYTES: usize = 80;
@@ -54,6 +54,9 @@ pub struct PollReply {
     pub lost_writes: bool,
     /// What to do.
     pub next: Next,
+    /// If the poll had [`Briefing::HEADER`].
+    #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
+    pub briefing: Option<Briefing>,
 }
 message!(PollReply);
 

@@ -217,6 +217,7 @@ fn the_longest_idle_poll_takes_under_300_bytes() {
         keep_captures: 200_000,
         lost_writes: false,
         next: Next::InStep,
+        briefing: None,
     };
     assert!(seal(&poll).len() + seal(&reply).len() <= 300);
 }

@@ -1,7 +1,7 @@
 //! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
 
 use cellsync_protocol::{
-    Inquiry, OvertakenHead, Position, StreamId, UploadHead, UploadReply, seal,
+    Inquiry, OvertakenHead, Position, Since, StreamId, UploadHead, UploadReply, seal,
 };
 
 /// The most writes that a frame should have. A cut wastes half a frame on average.
@@ -57,6 +57,7 @@ impl BatchPlan {
             after,
             end: None,
             inquired: Vec::new(),
+            asks_for_facts: false,
             has_deletes: false,
         }
     }
@@ -78,12 +79,19 @@ impl BatchPlan {
     }
 
     /// Makes a batch that asks about adds, each with its name, its key and the hash of its content.
-    pub fn inquiry(self, adds: Vec<(Position, String, u64)>, confirmed: u64) -> Batch {
+    pub fn inquiry(
+        self,
+        adds: Vec<(Position, String, u64)>,
+        since: Vec<Option<Since>>,
+        confirmed: u64,
+    ) -> Batch {
         let inquired = Vec::from_iter(adds.iter().map(|(name, ..)| *name));
         let (streams, adds) =
             adds.into_iter().map(|(name, key, hash)| (name.stream, (name.seq, key, hash))).unzip();
         let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
-        Batch { body: seal(&Inquiry { head: batch.head.clone(), adds }), inquired, ..batch }
+        let asks_for_facts = !since.is_empty();
+        let body = seal(&Inquiry { head: batch.head.clone(), adds, since });
+        Batch { body, inquired, asks_for_facts, ..batch }
     }
 }
 
@@ -99,6 +107,7 @@ pub struct Batch {
     /// The number and name of its last write, if it has any.
     pub(crate) end: Option<(u64, Position)>,
     inquired: Vec<Position>,
+    asks_for_facts: bool,
     /// Whether any of its writes is a delete.
     pub has_deletes: bool,
 }
@@ -112,6 +121,11 @@ impl Batch {
     /// The adds that it asks about, if it is an [`Inquiry`].
     pub fn inquired(&self) -> &[Position] {
         &self.inquired
+    }
+
+    /// Whether the answers to that are [`Facts`](cellsync_protocol::Facts).
+    pub fn asks_for_facts(&self) -> bool {
+        self.asks_for_facts
     }
 
     /// Whether it has any of the writes whose turn it is.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
+use cellsync_protocol::{
+    Briefing, Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal,
+};
 use cellsync_replica::Provenance;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep};
@@ -182,6 +184,13 @@ impl<T: Tablet> Syncer<T> {
         }
         let cursor = self.offload_in(turn, region, |_, region| region.cursor()).await?;
         if let Some(step) = cursor.unfinished_step() {
+            let may_confirm =
+                step.receipts_after.is_some() && region.backlog().first_unsent.is_some();
+            if may_confirm && !self.briefed.lock().contains(region.name()) {
+                // Only for the gaps. Any order will come again.
+                let poll = self.poll_from(region, &cursor).await?;
+                self.poll(region, &poll, PollKind::Plain, &turn.budget).await?;
+            }
             self.take_step(turn, region, step, None).await?;
             return Ok(Outcome::default());
         }
@@ -232,7 +241,7 @@ impl<T: Tablet> Syncer<T> {
         reply: PollReply,
     ) -> Attempt<Outcome> {
         let settings = reply.settings_tag();
-        let PollReply { assigned, head, keep_captures, lost_writes, next, .. } = reply;
+        let PollReply { assigned, head, keep_captures, lost_writes, next, briefing, .. } = reply;
         let decision = cursor.decide(head, next)?;
         if lost_writes {
             self.recheck_marks(region);
@@ -245,6 +254,10 @@ impl<T: Tablet> Syncer<T> {
         }
         if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
+        }
+        if let Some(names) = briefing.and_then(|briefing| briefing.former_regions) {
+            self.offload_in(turn, region, move |tablet, _| tablet.take_former_regions(&names))
+                .await;
         }
         let is_in_step = match decision {
             Decision::Step(step) => {
@@ -341,7 +354,7 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Attempt<Answer> {
         let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
-        let (hold, headers) = match kind {
+        let (hold, mut headers) = match kind {
             PollKind::Plain => (None, Vec::from_iter(goal)),
             PollKind::Held { hold, settings } => {
                 (Some(hold), vec![(routes::SETTINGS_HEADER, settings)])
@@ -351,6 +364,11 @@ impl<T: Tablet> Syncer<T> {
                 (None, goal.into_iter().chain([pending]).collect())
             }
         };
+        let wants_regions = self.tablet.wants_former_regions();
+        if wants_regions || !self.briefed.lock().contains(region.name()) {
+            let wanted = if wants_regions { Briefing::WITH_REGIONS } else { "gaps" };
+            headers.push((Briefing::HEADER, wanted.into()));
+        }
         let request = Request {
             headers,
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll), budget)
@@ -361,7 +379,11 @@ impl<T: Tablet> Syncer<T> {
             *self.polled_at.lock() = Some(Instant::now());
         }
         match &answer {
-            Ok(Answer::Reply(_)) => self.tablet.note(Contact::Accepted),
+            Ok(Answer::Reply(reply)) => {
+                self.tablet.note(Contact::Accepted);
+                reply.briefing.iter().flat_map(|it| &it.gaps).for_each(|it| region.take_gaps(it));
+                self.briefed.lock().insert(region.name().clone());
+            }
             Err(failure) if !failure.refuses_token() => {}
             Ok(Answer::Wipe) | Err(_) => self.tablet.note(Contact::Refused),
         }

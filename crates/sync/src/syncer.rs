@@ -95,6 +95,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     /// The regions whose confirmed writes the cloud may have lost.
     pub(crate) to_recheck: Mutex<BTreeSet<Arc<str>>>,
+    /// The regions of which a poll has brought the [`Briefing`](cellsync_protocol::Briefing).
+    pub(crate) briefed: Mutex<BTreeSet<Arc<str>>>,
     /// When the former regions last joined them.
     pub(crate) rechecked_at: Mutex<Instant>,
     /// By region, the head that the cloud had when the device last began to catch up.
@@ -152,6 +154,7 @@ impl<T: Tablet> Syncer<T> {
             uploads: Default::default(),
             downloads: Default::default(),
             to_recheck: Mutex::default(),
+            briefed: Mutex::default(),
             rechecked_at: Mutex::new(Instant::now()),
             goals: Mutex::default(),
             polled_at: Mutex::default(),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cellsync_protocol::{Health, Step, UploadReply};
+use cellsync_protocol::{Gap, Health, Step, UploadReply};
 use cellsync_replica::Source;
 use tokio::sync::Notify;
 
@@ -37,6 +37,14 @@ pub trait Tablet: Send + Sync + 'static {
     fn hand_on_deletes(&self) -> Result<(), LocalError> {
         Ok(())
     }
+
+    /// Whether its folder has yet to hear which regions the device wrote to before. Quick.
+    fn wants_former_regions(&self) -> bool {
+        false
+    }
+
+    /// Takes those, so that its deletes reach them.
+    fn take_former_regions(&self, _names: &[String]) {}
 
     /// Lets go of former regions' records, if the assigned ones are complete.
     fn leave_former_regions(&self) -> Result<(), LocalError> {
@@ -116,6 +124,9 @@ pub trait Region: Send + Sync + 'static {
     /// Takes the cloud's reply to a batch. Returns false if the marks don't show how far the cloud
     /// has got, so that other streams must be asked about first.
     fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError>;
+
+    /// Learns which writes uploads have stepped over, before any receipt passes them. Quick.
+    fn take_gaps(&self, _gaps: &[Gap]) {}
 
     /// Where its downloads stand.
     fn cursor(&self) -> Result<Cursor, LocalError>;

@@ -10,17 +10,21 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, middleware};
 use bytes::Bytes;
 use cellsync_protocol::{
-    Features, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
+    Briefing, Features, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
 };
 use cellsync_server::ApiError;
+use futures::future::join_all;
 
 use super::auth::Access;
 use super::{Answer, RegionName, Shared};
 use crate::node::Cloud;
 use crate::node::health::Report;
+use crate::store::Format;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
+/// The most former regions that a device is told of. It logs each delete once for each.
+const MAX_FORMER_REGIONS: usize = 32;
 
 /// A successful answer of the sync protocol.
 pub(super) fn reply(bytes: impl Into<Body>) -> Response {
@@ -87,6 +91,7 @@ pub(super) async fn answer(
         keep_captures: u64::MAX,
         lost_writes: false,
         next: Next::Unassigned,
+        briefing: None,
     };
     if !device.reads(region) && !device.writes(region) {
         return Ok(answer);
@@ -97,6 +102,14 @@ pub(super) async fn answer(
         Freshness::Seen => served.log().seen().await?,
     };
     (answer.head, answer.keep_captures) = (head.state.version, head.state.keep_captures);
+    if let Some(wanted) = headers.get(Briefing::HEADER) {
+        let mut briefing = Briefing { gaps: head.state.gaps(name), ..Briefing::default() };
+        // In an earlier format, the device's deletes would make a deleted region exist again.
+        if wanted == Briefing::WITH_REGIONS && cloud.has_format(Format::Third) {
+            briefing.former_regions = Some(Box::pin(former_regions(cloud, access)).await);
+        }
+        answer.briefing = Some(briefing).filter(|briefing| *briefing != Briefing::default());
+    }
     if let Some(confirmed) = poll.confirmed {
         answer.lost_writes =
             served.log().marks(head, name, &[confirmed.stream]).await?[0] < confirmed.seq;
@@ -131,4 +144,20 @@ pub(super) async fn answer(
         cloud.health.record(name, region, report);
     }
     Ok(answer)
+}
+
+/// The regions beside its first that may have writes of a device.
+async fn former_regions(cloud: &Cloud, access: &Access) -> Vec<String> {
+    let device = access.enrolment();
+    let is_former = |name: &&String| {
+        **name != device.regions[0] && access.control().regions.contains(name.as_str())
+    };
+    let names = device.write_regions().iter().rev().filter(is_former).take(MAX_FORMER_REGIONS);
+    let check = |name: String| async move {
+        let head = tokio::time::timeout(PUBLISH_PATIENCE, cloud.region(&name).head()).await;
+        let has_none =
+            matches!(head, Ok(Ok(head)) if !head.state.devices.contains_key(&access.device));
+        (!has_none).then_some(name)
+    };
+    join_all(Vec::from_iter(names.cloned().map(check))).await.into_iter().flatten().collect()
 }

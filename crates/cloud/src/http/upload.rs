@@ -249,11 +249,15 @@ impl Receiver {
         }
         let (mut marks, generation) =
             self.cloud.region(&self.region).upload(Upload::Inline(checked), &streams).await?;
+        let mut gaps = None;
         if let Some(inquiry) = open(head).ok().filter(|_| !has_frames) {
             let served = self.cloud.served(access.control(), &self.region)?;
             Box::pin(inquiry::answer(&served, &access.device, inquiry, &mut marks)).await?;
+        } else if !has_frames && generation > Some(0) {
+            gaps = self.cloud.region(&self.region).seen().await?.state.gaps(&access.device);
         }
-        Ok(UploadReply { nonce, marks, refused, generation, briefing: None })
+        let briefing = gaps.is_some().then(|| Briefing { gaps, ..Briefing::default() });
+        Ok(UploadReply { nonce, marks, refused, generation, briefing })
     }
 
     /// It also says whether the upload is of overtaken adds.

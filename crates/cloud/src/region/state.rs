@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use cellsync_protocol::{Digest, Position, StreamId};
+use cellsync_protocol::{Digest, Gap, Position, StreamId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ use crate::store::stored::appended;
 use crate::uploads::ObjectName;
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
+/// For each device.
+const MAX_GAPS: usize = 64;
 
 /// One commit.
 #[derive(Debug, Serialize, Deserialize)]
@@ -272,6 +274,9 @@ pub(crate) struct RegionState {
     /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
     #[serde(deserialize_with = "appended")]
     pub acknowledged: Cursor,
+    /// The writes that each device's uploads have stepped over, oldest first.
+    #[serde(deserialize_with = "appended")]
+    gaps: OrdMap<String, Vec<Gap>>,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -314,6 +319,7 @@ impl Default for RegionState {
             last_held_slot: None,
             acknowledged: Cursor::default(),
             generations: OrdMap::new(),
+            gaps: OrdMap::new(),
             verdicts: Verdicts::default(),
         }
     }
@@ -378,9 +384,40 @@ impl RegionState {
 
     fn apply_upload(&mut self, upload: &LoggedUpload) {
         for run in &upload.runs {
+            self.note_gap(&upload.device, run);
             self.set_mark(&upload.device, Position { stream: run.stream, seq: run.last });
             self.captures += run.adds();
         }
+    }
+
+    /// Keeps the writes between a run and its stream's mark. If that is archived, those are all before it.
+    fn note_gap(&mut self, device: &str, &Run { stream, first, .. }: &Run) {
+        let seqs = self.recent_mark(device, stream) + 1..first;
+        if seqs.is_empty() {
+            return;
+        }
+        let gaps = self.gaps.entry(device.into()).or_default();
+        gaps.push(Gap { stream, seqs });
+        if gaps.len() > MAX_GAPS {
+            let are_joined = |pair: &[Gap]| pair[0].stream == pair[1].stream;
+            match gaps.windows(2).position(are_joined) {
+                Some(at) => {
+                    let (earlier, later) = (gaps.remove(at).seqs, &mut gaps[at].seqs);
+                    *later = earlier.start.min(later.start)..earlier.end.max(later.end);
+                }
+                None => _ = gaps.remove(0),
+            }
+        }
+    }
+
+    /// A device's gaps, if it has raised its generation, as it does before it steps over a write.
+    pub fn gaps(&self, device: &str) -> Option<Vec<Gap>> {
+        (self.generation(device) > 0).then(|| self.gaps.get(device).cloned().unwrap_or_default())
+    }
+
+    fn recent_mark(&self, device: &str, stream: StreamId) -> u64 {
+        let mut marks = self.devices.get(device).into_iter().flat_map(|marks| &marks.recent);
+        marks.find(|(id, _)| *id == stream).map_or(0, |&(_, mark)| mark)
     }
 
     fn set_mark(&mut self, device: &str, mark: Position) {
@@ -395,8 +432,7 @@ impl RegionState {
 
     /// Whether a device's write is logged, and its stream is among those that the state keeps.
     pub fn has_recently_logged(&self, device: &str, write: Position) -> bool {
-        let mut marks = self.devices.get(device).into_iter().flat_map(|marks| &marks.recent);
-        marks.any(|&(stream, mark)| stream == write.stream && mark >= write.seq)
+        self.recent_mark(device, write.stream) >= write.seq.max(1)
     }
 
     /// The version that a recent back-office write made.

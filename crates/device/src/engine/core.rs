@@ -124,6 +124,16 @@ impl Tablet for Core {
         Ok(handover::hand_over(self)?)
     }
 
+    fn wants_former_regions(&self) -> bool {
+        !self.saved.lock().first_region.knows_all
+    }
+
+    fn take_former_regions(&self, names: &[String]) {
+        if let Err(error) = handover::adopt(self, names) {
+            tracing::warn!(%error, "deletes can't reach the device's former regions yet");
+        }
+    }
+
     fn leave_former_regions(&self) -> Result<(), LocalError> {
         handover::hand_over(self)?;
         let (regions, versions) = (self.regions(), self.context.view.load().versions.clone());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cellsync_codec::Key;
+use cellsync_protocol::split_capture_id;
 
 use super::Core;
 use crate::region::Region;
@@ -10,7 +11,16 @@ use crate::{Error, Record, Result};
 
 pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
     let regions = core.regions.load();
-    regions.all.iter().find_map(|region| get_in(core, region, id).transpose()).transpose()
+    let is_own = split_capture_id(id).is_some_and(|(owner, _)| owner == core.context.device);
+    let may_lack = |region: &Arc<Region>| region.state().table.may_lack_capture(Key::of(id));
+    // Asked first, since the capture may come back meanwhile.
+    let is_in_doubt = is_own && regions.all.iter().any(may_lack);
+    match regions.all.iter().find_map(|region| get_in(core, region, id).transpose()) {
+        None if is_in_doubt => Err(Error::Damaged(format!(
+            "the disk doesn't give some captures for now, and {id:?} may be one of them"
+        ))),
+        found => found.transpose(),
+    }
 }
 
 fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {

@@ -4,9 +4,12 @@
 //! deletes that the old region lacks are made there too. Until then the cloud turns them away.
 //! A delete that is made twice may end a later capture, so each that is in doubt stays behind.
 
+use std::sync::Arc;
+
 use cellsync_codec::Key;
 use cellsync_index::Filter;
-use cellsync_protocol::capture_id;
+use cellsync_protocol::{capture_id, check_name};
+use cellsync_sync::Regions;
 
 use super::Core;
 use crate::Result;
@@ -36,9 +39,36 @@ pub fn hand_over(core: &Core) -> Result<()> {
             former.remember_every_key()?;
         }
     }
-    let earlier = old.earlier.into_iter().chain([old.name]).collect();
-    core.saved.lock().first_region = FirstRegion { name: first.name.to_string(), earlier };
+    let earlier = old.earlier.iter().chain([&old.name]).cloned().collect();
+    core.saved.lock().first_region = FirstRegion { name: first.name.to_string(), earlier, ..old };
     core.saved.save(&core.context.reserve)
+}
+
+/// Has deletes go to the regions that the device wrote to before it had this folder. Those made
+/// since the open do too. An earlier one may be a backup's, and older than the captures there.
+pub fn adopt(core: &Core, names: &[String]) -> Result<()> {
+    let (_assigning, _writes) = (core.identity.lock(), core.writing.write());
+    for name in names.iter().filter(|name| check_name(name).is_ok()) {
+        let regions = core.regions.load_full();
+        let region = match regions.all.iter().find(|region| *region.name == **name) {
+            Some(region) if is_writable(core, region) => continue,
+            Some(region) => region.clone(),
+            None => {
+                let region = Region::open(core.context.clone(), name, false)
+                    .inspect_err(|_| core.context.view.retain(|other| other != name))?;
+                let (region, assigned) = (Arc::new(region), regions.assigned().len());
+                let all = regions.all.iter().chain([&region]).cloned().collect();
+                core.regions.store(Arc::new(Regions::new(all, assigned)));
+                region
+            }
+        };
+        let first = &regions.all[0];
+        let repeated = repeat_deletes(core, first, &first.deletes_since_open(), &region);
+        region.remember_every_key().and(repeated)?;
+        core.saved.lock().first_region.earlier.insert(name.clone());
+    }
+    core.saved.lock().first_region.knows_all = true;
+    Ok(())
 }
 
 /// Whether the cloud takes the device's writes to `region`, as far as the folder knows.

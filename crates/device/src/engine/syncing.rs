@@ -10,16 +10,20 @@ use crate::{Error, Result};
 /// Syncs, also the writes that can be read again. It fails if one stays behind.
 pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptions) -> Result<()> {
     let regions = engine.core.regions.load_full();
-    let first = engine.core.saved.lock().first_region.name.clone();
+    let first_region = || {
+        let first = &engine.core.saved.lock().first_region;
+        (first.name.clone(), first.earlier.len())
+    };
+    let first = first_region();
     regions.all.iter().for_each(|region| region.state().table.doubt_lack_of_support());
     engine.offload(recover).await;
     let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
     let (started, traffic) = (Instant::now(), syncer.traffic());
     let mut outcome = syncer.sync(&options).await;
-    // The marks may have shown that the cloud lacks writes which were absent, and a new first region
+    // The marks may have shown that the cloud lacks writes which were absent, and another region
     // may have been given deletes.
     _ = engine.offload(super::handover::hand_over).await;
-    let has_moved = engine.core.saved.lock().first_region.name != first;
+    let has_moved = first_region() != first;
     if outcome.is_ok() && (engine.offload(recover).await || has_moved) {
         let now = syncer.traffic();
         let used = now.sent + now.received - traffic.sent - traffic.received;

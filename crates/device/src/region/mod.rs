@@ -31,7 +31,7 @@ pub use write::{Content, Write};
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::log::{Fault, Log, Original, Segment};
-use crate::table::WriteTable;
+use crate::table::{WriteState, WriteTable};
 use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
 
@@ -79,6 +79,7 @@ pub struct State {
     needs_records: bool,
     /// How many awaited writes a sync's caller has been told of.
     told_awaited: u64,
+    last_at_open: u64,
     /// The number of the last write that was logged for an earlier one.
     logged_again: u64,
 }
@@ -233,10 +234,16 @@ impl Region {
     }
 
     /// The same for any key at all.
-    #[allow(dead_code)]
     pub fn remember_every_key(&self) -> Result<()> {
         self.state().table.edit_ledger().forgotten_bytes = None;
         self.save_ledger()
+    }
+
+    /// The numbers of the deletes that have been logged since the open.
+    pub fn deletes_since_open(&self) -> Vec<u64> {
+        let State { table, last_at_open, .. } = &*self.state();
+        let deletes = table.after(*last_at_open).iter().filter(|it| it.state == WriteState::Delete);
+        deletes.map(|slot| slot.number).collect()
     }
 
     /// Those of `keys` that may be of adds which the table doesn't have.

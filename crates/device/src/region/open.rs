@@ -130,6 +130,9 @@ pub fn read_captures(
     let (mut table, Contents { mut damage, segments, .. }, _) = load(&log, true, true)?;
     // The cloud has made these deletes, whether or not their version was installed.
     table.apply_staged();
+    if damage.is_empty() && table.lacks_absent_captures() {
+        damage.push(format!("some writes in the capture log of region {region} can't be read"));
+    }
     for (position, segment) in segments.iter().enumerate() {
         let is_wanted = |slot: &&Slot| match slot.state {
             _ if only_pending => table.is_pending(slot),
@@ -238,6 +241,7 @@ impl Region {
         };
         let (segments, to_compact) = (contents.segments, Default::default());
         let state = State {
+            last_at_open: table.last(),
             table,
             target_count: None,
             admission: Default::default(),

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use cellsync_protocol::{Route, Step, UploadReply};
+use cellsync_protocol::{Gap, Route, Step, UploadReply};
 use cellsync_replica::{Download, Part, Source};
 use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
 
@@ -94,6 +94,11 @@ impl cellsync_sync::Region for Region {
 
     fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
         Ok(self.take_reply(batch, reply)?)
+    }
+
+    fn take_gaps(&self, gaps: &[Gap]) {
+        self.state().table.take_gaps(gaps);
+        self.context.upload_is_due.notify_one();
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {

@@ -41,6 +41,12 @@ impl InFlight {
     }
 }
 
+/// A write that moves its stream's mark and gets a receipt, and does nothing else: no add has its key.
+fn stand_in(Position { stream, seq }: Position) -> Original {
+    let key = format!("stand-in.{}.{seq}", hex::encode(stream.0));
+    Original { is_delete: true, key, payload: String::new(), vector: Vec::new() }
+}
+
 impl Region {
     /// The deletes that the cloud lacks, unless only its marks can tell.
     pub fn unsent_deletes(&self) -> Option<Vec<u64>> {
@@ -63,6 +69,7 @@ impl Region {
         let plan = plan.in_generation(generation);
         if let Some(room) = plan.room_for_earlier() {
             let inquiry = self.read_inquiry(plan, room).transpose();
+            let inquiry = inquiry.or_else(|| self.read_comparison(plan, room).transpose());
             if let Some(batch) = inquiry.or_else(|| self.read_overtaken(plan, room).transpose()) {
                 return batch;
             }
@@ -94,7 +101,15 @@ impl Region {
                 batch.skip(numbers[0]);
                 continue;
             };
-            let frame = self.seal_frame(first, after, &originals);
+            let state = self.state();
+            let writes =
+                (first.seq..).zip(&numbers).zip(&originals).map(|((seq, &number), write)| {
+                    let name = Position { seq, ..first };
+                    if state.table.has_stand_in(number) { stand_in(name) } else { write.clone() }
+                });
+            let writes = Vec::from_iter(writes);
+            drop(state);
+            let frame = self.seal_frame(first, after, &writes);
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
             let in_flight = &mut self.state().in_flight;
             if originals.iter().any(|write| write.is_delete) {
@@ -140,14 +155,42 @@ impl Region {
             slots.filter_map(|it| Some((it.number, table.name(it)?))).unzip();
         drop(state);
         let read = names.into_iter().zip(self.read(&numbers)?);
-        let dtype = self.context.collection.dtype;
         let describe = |(name, add): (_, Option<Original>)| {
-            let Original { key, vector, payload, .. } = add?;
-            let uploaded = PackedVectors::pack(&vector, dtype).unpack(vector.len(), dtype);
-            Some((name, key, Inquiry::hash(&uploaded.unwrap_or(vector), &payload)))
+            add.map(|add| (name, add.key.clone(), self.hash_as_uploaded(add)))
         };
         let adds = Vec::from_iter(read.filter_map(describe));
-        Ok((!adds.is_empty()).then(|| plan.inquiry(adds, confirmed)))
+        Ok((!adds.is_empty()).then(|| plan.inquiry(adds, Vec::new(), confirmed)))
+    }
+
+    fn hash_as_uploaded(&self, Original { vector, payload, .. }: Original) -> u64 {
+        let dtype = self.context.collection.dtype;
+        let uploaded = PackedVectors::pack(&vector, dtype).unpack(vector.len(), dtype);
+        Inquiry::hash(&uploaded.unwrap_or(vector), &payload)
+    }
+
+    /// An inquiry about writes that the cloud may have under other names, if any is due.
+    fn read_comparison(&self, plan: BatchPlan, room: usize) -> Result<Option<Batch>> {
+        let limit = (room / INQUIRY_BYTES).clamp(1, MAX_UPLOAD_STREAMS);
+        let (slots, mut writes, mut since) = (self.state().table.to_compare(limit), vec![], vec![]);
+        for slot in slots {
+            let state = self.state();
+            let (name, add) = (state.table.name(&slot), state.table.add_of(&slot));
+            let unknown_since = state.table.unknown_since(&slot);
+            drop(state);
+            let Some((name, write)) = name.zip(self.read_one(slot.number)?) else {
+                self.state().table.send_unasked(slot.number);
+                continue;
+            };
+            let key = write.key.clone();
+            let add = match add {
+                Some(number) if write.is_delete => self.read_one(number)?,
+                number => number.map(|_| write),
+            };
+            writes.push((name, key, add.map_or(0, |add| self.hash_as_uploaded(add))));
+            since.push(unknown_since);
+        }
+        let confirmed = self.state().table.ledger().confirmed;
+        Ok((!writes.is_empty()).then(|| plan.inquiry(writes, since, confirmed)))
     }
 
     /// An upload of overtaken adds, if any can be sent.
@@ -199,7 +242,8 @@ impl Region {
     /// one of the batch's streams.
     fn next_run(&self, sent: u64, batch: &Batch) -> Option<(Vec<u64>, Position)> {
         let (table, streams, mut bytes) = (&self.state().table, batch.streams(), 0);
-        let mut slots = table.sendable_after(sent).peekable();
+        let slots = table.sendable_after(sent);
+        let mut slots = slots.take_while(|slot| !table.awaits_verdict(slot)).peekable();
         let first = *slots.peek()?;
         let stream = table.stream_of(first).filter(|stream| streams.contains(&stream.id))?;
         let run = slots.zip(first.number..).take_while(|(slot, number)| {
@@ -214,6 +258,19 @@ impl Region {
     pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
         let mut state = self.state();
         state.table.take_generation(batch.generation(), reply.generation);
+        if batch.asks_for_facts() {
+            state.table.take_facts(batch.inquired(), &reply.marks);
+            let State { table, records, .. } = &mut *state;
+            if let Some(records) = records {
+                records.uncover(table, &Vec::from_iter(records.hidden.iter().copied()));
+            }
+            self.publish(&mut state);
+            self.context.upkeep_is_due.notify_one();
+            drop(state);
+            _ = self.save_ledger();
+            return Ok(true);
+        }
+        reply.briefing.iter().flat_map(|it| &it.gaps).for_each(|it| state.table.take_gaps(it));
         state.table.take_answers(batch.inquired(), &reply.marks);
         let is_known = batch.inquired().is_empty()
             && state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());

@@ -185,6 +185,13 @@ impl Region {
                     found => found == KeyMatch::Nothing,
                 }
             };
+            // A held add would overtake that delete, and leave the record for good.
+            if is_needed
+                && write.content.is_some()
+                && self.state().table.may_lack_delete_of(write.hash)
+            {
+                needed.push(Write { content: None, ..*write });
+            }
             needed.extend(is_needed.then_some(*write));
         }
         Ok(needed)

@@ -29,6 +29,8 @@ pub(super) struct Absence {
     missed: Missed,
     /// The records that were hidden when they went missing, and that no other write hides.
     hidden: BTreeSet<Key>,
+    /// The records whose deletes were unsent then.
+    deleted: BTreeSet<Key>,
 }
 
 impl Absence {
@@ -241,8 +243,13 @@ impl WriteTable {
         if lost > 0 {
             let hidden = self.ledger.hidden_keys.iter().flat_map(|hidden| &hidden.keys);
             let mut hidden = BTreeSet::from_iter(hidden.copied());
-            self.slots.iter().for_each(|slot| _ = hidden.remove(&slot.key));
+            let hides = |slot: &&Slot| {
+                slot.is_live()
+                    || (slot.state == WriteState::Delete && slot.number > self.ledger.covered)
+            };
+            self.slots.iter().filter(hides).for_each(|slot| _ = hidden.remove(&slot.key));
             self.ledger.absence.hidden.append(&mut hidden);
+            self.ledger.absence.deleted.extend(&self.ledger.unsent_deletes);
         }
         if !runs.is_empty() {
             let all = &mut self.edit_ledger().absence.runs;
@@ -308,13 +315,24 @@ impl WriteTable {
         pending.map(Run::count).sum()
     }
 
-    pub(super) fn lacks_absent_captures(&self) -> bool {
+    pub fn lacks_absent_captures(&self) -> bool {
         self.ledger.absence.runs.iter().any(Run::is_lacked)
     }
 
     /// Whether an absent write may be what hides the record with this key.
     pub(super) fn absent_may_override(&self, key: Key) -> bool {
-        self.ledger.absence.hidden.contains(&key) && self.lacks_absent_captures()
+        self.ledger.absence.hidden.contains(&key) && self.may_lack_write_to(key)
+    }
+
+    /// Whether the record with this key has a delete that may be absent and unsent.
+    pub fn may_lack_delete_of(&self, key: Key) -> bool {
+        self.ledger.absence.deleted.contains(&key) && self.may_lack_write_to(key)
+    }
+
+    /// Whether the last write to a key may be an absent one that searches lack.
+    pub(super) fn may_lack_write_to(&self, key: Key) -> bool {
+        let is_later = |run: &Run| self.newest(key).is_none_or(|it| it.number < run.numbers.start);
+        self.ledger.absence.runs.iter().any(|run| run.is_lacked() && is_later(run))
     }
 
     pub fn missed(&self) -> &Missed {

@@ -141,7 +141,7 @@ impl WriteTable {
         let ledger = &self.ledger;
         let may_be_resent = |slot: &Slot| match ledger.skipped.get(&slot.number) {
             Some(&Skip::InFeed { after }) => after > ledger.ages.expired,
-            skip => matches!(skip, Some(Skip::Unchecked | Skip::WrittenOff(_))),
+            skip => matches!(skip, Some(Skip::Unchecked | Skip::Passed | Skip::WrittenOff(_))),
         };
         self.slots.iter().filter(move |slot| match slot.state {
             WriteState::Live => false,

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cellsync_codec::Key;
 use serde::{Deserialize, Serialize};
 
 use super::{Skip, Slot, WriteState, WriteTable};
@@ -174,11 +175,16 @@ impl WriteTable {
     /// How many pending writes uploads have to go on without. Deleting a capture that never comes
     /// back is how a person ends that.
     pub(super) fn left_behind(&self) -> u64 {
-        let is_pending = |slot: &&Slot| match slot.has_ended() {
+        let owed = self.owed().filter(|slot| self.is_left_behind(slot));
+        owed.count() as u64 + self.absent_and_pending()
+    }
+
+    /// Whether an owed write is one of those.
+    pub(super) fn is_left_behind(&self, slot: &Slot) -> bool {
+        match slot.has_ended() {
             true => !self.is_overdue(slot.number),
             false => !self.is_destroyed(slot.number),
-        };
-        self.owed().filter(is_pending).count() as u64 + self.absent_and_pending()
+        }
     }
 
     /// Whether searches lack captures that may well be intact.
@@ -188,6 +194,13 @@ impl WriteTable {
                 && self.slot(number).is_some_and(|slot| slot.state == WriteState::Unreadable)
         };
         self.ledger.faults.iter().any(is_lacking) || self.lacks_absent_captures()
+    }
+
+    /// Whether one of those may have this key.
+    pub fn may_lack_capture(&self, key: Key) -> bool {
+        let is_set_aside =
+            |slot: &Slot| slot.state == WriteState::Unreadable && self.is_unreadable(slot.number);
+        self.newest(key).is_some_and(is_set_aside) || self.may_lack_write_to(key)
     }
 
     /// Whether copying a segment's kept writes could leave some behind that are only unreadable.

@@ -3,10 +3,7 @@
 //! A request may arrive however late, also one of an earlier open. So before the marks are taken to
 //! say that the cloud lacks a write, the device raises its *generation*, which voids those requests.
 
-use std::ops::Range;
-
-use super::written_off::Unanswered;
-use super::{Skip, WriteState, WriteTable};
+use super::WriteTable;
 
 /// What this open knows of the device's generation.
 #[derive(Debug, Default)]
@@ -19,7 +16,7 @@ pub(super) struct Fence {
     /// Whether an upload has met a write that it must step over.
     is_wanted: bool,
     /// Until the first reply.
-    pub unconfirmed_at_open: Range<u64>,
+    pub last_at_open: u64,
 }
 
 /// Whether the cloud keeps generations and takes overtaken adds.
@@ -70,6 +67,7 @@ impl WriteTable {
 
     /// Has the cloud asked again if an overtaken add is waiting for it to be upgraded.
     pub fn doubt_lack_of_support(&mut self) {
+        self.repeats.is_unanswered = false;
         if self.fence.is_unsupported() {
             self.fence.support = Support::Unknown;
         }
@@ -86,22 +84,14 @@ impl WriteTable {
     }
 
     /// Call it once the marks of a reply have been taken. If the first shows a generation that the ledger
-    /// hasn't seen, the disk may have gone back to before uploads stepped over some of its writes. Their
-    /// marks then say nothing, so the cloud is asked about them.
+    /// hasn't seen, the disk may have gone back to before some of its writes were sent under other names.
     pub fn check_generation(&mut self) {
-        let (generation, at_open) =
-            (self.fence.generation, std::mem::take(&mut self.fence.unconfirmed_at_open));
+        let (generation, last) =
+            (self.fence.generation, std::mem::take(&mut self.fence.last_at_open));
         let seen = self.ledger.generation.replace(generation);
         self.ledger_changed |= seen.unwrap_or(0) != generation;
-        if seen.is_some_and(|seen| seen < generation) {
-            let passed = self.within(at_open.start..at_open.end.min(self.ledger.confirmed + 1));
-            let adds =
-                passed.iter().filter(|it| it.state != WriteState::Delete && self.is_sendable(it));
-            for number in Vec::from_iter(adds.map(|slot| slot.number)) {
-                self.edit_ledger()
-                    .skipped
-                    .insert(number, Skip::WrittenOff(Unanswered::SendIfAboveMark));
-            }
+        if seen.is_some_and(|seen| seen < generation) && last > self.ledger.confirmed {
+            self.ledger.suspects.of_old_disk = self.ledger.confirmed + 1..last + 1;
         }
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::absent::Absence;
 use super::expiry::RetentionClock;
 use super::faults::Noted;
+use super::repeats::Suspects;
 use super::written_off::Unanswered;
 use super::{Successor, WriteState, WriteTable};
 use crate::log::Segment;
@@ -85,6 +86,11 @@ pub struct Ledger {
     /// The device's generation as of the last reply, unless this ledger hasn't seen all its uploads.
     #[serde(deserialize_with = "appended")]
     pub(super) generation: Option<u64>,
+    #[serde(deserialize_with = "appended")]
+    pub(super) suspects: Suspects,
+    /// Those of the hidden keys that have a delete which the cloud lacks.
+    #[serde(deserialize_with = "appended")]
+    pub(super) unsent_deletes: Vec<Key>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -117,14 +123,19 @@ pub enum Skip {
     InFeed {
         after: u64,
     },
-    /// An older release dropped it, or the disk has gone back, and no mark can tell whether the cloud has it.
+    /// An older release dropped it, and no mark can tell whether the cloud has it.
     WrittenOff(Unanswered),
+    /// Uploads that this ledger hasn't seen have stepped over it, and may have sent it under another name.
+    Passed,
 }
 
 impl Skip {
     /// Whether the write is still to be sent, unless a later one makes that needless.
     pub(super) fn may_be_owed(&self) -> bool {
-        matches!(self, Skip::Damaged | Skip::InDoubt | Skip::WrittenOff(Unanswered::Send))
+        matches!(
+            self,
+            Skip::Damaged | Skip::InDoubt | Skip::Passed | Skip::WrittenOff(Unanswered::Send)
+        )
     }
 
     /// Whether the cloud may lack the write under its own name, even once later ones are confirmed.
@@ -230,6 +241,8 @@ impl WriteTable {
         }
         self.note_replaced();
         self.miss_writes();
+        let hidden = self.ledger.hidden_keys.iter().flat_map(|hidden| &hidden.keys).copied();
+        self.ledger.unsent_deletes = hidden.filter(|&key| self.has_unsent_delete(key)).collect();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

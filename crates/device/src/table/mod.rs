@@ -12,6 +12,7 @@ mod ledger;
 mod missed;
 mod overtaken;
 mod receipts;
+mod repeats;
 mod uploads;
 mod written_off;
 
@@ -113,6 +114,7 @@ pub struct WriteTable {
     /// Whether the cloud has left an inquiry about such a write unanswered, since this open.
     is_unanswered: bool,
     fence: fence::Fence,
+    repeats: repeats::Repeats,
     /// Whether the last marks showed that the cloud has gone back, and not how far.
     is_looking_back: bool,
 }
@@ -141,7 +143,7 @@ impl WriteTable {
         table.drop_unused_streams();
         table.upgrade();
         table.note_unseen_successors();
-        table.fence.unconfirmed_at_open = table.ledger.confirmed + 1..table.last + 1;
+        table.fence.last_at_open = table.last;
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
@@ -181,7 +183,11 @@ impl WriteTable {
             }
             earlier @ Slot { number, .. } => {
                 let skip = self.ledger.skipped.get(&number);
-                if is_add && skip.map_or(number > self.ledger.confirmed, Skip::may_be_owed) {
+                let may_be_owed = skip.map_or(number > self.ledger.confirmed, Skip::may_be_owed);
+                if is_add && earlier.is_live() {
+                    self.suspect_retry(self.slots[position].number);
+                }
+                if is_add && may_be_owed {
                     // If it has ended already, a delete that is forgotten lay between them.
                     let later = Successor::Kept(self.slots[position].number);
                     self.ledger
@@ -214,6 +220,9 @@ impl WriteTable {
         self.slots.push(line.into());
         self.last = line.number;
         if !line.is_delete {
+            if self.may_lack_write_to(line.key) {
+                self.suspect_retry(line.number);
+            }
             self.live.add(line.key.0);
         }
         self.make_newest(self.slots.len() - 1);
@@ -335,7 +344,10 @@ impl WriteTable {
 
     /// Whether a local write takes precedence over the region's record with this key.
     pub fn overrides(&self, key: Key) -> bool {
-        let Some(slot) = self.newest(key) else { return self.absent_may_override(key) };
+        self.absent_may_override(key) || self.newest(key).is_some_and(|it| self.hides_record(it))
+    }
+
+    fn hides_record(&self, slot @ &Slot { key, .. }: &Slot) -> bool {
         match slot.state {
             WriteState::Live => true,
             WriteState::Unreadable if self.is_unreadable(slot.number) => true,

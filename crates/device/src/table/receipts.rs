@@ -43,6 +43,7 @@ impl WriteTable {
                 Receipt::Touched(key) => {
                     let Some(position) = self.newest_position(key) else { continue };
                     let slot = &self.slots[position];
+                    self.repeats.verdicts.remove(&slot.number);
                     let is_add = slot.state != WriteState::Delete;
                     if is_add && slot.number <= self.ledger.covered && !self.is_kept_back(slot) {
                         self.set_state(position, WriteState::EndedByCloud);
@@ -84,6 +85,7 @@ impl WriteTable {
     fn cover(&mut self, upto: Position, shared: bool) {
         let Some(stream) = self.streams.iter().rposition(|s| s.id == upto.stream) else { return };
         let end = self.number_in(stream, upto.seq);
+        self.note_passed(0..self.streams[stream].base + 1);
         if shared {
             let start = self.ledger.covered.max(self.streams[stream].base);
             for position in self.positions(start + 1..end + 1) {
@@ -92,6 +94,7 @@ impl WriteTable {
                     slot.state,
                     WriteState::Live | WriteState::Evicted | WriteState::Unreadable
                 ) && !self.is_kept_back(slot)
+                    && !self.is_passed(slot)
                 {
                     self.set_state(position, WriteState::Shared);
                 }

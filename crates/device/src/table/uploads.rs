@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
+use cellsync_codec::Key;
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 
 use super::{Skip, Slot, WriteState, WriteTable};
@@ -18,7 +19,10 @@ impl WriteTable {
     }
 
     pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt | Skip::WrittenOff(_)))
+        matches!(
+            self.ledger.skipped.get(&slot.number),
+            Some(Skip::InDoubt | Skip::Passed | Skip::WrittenOff(_))
+        )
     }
 
     pub(super) fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
@@ -47,7 +51,8 @@ impl WriteTable {
 
     /// The writes to ask about, and then those to upload.
     pub fn unsent(&self) -> impl Iterator<Item = &Slot> {
-        let earlier = self.in_doubt().chain(self.to_inquire()).chain(self.overtaken());
+        let earlier =
+            self.in_doubt().chain(self.to_inquire()).chain(self.passed()).chain(self.overtaken());
         earlier.chain(self.sendable_after(self.ledger.confirmed))
     }
 
@@ -85,7 +90,7 @@ impl WriteTable {
     pub fn is_pending(&self, slot: &Slot) -> bool {
         match slot.state {
             WriteState::Delete | WriteState::Deleted => false,
-            _ if self.is_owed(slot) => !self.is_destroyed(slot.number),
+            _ if self.is_owed(slot) => self.is_left_behind(slot),
             state => {
                 matches!(state, WriteState::Live | WriteState::Unreadable)
                     && ((slot.number > self.shown_confirmed && self.is_sendable(slot))
@@ -99,6 +104,12 @@ impl WriteTable {
         number <= self.ledger.confirmed && self.slot(number).is_none_or(|it| !self.is_withheld(it))
     }
 
+    pub(super) fn has_unsent_delete(&self, key: Key) -> bool {
+        let newest = self.newest(key).filter(|slot| slot.state == WriteState::Delete);
+        let last = newest.map(|slot| slot.number).or(self.replaced_deletes.get(&key).copied());
+        last.is_some_and(|number| !self.is_confirmed(number))
+    }
+
     /// The captures that are pending.
     pub fn pending_captures(&self) -> impl Iterator<Item = &Slot> {
         let refused = self
@@ -106,7 +117,10 @@ impl WriteTable {
             .map(|(slot, ..)| slot)
             .chain(self.owed())
             .filter(|slot| slot.number <= self.shown_confirmed);
-        refused.chain(self.after(self.shown_confirmed)).filter(|slot| self.is_pending(slot))
+        refused.chain(self.after(self.shown_confirmed)).filter(|slot| {
+            // The count leaves out one that was found destroyed, even if it can be read again.
+            self.is_pending(slot) && (!self.is_destroyed(slot.number) || self.is_refused(slot))
+        })
     }
 
     /// A write's name in the protocol.
@@ -201,6 +215,13 @@ impl WriteTable {
             if confirmed < self.ledger.confirmed {
                 self.unconfirm_overtaken();
             }
+            for (id, &mark) in asked.iter().zip(marks) {
+                let Some(stream) = self.streams.iter().rposition(|it| it.id == *id) else {
+                    continue;
+                };
+                let end = self.number_in(stream, u64::MAX).min(confirmed);
+                self.note_passed(self.number_in(stream, mark) + 1..end + 1);
+            }
             let ledger = self.edit_ledger();
             ledger.confirmed = confirmed;
             ledger.ages.unconfirm_after(confirmed);
@@ -241,8 +262,6 @@ impl WriteTable {
 
 #[cfg(test)]
 mod tests {
-    use cellsync_codec::Key;
-
     use super::*;
     use crate::log::{Line, Location, Stream};
 

@@ -136,7 +136,6 @@ async fn it_does_where_the_folder_has_never_seen_that_region() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn it_does_where_not_even_the_token_names_that_region() {
     let (site, tablet) = split("share").await;
     let options = Options { token: Some(site.token("t", &["s"]).await), ..tablet.options.clone() };
@@ -387,4 +386,41 @@ async fn an_unsent_delete_follows_a_second_move_unless_its_key_was_added_again()
         tablet.sync().await;
         assert_eq!(tablet.found(), set(is_added_again.then_some(101)));
     }
+}
+
+/// How many records `r` has once a tablet that was imaged for `s` has deleted its capture, and then synced.
+async fn count_after_a_delete_before_the_first_sync(restarts: bool) -> Value {
+    let (site, tablet) = split("share").await;
+    let options = Options { token: Some(site.token("t", &["s"]).await), ..tablet.options.clone() };
+    let mut tablet = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    if restarts {
+        tablet = tablet.restart(|_, _| {});
+    }
+    tablet.sync().await;
+    count(&site, "r").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_before_the_first_sync_reaches_a_region_that_only_the_cloud_knows_of() {
+    assert_eq!(count_after_a_delete_before_the_first_sync(false).await, 50);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the former region")]
+async fn so_does_one_from_an_earlier_open() {
+    let count = count_after_a_delete_before_the_first_sync(true).await;
+    assert_eq!(count, 50, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy is returned")]
+async fn a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = tablet.restart(|_, _| {});
+    tablet.link.intercept(only_polls);
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_eq!(tablet.found(), set([60]), "the copy is returned");
 }

@@ -7,6 +7,7 @@ mod counts;
 mod keys;
 mod left;
 mod outages;
+mod passed;
 mod reused;
 mod room;
 mod unreadable;

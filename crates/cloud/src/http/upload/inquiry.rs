@@ -1,37 +1,56 @@
-//! Telling a device which of some adds the cloud has, though their stream's mark has passed them.
+//! Telling a device which of some writes the cloud has, where their streams' marks can't.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Inquiry, Position, Receipt, Receipts, Resource, capture_id, open};
+use cellsync_protocol::{
+    Facts, Inquiry, Position, Receipt, Receipts, Resource, Since, capture_id, open,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
+use crate::api::CaptureMode;
 use crate::node::Served;
 use crate::region::history::RawRecord;
 use crate::{Error, Result};
+
+/// How long facts may hold up a device's uploads, which otherwise need only the log.
+const FACTS_PATIENCE: Duration = Duration::from_secs(20);
+const PARALLEL_RECORDS: usize = 16;
 
 /// Puts an answer in place of each of `marks` for which there is one.
 pub(super) async fn answer(
     served: &Arc<Served>,
     device: &str,
-    Inquiry { head, adds }: Inquiry,
+    Inquiry { head, adds, since }: Inquiry,
     marks: &mut [u64],
 ) -> Result<()> {
     let name = |(stream, (seq, key, hash)): (_, (u64, String, u64))| {
         ((Position { stream, seq }, capture_id(device, &key)), hash)
     };
     let (adds, hashes): (Vec<_>, Vec<_>) = head.streams.into_iter().zip(adds).map(name).unzip();
+    if !since.is_empty() {
+        let asked = adds.into_iter().zip(hashes).zip(since);
+        let asked = Vec::from_iter(asked.map(|(((_, id), hash), since)| (id, hash, since)));
+        if let Ok(Ok(facts)) = timeout(FACTS_PATIENCE, facts(served, device, &asked)).await {
+            marks.iter_mut().zip(facts).for_each(|(mark, facts)| *mark = facts.to_answer());
+        }
+        return Ok(());
+    }
     let (head, _) = served.catch_up().await?;
     let Some(logged) = served.replay.find_writes(device, &adds, head.slot).await? else {
         return Ok(());
     };
-    let touched = touched(served, device, head.state.version).await?;
+    let key = |receipt| if let Receipt::Touched(key) = receipt { Some(key) } else { None };
+    let receipts = receipts(served, device, head.state.version).await?;
+    let touched = BTreeSet::from_iter(receipts.into_iter().filter_map(key));
     // It may have been sent under another name.
     let others = adds.iter().filter(|(write, _)| !logged.contains(write)).map(|(_, id)| id.clone());
     let held = served.replay.find_held(&others.collect(), head.slot).await?;
     for (((write, id), hash), mark) in adds.iter().zip(hashes).zip(marks) {
-        let is_same =
-            |it: &RawRecord| it.id == *id && Inquiry::hash(&it.vector, &it.payload) == hash;
+        let is_same = |record: &RawRecord| is_same(record, id, hash);
         if logged.contains(write) || held.iter().any(is_same) {
             *mark = Inquiry::KNOWN;
             continue;
@@ -47,11 +66,47 @@ pub(super) async fn answer(
     Ok(())
 }
 
-/// The keys of the device's ids that have been deleted or overwritten up to `version`.
-async fn touched(served: &Served, device: &str, version: u64) -> Result<BTreeSet<Key>> {
+fn is_same(record: &RawRecord, id: &str, hash: u64) -> bool {
+    record.id == id && Inquiry::hash(&record.vector, &record.payload) == hash
+}
+
+/// How some ids stand, each compared with the content that has its hash.
+async fn facts(
+    served: &Arc<Served>,
+    device: &str,
+    asked: &[(String, u64, Option<Since>)],
+) -> Result<Vec<Facts>> {
+    let (head, _) = served.catch_up().await?;
+    let ids = asked.iter().map(|(id, ..)| id);
+    let held = served.replay.find_held(&ids.clone().cloned().collect(), head.slot).await?;
+    let reads = Vec::from_iter(ids.map(|id| served.publication.record(id)));
+    let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
+    let receipts = match asked.iter().any(|(.., since)| since.is_some()) {
+        true => receipts(served, device, head.state.version).await?,
+        false => Vec::new(),
+    };
+    let shares = head.state.mode == CaptureMode::Share;
+    let facts = asked.iter().zip(records).map(|((id, hash, since), record)| {
+        let is_held = held.iter().any(|capture| is_same(capture, id, *hash));
+        let is_record = record.as_ref().is_some_and(|record| is_same(record, id, *hash));
+        Facts {
+            is_repeat: if shares { is_record } else { is_held },
+            is_there: is_held || is_record,
+            is_replaced: shares && record.is_some() && !is_record,
+            is_touched: since.is_some_and(|since| is_touched(&receipts, Key::of(id), since)),
+        }
+    });
+    Ok(facts.collect())
+}
+
+fn is_touched(receipts: &[Receipt], key: Key, Since { write, own_deletes }: Since) -> bool {
+    let covers = |receipt: &&Receipt| matches!(receipt, Receipt::Logged { upto, .. } if upto.stream == write.stream && upto.seq >= write.seq);
+    let later = receipts.iter().skip_while(|receipt| !covers(receipt));
+    later.filter(|receipt| **receipt == Receipt::Touched(key)).count() as u64 > own_deletes
+}
+
+async fn receipts(served: &Served, device: &str, version: u64) -> Result<Vec<Receipt>> {
     let all = Resource::Receipts { after: 0, through: version };
     let sealed = served.publication.resource(device, &all).await?;
-    let Receipts(receipts) = open(&sealed).map_err(Error::invalid)?;
-    let key = |receipt| if let Receipt::Touched(key) = receipt { Some(key) } else { None };
-    Ok(receipts.into_iter().filter_map(key).collect())
+    open(&sealed).map(|Receipts(receipts)| receipts).map_err(Error::invalid)
 }

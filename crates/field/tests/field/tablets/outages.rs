@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::http::Request;
 use bytes::Bytes;
-use cellsync::List;
-use cellsync_host::Disk;
+use cellsync::{Engine, List};
+use cellsync_host::{Disk, Host};
 use parking_lot::Mutex;
 use serde_json::json;
 use tower::ServiceExt;
@@ -440,7 +440,6 @@ async fn a_disk_from_before_a_capture_was_logged_again_does_not_send_it_once_mor
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
 async fn nor_does_it_if_the_capture_was_the_last_of_its_stream() {
     assert_eq!(feed_after_going_back(100..103).await, [100, 101, 102], "it arrives twice");
 }
@@ -466,7 +465,6 @@ async fn a_later_segment_that_is_lost_holds_up_no_capture_that_comes_back() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is denied")]
 async fn get_does_not_deny_a_capture_whose_segment_was_missing_at_the_open() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -475,6 +473,74 @@ async fn get_does_not_deny_a_capture_whose_segment_was_missing_at_the_open() {
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
     assert!(!matches!(tablet.engine.get("t/100"), Ok(None)), "it is denied");
+    tablet.engine.delete(&["t/100"]).unwrap();
+    assert!(matches!([tablet.engine.get("t/100"), tablet.engine.get("r0")], [Ok(None), Ok(None)]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is left out")]
+async fn nor_does_list_leave_it_out() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    let page = tablet.engine.list(List::default());
+    assert!(!page.is_ok_and(|page| page.records.is_empty()), "it is left out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_warns_of_captures_that_an_earlier_open_has_missed() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    tablet.engine.flush().unwrap();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    // More than the ledger keeps of what they have missed.
+    tablet.add(200..600);
+    tablet.finish_upkeep();
+    let Tablet { disk, engine, .. } = tablet;
+    drop(engine);
+    Outage::Away.end(&disk, &segment);
+    for name in ["missed.a", "missed.b"] {
+        Outage::ReadError.begin(&disk, &segment.with_file_name(name));
+    }
+    let host = Host::simulated(disk, 1);
+    let exported = Engine::export(&host, "/tablet".as_ref(), &mut Vec::new()).unwrap();
+    assert_eq!((exported.captures, exported.damage.len()), (400, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_found_destroyed_is_listed_only_if_it_counts_as_pending() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    for _ in 0..2 {
+        tablet.disk.flip_bit(&segment, 8 * (size - 20)).unwrap();
+        _ = tablet.engine.get("t/100");
+    }
+    let listed = tablet.engine.list(List { pending: true, ..List::default() }).unwrap().records;
+    assert_eq!(listed.len() as u64, tablet.engine.status().pending);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_is_absent_hides_its_record_and_is_not_overtaken_by_a_held_add() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.sync().await;
+    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.engine.flush().unwrap();
+    let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0);
+    let tablet =
+        tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
+    assert!(!tablet.found().contains(&100));
+    tablet.try_add("100", 140).unwrap();
+    sync_past(&tablet).await;
+    assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 89);
 }
 
 #[tokio::test(start_paused = true)]

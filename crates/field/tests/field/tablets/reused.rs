@@ -281,7 +281,42 @@ async fn a_shared_add_that_is_retried_while_it_is_absent_arrives_once() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
 async fn a_held_add_that_is_retried_while_it_is_absent_arrives_once() {
     assert_eq!(feed_after_a_retry("hold").await, [100], "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_retry_is_searched_until_its_id_is_deleted_and_other_adds_go_beside_it() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    tablet.sync().await;
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.add([103, 101]);
+    tablet.engine.delete(&["t/102"]).unwrap();
+    tablet.add([102, 104]);
+    sync_past(&tablet).await;
+    assert_eq!(site.feed("r").await, [100, 101, 102, 103, 102, 104]);
+    assert_eq!(tablet.found(), set((0..50).chain(101..105)));
+
+    let tablet = tablet.restart(|disk, _| Outage::Away.end(disk, &segment));
+    site.delete(&["t/101"]).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([100, 102, 103, 104])));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_once() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    site.insert("s", [60]).await;
+    super::reassign(&site, &tablet, "s").await;
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.add([100]);
+    sync_past(&tablet).await;
+    assert_eq!([site.feed("r").await, site.feed("s").await].concat(), [100], "it arrives twice");
 }

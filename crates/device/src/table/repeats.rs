@@ -1,0 +1,169 @@
+//! Writes that the cloud may have under other names, or may lack though the marks have passed them.
+//!
+//! A ledger that is lost or has gone back doesn't know what uploads have stepped over, nor what was
+//! logged again. And an add may be the app's retry of one that is absent. So the cloud is asked how
+//! their ids stand. A write that would only repeat or undo another leaves its turn to a *stand-in*.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use cellsync_protocol::{Facts, Gap, Position, Since};
+use serde::{Deserialize, Serialize};
+
+use super::{Skip, Slot, WriteState, WriteTable};
+
+/// The writes to ask about in their turn.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Suspects {
+    /// The adds among these may be retries.
+    retries: Range<u64>,
+    /// These were unsent when the disk turned out to have gone back.
+    pub of_old_disk: Range<u64>,
+    /// Whether the cloud has said that uploads from this device step over writes.
+    has_gaps: bool,
+}
+
+/// What this open has been told.
+#[derive(Debug, Default)]
+pub(super) struct Repeats {
+    /// For each suspect, whether a stand-in goes in its place.
+    pub verdicts: BTreeMap<u64, bool>,
+    /// Whether the cloud has left a question about a passed write unanswered.
+    pub is_unanswered: bool,
+}
+
+impl WriteTable {
+    /// Takes the cloud's word on what uploads have stepped over. Call it before the marks are taken.
+    pub fn take_gaps(&mut self, gaps: &[Gap]) {
+        self.ledger_changed |= !std::mem::replace(&mut self.ledger.suspects.has_gaps, true);
+        for Gap { stream, seqs } in gaps {
+            let Some(at) = self.streams.iter().rposition(|it| it.id == *stream) else { continue };
+            let [start, end] =
+                [seqs.start, seqs.end].map(|seq| self.number_in(at, seq.saturating_sub(1)) + 1);
+            self.note_passed(start..end);
+            // Their marks would say that the cloud has them.
+            for (_, skip) in self.ledger.skipped.range_mut(start..end.max(start)) {
+                if let Skip::InDoubt = skip {
+                    (*skip, self.ledger_changed) = (Skip::Passed, true);
+                }
+            }
+        }
+    }
+
+    /// Notes that uploads have gone past the unconfirmed ones of these writes.
+    pub(super) fn note_passed(&mut self, numbers: Range<u64>) {
+        if self.ledger.suspects.has_gaps {
+            let slots = self.within(numbers.start.max(self.ledger.confirmed + 1)..numbers.end);
+            let news = slots.iter().filter(|slot| self.is_sendable(slot));
+            for number in Vec::from_iter(news.map(|slot| slot.number)) {
+                self.edit_ledger().skipped.insert(number, Skip::Passed);
+            }
+        }
+    }
+
+    pub(super) fn is_passed(&self, slot: &Slot) -> bool {
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Passed))
+    }
+
+    /// The passed writes to ask about. That takes their keys, so they must be readable.
+    pub(super) fn passed(&self) -> impl Iterator<Item = &Slot> {
+        let skipped = self.ledger.skipped.keys().filter(|_| !self.repeats.is_unanswered);
+        let readable = skipped.filter(|&&number| self.fault(number).is_none());
+        readable.filter_map(|&number| self.slot(number)).filter(|slot| self.is_passed(slot))
+    }
+
+    /// Notes that an add may repeat one that the cloud has.
+    pub(super) fn suspect_retry(&mut self, number: u64) {
+        let (confirmed, retries) = (self.ledger.confirmed, &mut self.ledger.suspects.retries);
+        let start = if retries.end > confirmed + 1 { retries.start.min(number) } else { number };
+        if number > confirmed {
+            *retries = start..retries.end.max(number + 1);
+        }
+    }
+
+    /// Whether a write mustn't be sent until the cloud has been asked about it.
+    pub fn awaits_verdict(&self, slot: &Slot) -> bool {
+        let Suspects { retries, of_old_disk, .. } = &self.ledger.suspects;
+        let may_be_retry = slot.state != WriteState::Delete && retries.contains(&slot.number);
+        (may_be_retry || of_old_disk.contains(&slot.number))
+            && !self.repeats.verdicts.contains_key(&slot.number)
+    }
+
+    pub fn has_stand_in(&self, number: u64) -> bool {
+        self.repeats.verdicts.get(&number) == Some(&true)
+    }
+
+    /// At most `limit` writes to ask about now. An id's facts hold only until its next write is sent.
+    pub fn to_compare(&self, limit: usize) -> Vec<Slot> {
+        let mut keys = BTreeSet::new();
+        let next = self.sendable_after(self.ledger.confirmed);
+        let next = next.take_while(|slot| self.awaits_verdict(slot) && keys.insert(slot.key));
+        self.passed().chain(next).take(limit).copied().collect()
+    }
+
+    /// The add whose content stands for a write: itself, or the one that it deleted.
+    pub fn add_of(&self, slot: &Slot) -> Option<u64> {
+        let mut upto = self.within(0..slot.number + 1).iter();
+        upto.rfind(|it| it.key == slot.key && it.state != WriteState::Delete).map(|it| it.number)
+    }
+
+    /// From where on the history of a write's id is unknown to this ledger, if any is.
+    pub fn unknown_since(&self, slot: &Slot) -> Option<Since> {
+        let (of_old_disk, is_passed) = (&self.ledger.suspects.of_old_disk, self.is_passed(slot));
+        let end = match is_passed {
+            true => slot.number,
+            false => of_old_disk.contains(&slot.number).then_some(of_old_disk.start)?,
+        };
+        let logged = self.within(0..end).iter().rfind(|it| !self.is_withheld(it));
+        let start = logged.or(is_passed.then_some(slot))?;
+        let between = self.within(logged.map_or(0, |it| it.number)..slot.number).iter();
+        let deletes = between.filter(|it| it.key == slot.key && it.state == WriteState::Delete);
+        Some(Since { write: self.name(start)?, own_deletes: deletes.count() as u64 })
+    }
+
+    /// Takes the cloud's answers about those writes.
+    pub fn take_facts(&mut self, writes: &[Position], answers: &[u64]) {
+        self.repeats.verdicts = self.repeats.verdicts.split_off(&(self.ledger.confirmed + 1));
+        for (&name, &answer) in writes.iter().zip(answers) {
+            let Some(&slot) = self.named(name) else { continue };
+            match Facts::from_answer(answer) {
+                Some(facts) if self.is_passed(&slot) || self.is_sendable(&slot) => {
+                    self.judge(&slot, facts)
+                }
+                None if self.is_passed(&slot) => self.repeats.is_unanswered = true,
+                _ => self.send_unasked(slot.number),
+            }
+        }
+    }
+
+    /// Lets a suspect go as it is. A capture that arrives twice does less harm than one that is lost.
+    pub fn send_unasked(&mut self, number: u64) {
+        self.repeats.verdicts.insert(number, false);
+    }
+
+    fn judge(&mut self, slot: &Slot, facts: Facts) {
+        let (number, is_passed) = (slot.number, self.is_passed(slot));
+        let follows_no_delete = self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
+        // Sending it could undo a later write to its id.
+        let is_late = match slot.state {
+            WriteState::Delete => facts.is_touched && !facts.is_there,
+            _ => !facts.is_repeat && (facts.is_touched || (facts.is_replaced && follows_no_delete)),
+        };
+        let is_add = slot.state != WriteState::Delete;
+        if is_add && is_late {
+            self.set_state(self.position_after(number) - 1, WriteState::Deleted);
+            let ledger = self.edit_ledger();
+            ledger.replaced.insert(number);
+            ledger
+                .skipped
+                .insert(number, if facts.is_there { Skip::Repeated } else { Skip::Damaged });
+        } else if !is_passed {
+            self.repeats.verdicts.insert(number, is_late || (is_add && facts.is_repeat));
+        } else if is_late {
+            self.edit_ledger().skipped.remove(&number);
+        } else {
+            // A repeat is logged again too, for the receipt that its stand-in gets.
+            self.edit_ledger().skipped.insert(number, Skip::Damaged);
+        }
+    }
+}

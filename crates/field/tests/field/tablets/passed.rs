@@ -1,0 +1,169 @@
+//! Ledgers that don't know what uploads have stepped over, because they are lost or from a backup.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cellsync_host::{Disk, MemoryDisk};
+use serde_json::{Value, json};
+
+use super::unreadable::{Outage, files, sorted_feed, sync_past};
+use crate::handover::only_polls;
+use crate::site::*;
+
+const MODES: [&str; 2] = ["share", "hold"];
+
+/// Has uploads step over the first segment of these captures. It returns the disk from before.
+async fn step_over(tablet: &Tablet, numbers: Range<u64>) -> (Arc<MemoryDisk>, PathBuf) {
+    tablet.add(numbers);
+    tablet.finish_upkeep();
+    let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+    Outage::Away.begin(&tablet.disk, &segment);
+    sync_past(tablet).await;
+    (backup, segment)
+}
+
+fn lose_ledger(disk: &MemoryDisk) {
+    for name in ["ledger.a", "ledger.b"] {
+        disk.remove_file(format!("/tablet/captures/r/{name}").as_ref()).unwrap();
+    }
+}
+
+async fn poll_first(tablet: Tablet) -> Tablet {
+    tablet.link.intercept(only_polls);
+    _ = tablet.try_sync(MINUTE).await;
+    tablet.link.heal();
+    tablet.restart(|_, _| {})
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_searches_and_sends_a_passed_capture_though_its_receipts_come_first() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        let (backup, _) = step_over(&tablet, 100..140).await;
+        site.insert("r", [50]).await;
+        let tablet = poll_first(Tablet::on(backup, tablet.link, tablet.options)).await;
+        assert_eq!(tablet.found(), set((0..51).chain(100..140)), "{mode}");
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_passed_is_sent_once_after_the_ledger_is_lost() {
+    for (mode, case) in MODES.into_iter().flat_map(|mode| (0..8).map(move |case| (mode, case))) {
+        let [ends_stream, was_sent, polls_first] = [1, 2, 4].map(|bit| case & bit > 0);
+        let site = Site::new(mode).await;
+        let mut tablet = site.tablet().await;
+        let end = if ends_stream { 103 } else { 140 };
+        let (_, segment) = step_over(&tablet, 100..end).await;
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([end]);
+        sync_past(&tablet).await;
+        site.insert("r", [50]).await;
+        Outage::Away.end(&tablet.disk, &segment);
+        if was_sent {
+            tablet.sync().await;
+        }
+        tablet = tablet.restart(|disk, _| lose_ledger(disk));
+        if polls_first {
+            tablet = poll_first(tablet).await;
+        }
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..=end), "{mode}, {case}");
+        assert_eq!(tablet.found(), set((0..51).chain(100..=end)), "{mode}, {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_brings_back_no_capture_that_was_sent_late_and_then_deleted() {
+    for (mode, end) in MODES.into_iter().flat_map(|mode| [(mode, 103), (mode, 140)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([99]);
+        tablet.sync().await;
+        let (backup, segment) = step_over(&tablet, 100..end).await;
+        let tablet = tablet.restart(|disk, _| Outage::Away.end(disk, &segment));
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.sync().await;
+
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain([99]).chain(101..end)), "{mode}, {end}");
+        let others = Vec::from_iter(sorted_feed(&site).await.into_iter().filter(|&it| it != 100));
+        assert_eq!(others, Vec::from_iter([99].into_iter().chain(101..end)), "{mode}, {end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn nor_is_that_capture_in_the_feed_twice() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let (backup, segment) = step_over(&tablet, 100..140).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+    Tablet::on(backup, tablet.link, tablet.options).sync().await;
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_sends_a_passed_delete_unless_that_would_end_a_later_capture() {
+    for case in 0..8 {
+        let [ends_stream, is_added_again, polls_first] = [1, 2, 4].map(|bit| case & bit > 0);
+        let site = Site::new("share").await;
+        let mut tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let (end, copy) =
+            (if ends_stream { 101 } else { 140 }, files(&tablet.disk, "del").remove(0).0);
+        tablet.add(101..end);
+        tablet.finish_upkeep();
+        let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+        [&copy, &segment].iter().for_each(|path| Outage::ReadError.begin(&tablet.disk, path));
+        sync_past(&tablet).await;
+        assert_eq!(
+            site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"],
+            100
+        );
+        if is_added_again {
+            tablet = tablet.restart(|disk, _| {
+                [&copy, &segment].iter().for_each(|path| Outage::ReadError.end(disk, path))
+            });
+            tablet.sync().await;
+            tablet.try_add("100", 200).unwrap();
+            tablet.sync().await;
+        }
+
+        let mut tablet = Tablet::on(backup, tablet.link, tablet.options);
+        if polls_first {
+            tablet = poll_first(tablet).await;
+            assert!(!tablet.found().contains(&100), "{case}");
+        }
+        tablet.sync().await;
+        let expected = set((0..50).chain(101..end).chain(is_added_again.then_some(200)));
+        assert_eq!(tablet.found(), expected, "{case}");
+        let count = &site.call("GET", "regions/r", Value::Null).await["count"];
+        assert_eq!(*count, json!(expected.len()), "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_sends_a_passed_capture_whose_key_had_been_deleted_before() {
+    for (mode, end) in MODES.into_iter().flat_map(|mode| [(mode, 103), (mode, 140)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.try_add("100", 99).unwrap();
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.sync().await;
+        let (backup, _) = step_over(&tablet, 100..end).await;
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(100..end)), "{mode}, {end}");
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(99..end), "{mode}, {end}");
+    }
+}

@@ -18,6 +18,7 @@ lacked it, and never to a region that may have had an add of its key. The tester
 
 The second handed on each delete that no poll had seen confirmed, which [destroyed corrections](old-delete-ended-a-moved-correction.md). It also missed a delete that was uploaded just before a restart,
 and one whose tablet was moved again before it could send it. Another independent tester of the core found the last.
+An independent tester of the tablet showed that a delete was left behind if it couldn't be read at the move. The handover now stays unfinished while such a one is awaited.
 
 **What lost.** The cloud knows every region that a device has written to, and could repeat a delete in all of them. But regions have no common order, so a delete that
 was uploaded late could end a newer capture in another region. A folder that leaves its token's region before it has downloaded that sends every delete there too.

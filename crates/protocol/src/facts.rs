@@ -24,22 +24,26 @@ pub struct Facts {
     pub is_replaced: bool,
     /// It has been deleted or overwritten [`Since`].
     pub is_touched: bool,
+    /// The log has the write under its own name.
+    pub is_logged: bool,
 }
 
 /// Above any mark, and below an inquiry's other answers.
-const BASE: u64 = u64::MAX - 31;
+const BASE: u64 = u64::MAX - 63;
 
 impl Facts {
     /// What stands for them in place of a mark.
     pub fn to_answer(self) -> u64 {
-        let bits = [self.is_touched, self.is_replaced, self.is_there, self.is_repeat];
+        let bits =
+            [self.is_logged, self.is_touched, self.is_replaced, self.is_there, self.is_repeat];
         BASE + bits.into_iter().fold(0, |all, bit| 2 * all + u64::from(bit))
     }
 
     /// There are none if the cloud has left the mark.
     pub fn from_answer(answer: u64) -> Option<Facts> {
-        let bits = answer.checked_sub(BASE).filter(|&bits| bits < 16)?;
-        let [is_repeat, is_there, is_replaced, is_touched] = [1, 2, 4, 8].map(|it| bits & it > 0);
-        Some(Facts { is_repeat, is_there, is_replaced, is_touched })
+        let bits = answer.checked_sub(BASE).filter(|&bits| bits < 32)?;
+        let [is_repeat, is_there, is_replaced, is_touched, is_logged] =
+            [1, 2, 4, 8, 16].map(|it| bits & it > 0);
+        Some(Facts { is_repeat, is_there, is_replaced, is_touched, is_logged })
     }
 }

@@ -211,3 +211,32 @@ async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passe
     let (known, unknown) = (Inquiry::KNOWN, Inquiry::UNKNOWN);
     assert_eq!(reply.marks, [known, unknown, known, known, unknown, known, Inquiry::TOUCHED]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it exists again")]
+async fn a_delete_makes_no_deleted_region_exist_again_before_format_3() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = crate::upgrade::start_old_node(&cluster, 2, seconds(1)).await;
+    let node = cluster.start_idle().await;
+    old.abort();
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    node.upsert("south", &["a"]).await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    node.ok("DELETE /v1/regions/north", json!(null)).await;
+    tablet.upload(&node, &[1], &[Tablet::frame((1, 2), None, &[delete("1")])]).await;
+    assert_eq!(node.ask("GET /v1/regions/north", json!(null)).await.0, 404, "it exists again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gaps_of_a_stream_cover_every_write_that_was_passed_however_many_there_are() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for seq in 1..=100 {
+        tablet.capture(&node, 2 * seq).await;
+    }
+    let reply: UploadReply = open(tablet.send(&node, seal(&head(1, 1))).await.body()).unwrap();
+    let gaps = reply.briefing.unwrap().gaps.unwrap();
+    assert_eq!(gaps.len(), 64);
+    assert!((1..200).step_by(2).all(|seq| gaps.iter().any(|gap| gap.seqs.contains(&seq))));
+}

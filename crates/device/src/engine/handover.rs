@@ -17,8 +17,8 @@ use crate::region::{READ_WRITES, Region, Write};
 use crate::saved_state::FirstRegion;
 use crate::table::WriteState;
 
-/// Does nothing unless the first region has changed. It may have to wait for the old one's marks, and
-/// is safe to repeat after a failure.
+/// Does nothing unless the first region has changed. It may have to wait for the old one's marks or
+/// its disk, and is safe to repeat after a failure.
 pub fn hand_over(core: &Core) -> Result<()> {
     if core.saved.lock().first_region.name == *core.regions.load().all[0].name {
         return Ok(());
@@ -32,6 +32,9 @@ pub fn hand_over(core: &Core) -> Result<()> {
     if let Some(former) = others.iter().find(|region| *region.name == old.name) {
         let Some(deletes) = former.unsent_deletes() else { return Ok(()) };
         repeat_deletes(core, former, &deletes, first)?;
+        if former.state().table.awaits_unsent_delete() {
+            return Ok(());
+        }
         let is_unseen = former.state().table.ledger().acknowledged() == 0
             && !core.context.view.load().versions.contains_key(&old.name);
         if is_unseen && old.earlier.is_empty() {

@@ -48,6 +48,8 @@ fn load(
     let (found, unproven) = Search::of(&table, Retry::All).run(log)?;
     take_segments(&mut contents.segments, &found, &table);
     table.take_back(&found, has_cloud);
+    // A read that has failed once may have passed since.
+    missing = missing.min(table.absent_of_ledger());
     table.take_ended();
     contents.returned = unproven;
     for (at, segment) in contents.segments.iter().enumerate() {

@@ -11,7 +11,7 @@ use cellsync_sync::{Batch, BatchPlan};
 use super::{Content, Region, State};
 use crate::Result;
 use crate::log::Original;
-use crate::table::{Skip, Successor, WriteState};
+use crate::table::{Skip, Slot, Successor, WriteState};
 
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
@@ -48,11 +48,13 @@ fn stand_in(Position { stream, seq }: Position) -> Original {
 }
 
 impl Region {
-    /// The deletes that the cloud lacks, unless only its marks can tell.
+    /// The readable deletes that the cloud lacks, unless only its marks can tell.
     pub fn unsent_deletes(&self) -> Option<Vec<u64>> {
         let State { table, in_flight, .. } = &*self.state();
         let unconfirmed = table.sendable_after(table.ledger().confirmed);
-        let deletes = unconfirmed.filter(|slot| slot.state == WriteState::Delete);
+        let is_due =
+            |slot: &&Slot| slot.state == WriteState::Delete && !table.is_unreadable(slot.number);
+        let deletes = unconfirmed.filter(is_due);
         deletes.map(|slot| Some(slot.number).filter(|&it| it > in_flight.unsure_deletes)).collect()
     }
 

@@ -282,6 +282,12 @@ impl WriteTable {
         self.ledger.absence.runs.iter().any(|run| run.overlaps(numbers))
     }
 
+    /// How many of the writes that the ledger has seen are absent.
+    pub fn absent_of_ledger(&self) -> u64 {
+        let runs = self.ledger.absence.runs.iter();
+        runs.filter(|run| run.evidence == Evidence::Ledger).map(Run::count).sum()
+    }
+
     /// Whether the cloud may lack any absent write.
     pub(super) fn has_unconfirmed_absent(&self) -> bool {
         let confirmed = self.ledger.confirmed;

@@ -90,7 +90,9 @@ impl WriteTable {
     /// Has uploads go on without a write that can't be read. Call it only once the marks have shown
     /// that the cloud lacks it.
     pub fn step_over(&mut self, number: u64) {
-        self.edit_ledger().skipped.entry(number).or_insert(Skip::Damaged);
+        let may_return = number <= self.ledger.suspects.once_confirmed && self.may_send_overtaken();
+        let skip = if may_return { Skip::Passed } else { Skip::Damaged };
+        self.edit_ledger().skipped.entry(number).or_insert(skip);
     }
 
     /// Has the writes tried again that an older release gave up.
@@ -127,7 +129,9 @@ impl WriteTable {
     pub fn follows_unsent_delete(&self, slot: &Slot) -> bool {
         let delete = self.replaced_deletes.get(&slot.key).filter(|&&delete| delete < slot.number);
         !matches!(slot.state, WriteState::Delete | WriteState::Deleted)
-            && delete.is_some_and(|it| matches!(self.ledger.skipped.get(it), Some(Skip::Damaged)))
+            && delete.is_some_and(|it| {
+                matches!(self.ledger.skipped.get(it), Some(Skip::Damaged | Skip::Passed))
+            })
     }
 
     pub(super) fn owed(&self) -> impl Iterator<Item = &Slot> {
@@ -157,6 +161,14 @@ impl WriteTable {
         self.owed().filter(|slot| {
             slot.state == WriteState::Delete && self.fault(slot.number) == Some(Fault::Destroyed)
         })
+    }
+
+    /// Whether the cloud lacks a delete that the disk may soon give, or that is yet to be logged again.
+    pub fn awaits_unsent_delete(&self) -> bool {
+        let awaited = self.ledger.faults.iter().filter(|(_, noted)| self.is_awaited(noted));
+        let mut slots =
+            awaited.filter_map(|(&number, _)| self.slot(number)).chain(self.to_log_again());
+        slots.any(|slot| slot.state == WriteState::Delete && !self.is_confirmed(slot.number))
     }
 
     /// Whether there is anything to read again, to look for or to log again.

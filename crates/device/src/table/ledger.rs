@@ -125,7 +125,8 @@ pub enum Skip {
     },
     /// An older release dropped it, and no mark can tell whether the cloud has it.
     WrittenOff(Unanswered),
-    /// Uploads that this ledger hasn't seen have stepped over it, and may have sent it under another name.
+    /// Uploads have stepped over it, but the cloud may have it all the same: from uploads that this
+    /// ledger hasn't seen, or by a restore.
     Passed,
 }
 

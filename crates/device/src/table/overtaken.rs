@@ -123,9 +123,11 @@ impl WriteTable {
         }
     }
 
-    /// Has overtaken adds sent again, since the cloud has gone back.
+    /// Notes that the cloud has gone back, and has overtaken adds sent again.
     pub(super) fn unconfirm_overtaken(&mut self) {
-        for skip in self.edit_ledger().skipped.values_mut() {
+        let ledger = self.edit_ledger();
+        ledger.suspects.once_confirmed = ledger.suspects.once_confirmed.max(ledger.confirmed);
+        for skip in ledger.skipped.values_mut() {
             if let Skip::InFeed { .. } = skip {
                 *skip = Skip::Damaged;
             }

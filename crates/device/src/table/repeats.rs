@@ -21,6 +21,8 @@ pub(super) struct Suspects {
     pub of_old_disk: Range<u64>,
     /// Whether the cloud has said that uploads from this device step over writes.
     has_gaps: bool,
+    /// The last write that was confirmed before the cloud went back. A restore may carry it over.
+    pub once_confirmed: u64,
 }
 
 /// What this open has been told.
@@ -146,7 +148,7 @@ impl WriteTable {
         let follows_no_delete = self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
         // Sending it could undo a later write to its id.
         let is_late = match slot.state {
-            WriteState::Delete => facts.is_touched && !facts.is_there,
+            WriteState::Delete => facts.is_logged || (facts.is_touched && !facts.is_there),
             _ => !facts.is_repeat && (facts.is_touched || (facts.is_replaced && follows_no_delete)),
         };
         let is_add = slot.state != WriteState::Delete;
@@ -154,9 +156,10 @@ impl WriteTable {
             self.set_state(self.position_after(number) - 1, WriteState::Deleted);
             let ledger = self.edit_ledger();
             ledger.replaced.insert(number);
-            ledger
-                .skipped
-                .insert(number, if facts.is_there { Skip::Repeated } else { Skip::Damaged });
+            ledger.skipped.insert(
+                number,
+                if facts.is_there || facts.is_logged { Skip::Repeated } else { Skip::Damaged },
+            );
         } else if !is_passed {
             self.repeats.verdicts.insert(number, is_late || (is_add && facts.is_repeat));
         } else if is_late {

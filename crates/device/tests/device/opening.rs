@@ -2,11 +2,15 @@
 
 mod driver;
 
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use cellsync::{Collection, Error, ErrorKind, Metric, Options};
 use cellsync_host::MemoryDisk;
 use cellsync_protocol::Token;
 
 use crate::fixture::*;
+use crate::hooked::{Call, open_hooked};
 
 fn with_token(token: Token) -> Options {
     Options { token: Some(token.expose()), ..enrolled(tiny()) }
@@ -82,4 +86,25 @@ fn a_folder_has_one_user_at_a_time() {
     assert_eq!(open(&disk, &plain(tiny())).unwrap_err().kind(), ErrorKind::InUse);
     drop(first);
     open(&disk, &plain(tiny())).unwrap();
+}
+
+#[test]
+fn a_segment_that_fails_to_open_only_once_leaves_no_report_of_a_loss() {
+    for failing in 0..3 {
+        let disk = MemoryDisk::new(1);
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        add(&engine, 0..3).and_then(|_| engine.flush()).unwrap();
+        drop(engine);
+        let opens = AtomicUsize::new(0);
+        let fail_once = move |call, path: &str| {
+            let is_segment = call == Call::Open && path.ends_with(".log");
+            match is_segment && opens.fetch_add(1, Relaxed) == failing {
+                true => Err(io::Error::from_raw_os_error(5)),
+                false => Ok(()),
+            }
+        };
+        drop(open_hooked(&disk, &enrolled(tiny()), fail_once));
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        assert_eq!((found(&engine), engine.status().damage), (set(0..3), Vec::new()), "{failing}");
+    }
 }

@@ -424,3 +424,17 @@ async fn a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through()
     tablet.try_sync(MINUTE).await.unwrap_err();
     assert_eq!(tablet.found(), set([60]), "the copy is returned");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_cannot_be_read_at_the_move_follows_once_it_can() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let mut paths = Vec::from_iter(tablet.disk.files().into_iter().map(|(path, _)| path));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "log" || it == "del"));
+    paths.iter().for_each(|path| tablet.disk.break_sector(path, 0).unwrap());
+    _ = tablet.try_sync(MINUTE).await;
+    paths.iter().for_each(|path| tablet.disk.mend_sectors(path).unwrap());
+    tablet.sync().await;
+    assert_eq!((tablet.found(), count(&site, "r").await), (set([60]), json!(50)));
+}

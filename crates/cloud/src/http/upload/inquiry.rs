@@ -32,9 +32,8 @@ pub(super) async fn answer(
     };
     let (adds, hashes): (Vec<_>, Vec<_>) = head.streams.into_iter().zip(adds).map(name).unzip();
     if !since.is_empty() {
-        let asked = adds.into_iter().zip(hashes).zip(since);
-        let asked = Vec::from_iter(asked.map(|(((_, id), hash), since)| (id, hash, since)));
-        if let Ok(Ok(facts)) = timeout(FACTS_PATIENCE, facts(served, device, &asked)).await {
+        let facts = facts(served, device, &adds, &hashes, &since);
+        if let Ok(Ok(facts)) = timeout(FACTS_PATIENCE, facts).await {
             marks.iter_mut().zip(facts).for_each(|(mark, facts)| *mark = facts.to_answer());
         }
         return Ok(());
@@ -74,19 +73,23 @@ fn is_same(record: &RawRecord, id: &str, hash: u64) -> bool {
 async fn facts(
     served: &Arc<Served>,
     device: &str,
-    asked: &[(String, u64, Option<Since>)],
+    writes: &[(Position, String)],
+    hashes: &[u64],
+    since: &[Option<Since>],
 ) -> Result<Vec<Facts>> {
     let (head, _) = served.catch_up().await?;
-    let ids = asked.iter().map(|(id, ..)| id);
+    let ids = writes.iter().map(|(_, id)| id);
     let held = served.replay.find_held(&ids.clone().cloned().collect(), head.slot).await?;
     let reads = Vec::from_iter(ids.map(|id| served.publication.record(id)));
     let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
-    let receipts = match asked.iter().any(|(.., since)| since.is_some()) {
-        true => receipts(served, device, head.state.version).await?,
-        false => Vec::new(),
-    };
+    let (mut receipts, mut logged) = (Vec::new(), BTreeSet::new());
+    if since.iter().any(Option::is_some) {
+        receipts = self::receipts(served, device, head.state.version).await?;
+        logged = served.replay.find_writes(device, writes, head.slot).await?.unwrap_or_default();
+    }
     let shares = head.state.mode == CaptureMode::Share;
-    let facts = asked.iter().zip(records).map(|((id, hash, since), record)| {
+    let asked = writes.iter().zip(hashes).zip(since).zip(records);
+    let facts = asked.map(|((((write, id), hash), since), record)| {
         let is_held = held.iter().any(|capture| is_same(capture, id, *hash));
         let is_record = record.as_ref().is_some_and(|record| is_same(record, id, *hash));
         Facts {
@@ -94,6 +97,7 @@ async fn facts(
             is_there: is_held || is_record,
             is_replaced: shares && record.is_some() && !is_record,
             is_touched: since.is_some_and(|since| is_touched(&receipts, Key::of(id), since)),
+            is_logged: logged.contains(write),
         }
     });
     Ok(facts.collect())

@@ -178,6 +178,17 @@ fn an_add_that_was_confirmed_just_before_an_open_dropped_it_is_not_logged_again(
 }
 
 #[test]
+#[should_panic(expected = "it is sent twice")]
+fn nor_is_one_that_the_cloud_has_held_and_erased() {
+    let mut table = upgraded(without_the_first_stream(), (1..=5).map(add).collect());
+    table.written_off = Vec::from_iter(1..=4);
+    table.settle_written_off(|_| false);
+    table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+    answer(&mut table, |_| Inquiry::UNKNOWN);
+    assert!(to_log_again(&table).is_empty(), "it is sent twice");
+}
+
+#[test]
 fn giving_up_absent_adds_voids_the_list_of_forgotten_keys() {
     let states = vec![(4, Some(WriteState::Shared)), (1, Some(WriteState::Live))];
     let ledger = Ledger { states, is_current: true, forgotten_bytes: Some(0), ..Ledger::default() };

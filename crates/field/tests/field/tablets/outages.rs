@@ -559,3 +559,21 @@ async fn a_late_upload_replaces_no_later_capture_in_a_cloud_with_no_fence() {
     sync_past(&tablet).await;
     assert!(tablet.found().contains(&101), "the later capture is replaced");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn nor_does_it_double_a_capture_there() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let late = hold_up_upload(&tablet).await;
+    ignore_generations(&tablet);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    deliver(&tablet, late).await;
+    assert_eq!(sorted_feed(&site).await, [100, 101], "it arrives twice");
+}

@@ -167,3 +167,39 @@ async fn an_old_disk_sends_a_passed_capture_whose_key_had_been_deleted_before() 
         assert_eq!(sorted_feed(&site).await, Vec::from_iter(99..end), "{mode}, {end}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_unreadable_while_a_restore_carried_it_over_is_not_sent_again() {
+    for (knows_of_delete, restarts) in [(true, false), (false, false), (false, true)] {
+        let mut site = Site::new("share").await;
+        let mut tablet = site.tablet().await;
+        let backup = site.store.fork();
+        tablet.add(100..140);
+        tablet.finish_upkeep();
+        tablet.sync().await;
+        site.delete(&["t/100"]).await;
+        if knows_of_delete {
+            tablet.sync().await;
+        }
+
+        let (lost, (segment, _)) = (site.store.clone(), files(&tablet.disk, "log").remove(0));
+        site.go_back_to(backup).await;
+        tablet = tablet.restart(|_, _| {});
+        Outage::ReadError.begin(&tablet.disk, &segment);
+        tablet.add([140]);
+        for _ in 0..2 {
+            _ = tablet.try_sync(MINUTE).await;
+        }
+        assert!(site.feed("r").await.contains(&140));
+        site.restore_after(lost).await;
+        if restarts {
+            tablet = tablet.restart(|disk, _| Outage::ReadError.end(disk, &segment));
+        } else {
+            sync_past(&tablet).await;
+            Outage::ReadError.end(&tablet.disk, &segment);
+        }
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{knows_of_delete}, {restarts}");
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
+    }
+}

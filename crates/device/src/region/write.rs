@@ -166,7 +166,12 @@ impl Region {
         drop(writes);
         // Only the ledger can tell damage to such a call from a crash during it, and that an add has
         // been logged again in a segment that goes missing.
-        if changes.iter().any(Change::may_look_torn) || origin == Origin::Recovery {
+        // Nor may an earlier write that comes back be sent over this one, should that go missing.
+        let has_deletes = batch.iter().any(|write| write.content.is_none());
+        if changes.iter().any(Change::may_look_torn)
+            || origin == Origin::Recovery
+            || self.state().table.may_be_overtaking(has_deletes)
+        {
             self.state().table.limit_lag(0);
             _ = self.save_ledger();
         }

@@ -191,6 +191,13 @@ impl WriteTable {
         owed.count() as u64 + self.absent_and_pending()
     }
 
+    /// Whether a new call may have a later write to the key of one that is yet to be sent again. An add
+    /// alone does so only if the app reuses a key that it can't see, so it must be known that one is.
+    pub fn may_be_overtaking(&self, has_deletes: bool) -> bool {
+        self.absent_and_pending() > 0
+            || (has_deletes && (self.has_unconfirmed_absent() || self.owed().next().is_some()))
+    }
+
     /// Whether an owed write is one of those.
     pub(super) fn is_left_behind(&self, slot: &Slot) -> bool {
         match slot.has_ended() {

@@ -119,6 +119,15 @@ impl Tablet {
             Err(error) if error.kind() == ErrorKind::Storage && self.may_be_unreadable(&id) => {
                 return Ok(());
             }
+            // The keys of absent captures are unknown.
+            Err(error)
+                if error.kind() == ErrorKind::Storage
+                    && self.may_miss_log
+                    && id.starts_with(&self.name)
+                    && !engine.status().complete =>
+            {
+                return Ok(());
+            }
             record => record?,
         };
         let Some(record) = record else {

@@ -320,3 +320,32 @@ async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_onc
     sync_past(&tablet).await;
     assert_eq!([site.feed("r").await, site.feed("s").await].concat(), [100], "it arrives twice");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_that_is_absent() {
+    for (mode, misses_at_open) in
+        ["share", "hold"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let site = Site::new(mode).await;
+        let (mut tablet, first) = with_backlog(&site).await;
+        Outage::Away.begin(&tablet.disk, &first);
+        tablet = tablet.restart(|disk, _| {
+            if misses_at_open {
+                disk.remove_file(&first.with_extension("sum")).unwrap();
+            }
+        });
+        tablet.add([140]);
+        sync_past(&tablet).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let last = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0);
+        let tablet = tablet.restart(|disk, _| {
+            Outage::Away.end(disk, &first);
+            last.iter().for_each(|path| Outage::ReadError.begin(disk, path));
+        });
+        sync_past(&tablet).await;
+        let tablet =
+            tablet.restart(|disk, _| last.iter().for_each(|it| Outage::ReadError.end(disk, it)));
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{mode}, {misses_at_open}");
+    }
+}

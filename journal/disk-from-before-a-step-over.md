@@ -15,6 +15,9 @@ An add that the cloud has already is replaced by a stand-in, a delete of an unus
 **What failed.** The first fix went by the generation alone: if an open's first upload met a higher one, the tablet asked about every add that the marks had confirmed. That missed a poll's receipts,
 a backup from the middle of an open, and a lost ledger. It also doubled held captures that the cloud had erased, and took a delete from before an add for one after it.
 
+The second at first counted every receipt after the last logged write. The simulator showed that the back office's earlier upsert then made an old disk drop its delete, so only those after the
+device's next write count. It also showed a backup that owed an add already, in the same generation. So each add that is logged again is asked about too.
+
 **What lost.** Holding downloads back until an upload is answered stalls a tablet whose uploads are blocked. A list of passed writes beside the ledger is only one more copy of the ledger.
 Asking about every kept add after a lost ledger would double all the held captures that the cloud has erased.
 

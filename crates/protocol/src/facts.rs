@@ -7,7 +7,7 @@ use crate::Position;
 /// The part of an id's history that comes after a write was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Since {
-    /// It starts with the receipt of this write.
+    /// It starts with the device's next logged write after this one.
     pub write: Position,
     /// How many deletes of the id the device may have had logged from there on, before the one asked about.
     pub own_deletes: u64,

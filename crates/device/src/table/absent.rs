@@ -519,7 +519,7 @@ impl WriteTable {
         }
         slot.state = if run.is_searched() { WriteState::Live } else { run.state };
         let was_covered = run.is_confirmed && slot.number <= run.covered;
-        if self.is_withheld(&slot) {
+        if self.is_kept_back(&slot) {
             return (slot, was_covered);
         }
         let covering = match was_covered {
@@ -530,6 +530,7 @@ impl WriteTable {
             Some((at, _)) if events.is_touched(slot.key, at) => {
                 slot.state = WriteState::EndedByCloud
             }
+            Some((_, true)) if self.is_passed(&slot) => {}
             Some((_, true)) if matches!(slot.state, WriteState::Live | WriteState::Evicted) => {
                 slot.state = WriteState::Shared;
             }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use cellsync_protocol::{Facts, Gap, Position, Since};
 use serde::{Deserialize, Serialize};
 
-use super::{Skip, Slot, WriteState, WriteTable};
+use super::{Ledger, Skip, Slot, WriteState, WriteTable};
 
 /// The writes to ask about in their turn.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -111,14 +111,19 @@ impl WriteTable {
 
     /// From where on the history of a write's id is unknown to this ledger, if any is.
     pub fn unknown_since(&self, slot: &Slot) -> Option<Since> {
-        let (of_old_disk, is_passed) = (&self.ledger.suspects.of_old_disk, self.is_passed(slot));
-        let end = match is_passed {
-            true => slot.number,
-            false => of_old_disk.contains(&slot.number).then_some(of_old_disk.start)?,
+        let (Ledger { suspects, out_of_turn, confirmed, .. }, number) = (&self.ledger, slot.number);
+        let end = if self.is_passed(slot) {
+            number
+        } else if suspects.of_old_disk.contains(&number) {
+            suspects.of_old_disk.start
+        } else {
+            // A backup may owe what its folder has since logged again, in the same generation.
+            out_of_turn.contains(&number).then_some(number.min(confirmed + 1))?
         };
-        let logged = self.within(0..end).iter().rfind(|it| !self.is_withheld(it));
-        let start = logged.or(is_passed.then_some(slot))?;
-        let between = self.within(logged.map_or(0, |it| it.number)..slot.number).iter();
+        let is_in_turn = |it: &&Slot| !self.is_withheld(it) && !out_of_turn.contains(&it.number);
+        let logged = self.within(0..end).iter().rfind(is_in_turn);
+        let start = logged.or(self.is_passed(slot).then_some(slot))?;
+        let between = self.within(logged.map_or(0, |it| it.number) + 1..number).iter();
         let deletes = between.filter(|it| it.key == slot.key && it.state == WriteState::Delete);
         Some(Since { write: self.name(start)?, own_deletes: deletes.count() as u64 })
     }
@@ -145,11 +150,13 @@ impl WriteTable {
 
     fn judge(&mut self, slot: &Slot, facts: Facts) {
         let (number, is_passed) = (slot.number, self.is_passed(slot));
-        let follows_no_delete = self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
+        let is_replaced = facts.is_replaced
+            && is_passed
+            && self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
         // Sending it could undo a later write to its id.
         let is_late = match slot.state {
             WriteState::Delete => facts.is_logged || (facts.is_touched && !facts.is_there),
-            _ => !facts.is_repeat && (facts.is_touched || (facts.is_replaced && follows_no_delete)),
+            _ => !facts.is_repeat && (facts.is_touched || facts.is_logged || is_replaced),
         };
         let is_add = slot.state != WriteState::Delete;
         if is_add && is_late {

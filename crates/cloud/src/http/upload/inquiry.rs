@@ -104,8 +104,17 @@ async fn facts(
 }
 
 fn is_touched(receipts: &[Receipt], key: Key, Since { write, own_deletes }: Since) -> bool {
-    let covers = |receipt: &&Receipt| matches!(receipt, Receipt::Logged { upto, .. } if upto.stream == write.stream && upto.seq >= write.seq);
-    let later = receipts.iter().skip_while(|receipt| !covers(receipt));
+    // Up to the device's next write, a receipt may be older than the write that is asked about.
+    let mut is_logged = false;
+    let later = receipts.iter().skip_while(|receipt| {
+        let Receipt::Logged { upto, .. } = receipt else { return true };
+        let is_next = match upto.stream == write.stream {
+            true => upto.seq > write.seq,
+            false => is_logged && !upto.stream.is_overtaken(),
+        };
+        is_logged |= *upto == write;
+        !is_next
+    });
     later.filter(|receipt| **receipt == Receipt::Touched(key)).count() as u64 > own_deletes
 }
 

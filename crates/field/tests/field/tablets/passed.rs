@@ -203,3 +203,41 @@ async fn a_capture_that_was_unreadable_while_a_restore_carried_it_over_is_not_se
         assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_that_owes_captures_brings_back_none_that_was_sent_and_then_deleted() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        let (_, segment) = step_over(&tablet, 100..140).await;
+        Outage::Away.end(&tablet.disk, &segment);
+        let backup = tablet.disk.copy(7);
+        tablet.sync().await;
+        site.delete(&["t/100"]).await;
+
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(101..140)), "{mode}");
+        let others = sorted_feed(&site).await.into_iter().filter(|&it| it != 100);
+        assert_eq!(Vec::from_iter(others), Vec::from_iter(101..140), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_sends_its_delete_of_a_record_that_the_back_office_had_written() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    site.upsert("r", [("t/99".into(), 98)]).await;
+    tablet.sync().await;
+    tablet.engine.delete(&["t/99"]).unwrap();
+    let backup = tablet.disk.copy(7);
+    for (path, _) in [files(&tablet.disk, "log"), files(&tablet.disk, "del")].concat() {
+        Outage::ReadError.begin(&tablet.disk, &path);
+    }
+    sync_past(&tablet).await;
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(0..50));
+}

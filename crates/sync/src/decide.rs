@@ -119,6 +119,7 @@ impl Cursor {
 
 /// The cloud's answer to a poll.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every answer is a reply")]
 pub enum Answer {
     Reply(PollReply),
     /// The token is revoked, and the device must erase all but its unconfirmed writes.

@@ -104,7 +104,8 @@ fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> R
             let had = other.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
             let table = &other.state().table;
             batch.retain(|delete| match table.newest(delete.hash) {
-                Some(slot) => slot.state == WriteState::Delete && other.name != to.name,
+                Some(slot) if slot.state != WriteState::Delete => false,
+                Some(slot) => other.name != to.name || table.is_confirmed(slot.number),
                 None => !had.contains(&delete.hash),
             });
         }

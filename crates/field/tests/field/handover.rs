@@ -438,3 +438,17 @@ async fn a_delete_that_cannot_be_read_at_the_move_follows_once_it_can() {
     tablet.sync().await;
     assert_eq!((tablet.found(), count(&site, "r").await), (set([60]), json!(50)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_follows_a_tablet_to_a_region_where_it_has_deleted_that_key_before() {
+    let (site, tablet) = split("share").await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    site.upsert("r", [("t/100".into(), 100)]).await;
+    assign(&site, &["r"]).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(0..50));
+}

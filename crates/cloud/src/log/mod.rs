@@ -188,7 +188,7 @@ impl<S: State> Log<S> {
             self.tip.lock().take();
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
         }
-        if !rooted && tip.slot >= self.floor.read().await? {
+        if !rooted && self.is_lost(tip).await? {
             // The store was put back to a backup under this node, so the slot follows nothing.
             self.tip.lock().take();
             if won {
@@ -353,6 +353,13 @@ impl<S: State> Log<S> {
             0 => self.context.store.check_identity().await.map(|()| true),
             slot => self.slots.has(slot, tip.digest).await,
         }
+    }
+
+    /// Whether `tip`'s slot, which has seemed to be missing, is really so and wasn't collected. Others
+    /// may have built on a slot that follows it, so a store that is away for a moment mustn't pass for that.
+    async fn is_lost(&self, tip: &Tip<S>) -> Result<bool> {
+        self.context.store.check_identity().await?;
+        Ok(!self.is_stored(tip).await? && tip.slot >= self.floor.read().await?)
     }
 
     fn install(&self, tip: Arc<Tip<S>>) -> Arc<Tip<S>> {

@@ -82,7 +82,13 @@ impl Region {
             return Ok(());
         }
         let read = |(object, piece): (ObjectName, Piece)| async move {
-            match self.uploaded(slot, object, piece).await {
+            let mut bytes = self.uploaded(slot, object, piece).await;
+            if matches!(bytes, Err(Error::Damaged(_))) {
+                // Giving it up is for good, and the store may only have been away for a moment.
+                store.check_identity().await?;
+                bytes = self.uploaded(slot, object, piece).await;
+            }
+            match bytes {
                 // Waiting wouldn't mend it, and would stop every region's erasure.
                 Err(error @ Error::Damaged(_)) => {
                     tracing::error!(%error, "an upload is lost");

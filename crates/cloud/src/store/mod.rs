@@ -3,6 +3,7 @@
 //! Each has a deadline, and one that seems [stuck](Progress) or [slow](Hedger) is sent again. So any
 //! write may land twice, as it may through the S3 client's own retries.
 
+mod answers;
 mod format;
 mod hedge;
 mod identity;
@@ -12,6 +13,7 @@ pub(crate) mod stored;
 mod trouble;
 mod versions;
 
+use std::future::pending;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -28,6 +30,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::context::Metrics;
 use crate::{Error, Result};
+use answers::{Absences, is_broken_connection};
 pub(crate) use format::Format;
 use format::NewestFormat;
 use hedge::Hedger;
@@ -43,6 +46,8 @@ pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 const LIST_PAGE: usize = 1000;
 /// The objects that are deleted in one call. S3 takes 1,000, but Ceph works through them one by one.
 const DELETE_BATCH: usize = 200;
+/// How often a create is sent again if its connection breaks. Some stores close one after each refusal.
+const CREATE_REPEATS: usize = 4;
 /// The cloud's own certificate authority.
 pub(crate) const AUTHORITY: &str = "tls/authority";
 /// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
@@ -64,6 +69,7 @@ pub(crate) struct Store {
     /// Of reads, and of writes.
     trouble: Arc<[Trouble; 2]>,
     hedger: Arc<Hedger>,
+    absences: Arc<Absences>,
     format: Arc<NewestFormat>,
     identity: Arc<OnceLock<Identity>>,
     /// When it was last checked for being reachable, and whether it answered.
@@ -83,6 +89,7 @@ impl Store {
             progress,
             trouble: Arc::default(),
             hedger,
+            absences: Arc::default(),
             format,
             identity: Arc::default(),
             last_check: Arc::default(),
@@ -159,7 +166,16 @@ impl Store {
     }
 
     async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>> {
-        self.call("get", 0, || self.objects.head(path).map(found)).await
+        let head = || async {
+            match self.objects.head(path).await {
+                // Only the answer to a `GET` says what is missing.
+                Err(object_store::Error::NotFound { .. }) if self.absences.has_codes() => {
+                    self.objects.get(path).await.map(|object| object.meta)
+                }
+                outcome => outcome,
+            }
+        };
+        self.call("get", 0, || head().map(|outcome| self.absences.found(outcome))).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -198,14 +214,24 @@ impl Store {
         let (bytes, under_way) = (&bytes.into(), &Arc::new(()));
         let create = |_| async move {
             let this = under_way.clone();
-            match self.send(path, bytes, PutMode::Create).await {
+            let mut outcome = self.send(path, bytes, PutMode::Create).await;
+            for _ in 0..CREATE_REPEATS {
+                if outcome.as_ref().is_err_and(is_broken_connection) {
+                    outcome = self.send(path, bytes, PutMode::Create).await;
+                }
+            }
+            match outcome {
                 Err(object_store::Error::AlreadyExists { .. }) => drop(this),
                 outcome => return outcome.map(|()| true),
             }
             // The rival may be another copy of this very call, which an answer now would cancel.
             let has_copy = || Arc::strong_count(under_way) > 1;
-            if has_copy() && found(self.objects.head(path).await)?.is_none() && has_copy() {
-                std::future::pending::<()>().await;
+            if has_copy() {
+                match self.objects.head(path).await {
+                    Err(object_store::Error::NotFound { .. }) if has_copy() => pending().await,
+                    Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                    Err(error) => return Err(error),
+                }
             }
             Ok(false)
         };
@@ -229,14 +255,22 @@ impl Store {
 
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
-        self.call("delete", 0, || self.objects.delete(path).map(found)).await.map(drop)
+        self.call("delete", 0, || {
+            self.objects.delete(path).map(|outcome| self.absences.found(outcome))
+        })
+        .await
+        .map(drop)
     }
 
     /// Removes many objects, in no particular order.
     pub async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
         for batch in paths.chunks(DELETE_BATCH) {
             let outcomes = self.objects.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
-            self.timed("delete", outcomes.map(found).try_collect::<Vec<_>>()).await?;
+            self.timed(
+                "delete",
+                outcomes.map(|outcome| self.absences.found(outcome)).try_collect::<Vec<_>>(),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -309,7 +343,10 @@ impl Store {
             let options = GetOptions::default().with_range(range.clone());
             self.objects.get_opts(path, options).await?.bytes().await
         };
-        let (began, call) = (Instant::now(), self.call("get", expected, || read().map(found)));
+        let (began, call) = (
+            Instant::now(),
+            self.call("get", expected, || read().map(|outcome| self.absences.found(outcome))),
+        );
         let bytes = Box::pin(self.trouble[0].watch(expected, call)).await?;
         self.progress.read(began);
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
@@ -421,16 +458,4 @@ pub(crate) fn date_ms(object: &ObjectMeta) -> u64 {
 
 fn turns() -> Arc<[Semaphore; 2]> {
     Arc::new([SHORT_CALLS, LONG_CALLS].map(Semaphore::new))
-}
-
-fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
-    match outcome {
-        // A bucket that is away says nothing of its objects. The S3 client gives the code only as text.
-        Err(object_store::Error::NotFound { source, .. })
-            if !source.to_string().contains("<Code>NoSuchBucket<") =>
-        {
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
-    }
 }

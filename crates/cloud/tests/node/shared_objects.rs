@@ -194,3 +194,16 @@ async fn a_token_that_another_node_has_just_revoked_logs_nothing() {
     assert_eq!(tablet.send(&stale, body).await.status(), 401);
     assert!(other.captured("north").await.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_seems_missing_for_a_moment_is_not_given_up() {
+    let cluster = Cluster::new(sharing(Tuning::tiny()));
+    let node = cluster.start().await;
+    node.hold("north").await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    wait(60).await;
+    *node.link.false_404s.lock() = Some((1, "uploads/", ""));
+    wait(120 + 5 + 2 * 30).await;
+    assert!(cluster.stored("uploads").await.is_empty());
+    assert_eq!(cluster.start_idle().await.captured("north").await, ["t/1"]);
+}

@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use cellsync_host::Clock;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -42,6 +43,8 @@ fn dated(dates: &Option<Arc<Dates>>, mut object: ObjectMeta) -> ObjectMeta {
 /// What happens to one write.
 #[derive(Clone, Copy, Debug)]
 pub enum Mishap {
+    /// The store has closed the connection that it is sent on.
+    Reset,
     /// It sets out only after this long.
     Pause(Duration),
     /// Neither it nor any copy sets out until then, as when the whole node is paused.
@@ -137,6 +140,11 @@ impl ObjectStore for Link {
         }
         let mishap = self.mishap.lock().take_if(|(text, _)| path.as_ref().contains(*text));
         let delay = match mishap {
+            Some((_, Mishap::Reset)) => {
+                let reset = std::io::Error::from(std::io::ErrorKind::ConnectionReset);
+                let source = HttpError::new(HttpErrorKind::Interrupted, reset).into();
+                return Err(Error::Generic { store: "test", source });
+            }
             Some((_, Mishap::Pause(pause))) => pause,
             Some((_, Mishap::Contended(pause))) => {
                 *self.contended.lock() = Some(path.clone());

@@ -1,5 +1,7 @@
 //! A store that goes away under a running node, so that every object seems to be missing.
 
+use std::time::Duration;
+
 use cellsync_cloud::Tuning;
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -40,6 +42,29 @@ async fn a_node_starts_no_new_history_and_joins_none_while_its_store_is_away() {
         wait(2).await;
         node.get("/healthz").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_is_kept_though_the_one_before_seems_missing_for_a_moment() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    let version = node.upsert("north", &["a"]).await;
+    *node.link.mishap.lock() = Some(("north/slots", Mishap::Pause(Duration::from_millis(20))));
+    let (written, ()) = tokio::join!(node.upsert("north", &["b"]), async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        *node.link.false_404s.lock() = Some((1, "north/slots", ""));
+    });
+    assert_eq!((written, node.link.false_404s.lock().unwrap().0), (version + 1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_starts_and_writes_though_a_create_meets_a_closed_connection() {
+    let cluster = Cluster::new(Tuning::default());
+    let link = Link { mishap: Some(("probes", Mishap::Reset)).into(), ..cluster.link() };
+    let node = cluster.start_on(link).await.unwrap();
+    let version = node.upsert("north", &["a"]).await;
+    *node.link.mishap.lock() = Some(("north/slots", Mishap::Reset));
+    assert_eq!(node.upsert("north", &["b"]).await, version + 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,9 @@ the first. Otherwise the reply brings the news.
 **Test.** `a_delete_that_was_logged_before_a_move_is_not_pending_again_and_ends_no_correction` and `a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news`.
 
 **What lost.** Leaving out only the deletes with a later add would still have ended a record that the back office wrote afterwards. A poll before each delete works with any cloud, but
-delays every delete by a round trip.
+delays it by a round trip, so it is made only where replies show a store before format 3.
 
-**Cost.** One more read of the control log for an upload with a delete, and one more request after a move. Until the store has format 3, a delete whose upload beats the poll misses the copy, as in c35b7ec.
+**What failed.** An independent tester of this fix found that it had at first no such poll, so no delete followed on an earlier cloud. And a delete of the key that the new region had confirmed long ago was taken
+for this one: `a_delete_follows_a_tablet_though_the_cloud_turns_no_upload_away` and `a_delete_follows_a_tablet_to_a_region_where_it_has_deleted_that_key_before`.
+
+**Cost.** One more read of the control log for an upload with a delete, and one more request after a move. Until the store has format 3, deletes wait for one poll, and miss the copy if that fails.

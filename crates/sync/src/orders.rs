@@ -66,7 +66,7 @@ impl<T: Tablet> Syncer<T> {
         self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
     }
 
-    async fn ask_for_order(
+    pub(crate) async fn ask_for_order(
         &self,
         region: &Arc<T::Region>,
         is_stuck: bool,

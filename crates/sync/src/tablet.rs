@@ -118,6 +118,11 @@ pub trait Region: Send + Sync + 'static {
     /// How far its writes have got. Quick.
     fn backlog(&self) -> Backlog;
 
+    /// The number of its last delete that is still to be uploaded. Quick.
+    fn last_unsent_delete(&self) -> Option<u64> {
+        None
+    }
+
     /// Makes the next upload.
     fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError>;
 

@@ -14,6 +14,7 @@ use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::decide::is_assignment;
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
+use crate::orders::Order;
 use crate::pace::{Pace, Sample};
 use crate::refusal::is_outdated;
 use crate::reply::STALE;
@@ -41,6 +42,10 @@ pub struct Uploads {
     backlog: Option<(Arc<str>, u64)>,
     /// A request that set off before the last one was answered.
     follower: Option<InFlight>,
+    /// Whether the last reply came from a cloud that logs the deletes of a device that it has moved.
+    is_unguarded: bool,
+    /// The last delete that a poll has gone before, for that reason.
+    polled_for: Option<(Arc<str>, u64)>,
 }
 
 impl Uploads {
@@ -106,6 +111,9 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Attempt<()> {
         let name = region.name();
+        if uploads.is_unguarded && uploads.known.contains(name) {
+            Box::pin(self.poll_before_deletes(uploads, region, budget)).await;
+        }
         // Unknown until the reply, also if this future is dropped.
         let was_known = uploads.known.remove(name);
         let needs_recheck = self.to_recheck.lock().contains(name);
@@ -224,6 +232,7 @@ impl<T: Tablet> Syncer<T> {
         reply: UploadReply,
     ) -> Attempt<()> {
         let (name, confirmed_before) = (region.name(), batch.confirmed());
+        uploads.is_unguarded = reply.generation.is_none();
         let moved_to = reply.moved_to().filter(|names| is_assignment(names)).map(<[_]>::to_vec);
         let should_confirm = batch.has_writes() && reply.refused.is_none() && moved_to.is_none();
         if should_confirm && batch.has_deletes {
@@ -262,6 +271,26 @@ impl<T: Tablet> Syncer<T> {
             _ = self.offload(region, |tablet, _| tablet.hand_on_deletes()).await;
         }
         *self.is_move_stuck.lock() |= was_turned_away && is_owed();
+    }
+
+    /// Hears of a move before deletes are sent. It tries once, so that no failing poll holds them up.
+    async fn poll_before_deletes(
+        &self,
+        uploads: &mut Uploads,
+        region: &Arc<T::Region>,
+        budget: &Budget,
+    ) {
+        let name = region.name();
+        let last = self.tablet.hands_on_deletes(name).then(|| region.last_unsent_delete());
+        let due = last.flatten().map(|number| (name.clone(), number));
+        if due.is_none() || std::mem::replace(&mut uploads.polled_for, due.clone()) == due {
+            return;
+        }
+        let moved_to = match self.ask_for_order(region, false, budget).await {
+            Some(Order::Assign(names)) if names[0] != **name => Some(names),
+            _ => None,
+        };
+        self.hand_on_deletes(region, moved_to).await;
     }
 
     /// What the cloud should check before it logs a batch.

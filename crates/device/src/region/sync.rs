@@ -9,6 +9,7 @@ use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
 
 use super::{Region, State};
 use crate::Error;
+use crate::table::WriteState;
 
 /// A pack lies on the disk while it is staged, and again as records and leaves.
 const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
@@ -86,6 +87,12 @@ impl cellsync_sync::Region for Region {
             has_confirmed: table.last_confirmed().is_some(),
             first_unsent: table.unsent().next().map(|slot| slot.number),
         }
+    }
+
+    fn last_unsent_delete(&self) -> Option<u64> {
+        let table = &self.state().table;
+        let unsent = table.sendable_after(table.ledger().confirmed);
+        unsent.filter(|slot| slot.state == WriteState::Delete).last().map(|slot| slot.number)
     }
 
     fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::link::Delivery;
 use crate::site::*;
+use crate::tablets::reused::ignore_generations;
 
 /// A tablet of `r` with the capture 100, which the back office has copied to `s`.
 async fn split(captures: &str) -> (Site, Tablet) {
@@ -451,4 +452,16 @@ async fn a_delete_follows_a_tablet_to_a_region_where_it_has_deleted_that_key_bef
     assign(&site, &["r"]).await;
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_follows_a_tablet_though_the_cloud_turns_no_upload_away() {
+    let (site, tablet) = split("share").await;
+    ignore_generations(&tablet);
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = tablet.restart(|_, _| {});
+    upload(&tablet).await;
+    tablet.sync().await;
+    assert_eq!((tablet.found(), count(&site, "r").await), (set([60]), json!(50)));
 }

@@ -8,7 +8,7 @@ mod keys;
 mod left;
 mod outages;
 mod passed;
-mod reused;
+pub mod reused;
 mod room;
 mod unreadable;
 

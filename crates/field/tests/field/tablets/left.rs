@@ -93,3 +93,18 @@ async fn a_higher_limit_brings_back_no_capture_whose_key_has_been_used_in_anothe
     tablet.try_add("100", 200).unwrap();
     assert_eq!(tablet.found(), set((0..50).chain([101, 102, 200])));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it goes to the backup's region")]
+async fn a_capture_goes_to_its_own_region_though_the_tablet_has_met_a_backup_before_its_restore() {
+    let (mut site, tablet) = two_regions().await;
+    let backup = site.store.fork();
+    reassign(&site, &tablet, "s").await;
+    let lost = site.store.clone();
+    site.go_back_to(backup).await;
+    _ = tablet.try_sync(MINUTE).await;
+    site.restore_after(lost).await;
+    tablet.add([101]);
+    tablet.sync().await;
+    assert_eq!(site.feed("s").await, [101], "it goes to the backup's region");
+}

@@ -288,7 +288,27 @@ impl<S: State> Log<S> {
             checkpoint::save(&self.context.store, &self.checkpoints(), &tip).await?;
             self.floor.raise(keep_from).await?;
         }
-        self.slots.delete_before(self.floor().await?).await
+        self.slots.delete_before(self.floor().await?).await?;
+        self.delete_stray_stripes().await
+    }
+
+    /// Removes the stripes that the floor may never pass, and that are of no slot: those of a write
+    /// that lost the last slot, and those that a backup has of slots that it lacks.
+    async fn delete_stray_stripes(&self) -> Result<()> {
+        // Listed first, so that no writer of one was further on than the tip.
+        let mut stripes = self.slots.stripes().await?;
+        let tip = self.refresh().await?;
+        stripes.retain(|&(number, _)| number == tip.slot || number > tip.slot + 1);
+        if stripes.is_empty() || tip.slot == 0 {
+            return Ok(());
+        }
+        // A log that lacks a slot only seems to end there.
+        self.check_end().await?;
+        let last = self.read(tip.slot, tip.slot).await?.remove(0);
+        let own = self.slots.stripe(&last, "");
+        let paths = stripes.into_iter().map(|(_, path)| path);
+        let strays = paths.filter(|path| !path.as_ref().starts_with(own.as_ref()));
+        self.context.store.delete_all(strays.collect()).await
     }
 
     /// The error of a writer that has used up its [`ATTEMPTS`].

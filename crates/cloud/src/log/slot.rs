@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Body, Piece};
 use crate::context::{Context, Moment};
-use crate::store::{Format, Store, numbered, stored};
+use crate::store::{Format, Store, leading_number, numbered, stored};
 use crate::{Error, Result};
 
 /// The first read of a slot. A longer entry takes a second.
@@ -231,6 +231,12 @@ impl<E: DeserializeOwned> Slots<E> {
 
     pub fn stripe(&self, slot: &Slot<E>, at: impl Display) -> Path {
         self.stripes.clone().join(format!("{:016}-{:016x}-{at}", slot.number, slot.nonce))
+    }
+
+    /// Those that are stored, each with the number of its slot.
+    pub async fn stripes(&self) -> Result<Vec<(u64, Path)>> {
+        let stored = self.store.list(&self.stripes).await?.into_iter();
+        Ok(stored.filter_map(|it| Some((leading_number(&it.location)?, it.location))).collect())
     }
 
     /// The numbers of those that are stored, rising.

@@ -39,7 +39,8 @@ five tests failed before. The fifth, of a node that restarts 800 times, guards t
 
 The promise check found that this hour came off the seven days for a rollback, once for each start with a calendar further ahead. A gap of over an hour is now not believed at all. A shorter one is, and the mark
 counts it as unproven, so that the window and the feed last that much longer. A tester found that other nodes took the time at once and that slack only later, so any jump forward now counts as unproven. A fixed hour of slack was tried first, and failed the test that a node which never restarted refuses a rollback after exactly seven days.
-`a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days` failed before. A calendar that creeps ahead in steps of under an hour, with a restart of the node at each, can still gain more than the slack.
+`a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days` failed before. A calendar that crept ahead in steps of under an hour, with a restart of the node at each, could still gain more than the slack.
+A node now believes no more than the time since the mark by its machine's boot clock, if the mark was left there: `nor_does_one_that_creeps_ahead_while_its_node_keeps_restarting`. With a reboot at each step no clock but the calendar has seen the gap, and that test's twin is expected to fail.
 
 ## Cost
 

@@ -118,11 +118,12 @@ impl StoreClock {
     }
 
     /// Goes on from `mark`. The calendar says how long ago that was, and is believed if that is
-    /// short. So the store's time gains no more than that from a calendar that is wrong.
-    pub fn set(&self, mark: Mark, unix_ms: u64) {
+    /// short. So the store's time gains no more than that from a calendar that is wrong, nor
+    /// more than a second clock has `seen_ms`.
+    pub fn set(&self, mark: Mark, unix_ms: u64, seen_ms: u64) {
         let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms);
         let most_ms = self.most_believed_ms;
-        let believed_ms = if since_ms <= most_ms { since_ms } else { 0 };
+        let believed_ms = if since_ms <= most_ms { since_ms.min(seen_ms) } else { 0 };
         let (store_ms, unproven_ms) =
             (mark.store_ms + believed_ms, most_ms.min(mark.unproven_ms + believed_ms));
         *self.reading.lock() = Reading { at: Instant::now(), store_ms, unproven_ms, is_set: true };

@@ -23,7 +23,10 @@ impl Cloud {
             None => self.mark_from_logs().await?,
         };
         let context = &self.context;
-        context.clock.set(mark, context.host.clock.unix_ms());
+        // If the mark was left on this machine since its boot, no more than that time has passed.
+        let boots = BootTime::now(&*context.host.clock).zip(mark.boot);
+        let seen_ms = boots.and_then(|(now, then)| now.ms_since(then)).unwrap_or(u64::MAX);
+        context.clock.set(mark, context.host.clock.unix_ms(), seen_ms);
         Ok(())
     }
 

@@ -146,6 +146,35 @@ async fn nor_does_it_on_a_node_that_follows_its_time() {
     node.ok("POST /v1/regions/north/rollback", version).await;
 }
 
+async fn creep_ahead(stays_booted: bool) {
+    let mut cluster = cluster();
+    cluster.stays_booted = stays_booted;
+    let mut node = cluster.start().await;
+    let version = json!({"version": node.upsert("north", &["first"]).await});
+    node.region("north").await;
+    node.upsert("north", &["second"]).await;
+    node.region("north").await;
+    for step in 1..=5 {
+        cluster.kill(&node);
+        node = cluster.start_ahead(step * HOUR / 2).await;
+    }
+    sleep(7 * DAY - HOUR / 6).await;
+    let (status, _) = node.ask("POST /v1/regions/north/rollback", version).await;
+    assert_eq!(status, 200, "the window ends early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_creeps_ahead_while_its_node_keeps_restarting() {
+    creep_ahead(true).await;
+}
+
+/// A known bug: each step is just what half an hour's outage of the machine looks like.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the window ends early")]
+async fn nor_does_one_that_creeps_ahead_while_its_machine_keeps_rebooting() {
+    creep_ahead(false).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deleted_record_is_erased_in_46_days_whatever_the_calendar() {
     for case in cases() {

@@ -16,3 +16,4 @@ A restore now logs the last slot of the audit that both histories have, and ever
 
 **Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on, or after a restore. One more slot of the audit for each restore. With no lost store, in an earlier format, a cursor
 can still pass over entries that an earlier run of a node logged on the backup, though never over the restore or anything after it.
+Such a cursor has the bytes of one that this node gave, and without the lost store nothing says where the backup ended. `so_is_one_whose_place_an_earlier_run_of_a_node_has_taken` is expected to fail.

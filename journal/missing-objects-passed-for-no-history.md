@@ -11,7 +11,7 @@
 so their absence is damage, and stops that region's publishing. `verify` and `restore` share one check that all of the unpublished log can be published.
 
 A second tester found two more. A restore now checks that the backup's regions have logs too, and both commands check that no log ends before the slot that the audit has read in it.
-A missing last slot that the audit had not reached, and that nothing was published from, still leaves no trace.
+A missing last slot that the audit had not reached, and that nothing was published from, still leaves no trace: the store has the very bytes that it had before that write. `a_missing_last_slot_is_noticed_though_nothing_has_read_it` is expected to fail.
 
 **Tests.** The last four in `restore/damage.rs`, and `a_restore_stops_if_a_lost_log_ends_before_the_backups`. The tester's scripts failed before.
 

@@ -11,3 +11,8 @@
 **Cost.** One read and one write.
 
 **That first regressed,** as another tester showed: it read the lost authority even when the backup had one, and copied it unchecked. One that can't be read is now a fault that `--accept-loss` passes, and an unreadable lost audit stops nothing.
+
+**Damage to the backup's went unseen.** A third tester flipped a bit in the authority, and in the salt. `verify` said "sound", though no TLS node could start, or no token be made. It now reads both, and a restore replaces a damaged authority with the lost store's.
+The test is `verify_reads_the_salt_and_the_certificate_authority`.
+
+An authority that a node has made on the backup still stays. A fleet that has been given it since would be cut off by the lost one, and no store says which the tablets have. `so_is_it_if_a_node_has_made_another_on_the_backup` is expected to fail.

@@ -19,8 +19,6 @@ pub(crate) enum Subject {
     DefaultCaptures,
     /// Only the tokens of these devices, as their enrolments named no regions.
     Tokens(BTreeSet<String>),
-    /// That a restore may have lost tokens which have no mark.
-    LackedTokens,
     /// That no key with this name works.
     KeyName(String),
 }
@@ -73,7 +71,7 @@ impl Edited {
             }
             Some(Subject::DefaultCaptures) => self.default_captures = true,
             Some(Subject::KeyName(name)) => _ = self.revoked_key_names.insert(name.clone()),
-            Some(Subject::Tokens(_) | Subject::LackedTokens) | None => {}
+            Some(Subject::Tokens(_)) | None => {}
         }
         // Earlier releases name no subject, and 0.1.0 no author either.
         let is_reassignment = entry.author.is_some_and(|by| by.action == Action::Reassign);

@@ -14,6 +14,9 @@ const MAX_DEVICE_REGIONS: usize = 64;
 const REMEMBERED: &[u8; 4] = b"kept";
 /// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
 const FORGOTTEN: Digest = Digest([0; 16]);
+/// Stands among the revoked keys once a restore may have lost tokens that have no mark. The
+/// checkpoints of earlier releases would drop a field of its own.
+pub(crate) const LACKED_TOKENS: Digest = Digest(*b"lacks its tokens");
 
 /// An enrolled device.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,11 +96,15 @@ impl Control {
         // Any other that is unknown was issued after the backup that this store was restored from.
         // Its tablet may have the only copy of captures that were confirmed since.
         let may_be_forgotten = !token.secret.ends_with(REMEMBERED)
-            && !self.may_lack_tokens
+            && !self.may_lack_tokens()
             && self.holder(token).is_none()
             && self.collection_id == Some(token.collection.id);
         let forgotten = || retired(FORGOTTEN).filter(|_| may_be_forgotten);
         retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
+    }
+
+    pub(super) fn may_lack_tokens(&self) -> bool {
+        self.keys.contains_key(&LACKED_TOKENS)
     }
 
     /// The hash of the secret that a revoked device had last, if that is known.
@@ -258,6 +265,15 @@ mod tests {
         let asked = Enrolment { name: "t".into(), regions: vec![region.into()], replace: true };
         let edit = control.enroll(&asked, &[secret], Digest::of(&[secret])).unwrap();
         apply(control, Vec::from_iter(edit));
+    }
+
+    #[test]
+    fn a_checkpoint_of_an_earlier_release_keeps_that_tokens_may_be_lacking() {
+        let mut control = Control::default();
+        apply(&mut control, vec![Edit::Key(LACKED_TOKENS, None)]);
+        let Control { embedding, collection_id, regions, devices, keys, .. } = control;
+        let saved = postcard::to_stdvec(&(embedding, collection_id, regions, devices, keys));
+        assert!(postcard::from_bytes::<Control>(&saved.unwrap()).unwrap().may_lack_tokens());
     }
 
     #[test]

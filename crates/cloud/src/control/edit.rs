@@ -1,6 +1,6 @@
 //! Appending to the control log.
 
-use super::{Control, Edit, Entry, Subject};
+use super::{Control, Edit, Entry, LACKED_TOKENS, Subject};
 use crate::Result;
 use crate::admission::Caller;
 use crate::audit::Author;
@@ -67,11 +67,12 @@ impl Cloud {
 
     /// From here on a wipe reaches only known tokens: an unknown one may be a healthy tablet's.
     pub async fn note_lacked_tokens(&self, author: Author) -> Result<()> {
-        let entry = |control: &Control| {
-            let subject = (!control.may_lack_tokens).then_some(Subject::LackedTokens);
-            Ok(Entry { author: Some(author), subject, ..Entry::default() })
+        let note = |control: &Control| {
+            Ok(Vec::from_iter(
+                (!control.may_lack_tokens()).then_some(Edit::Key(LACKED_TOKENS, None)),
+            ))
         };
-        self.append_entry(None, entry).await.map(drop)
+        self.edit(Some(author), note).await.map(drop)
     }
 
     /// Logs that a request is refused, and says so, unless it has taken effect.

@@ -23,8 +23,8 @@ use crate::store::stored::appended;
 pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
 use deletions::Deletion;
-pub(crate) use devices::Device;
 use devices::RetiredToken;
+pub(crate) use devices::{Device, LACKED_TOKENS};
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;
@@ -51,9 +51,6 @@ pub(crate) struct Control {
     /// By region.
     #[serde(deserialize_with = "appended")]
     deletions: OrdMap<String, Deletion>,
-    /// Whether a restore has lost tokens that an earlier release may have issued, with no mark.
-    #[serde(deserialize_with = "appended")]
-    pub may_lack_tokens: bool,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -116,7 +113,6 @@ impl State for Control {
     fn apply(&mut self, slot: u64, entry: &Entry) {
         self.verdicts.note(slot, entry.verdict);
         self.verdicts.keep_newest(RECENT_VERDICTS);
-        self.may_lack_tokens |= matches!(entry.subject, Some(Subject::LackedTokens));
         self.deletions.extend(entry.deletion.clone());
         for edit in &entry.edits {
             match edit {

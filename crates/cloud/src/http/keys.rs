@@ -17,6 +17,7 @@ use crate::audit::KeyId;
 use crate::control::{Control, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::Scope;
+use crate::store::SALT;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
 /// request that is sent again gets the same secret although the cloud stores none. Without the
@@ -27,7 +28,7 @@ pub(super) async fn secret_for(
     body: &[u8],
 ) -> Answer<[u8; 32]> {
     let (context, key) = (&cloud.context, idempotency_key(cloud, headers));
-    let salt = context.store.get_or_create(&"salt".into(), || Ok(context.host.random())).await?;
+    let salt = context.store.get_or_create(&SALT.into(), || Ok(context.host.random())).await?;
     let request = Digest::of_value(&(bearer(headers)?, key.as_bytes(), Digest::of(body)));
     Ok(blake3::keyed_hash(&salt, &request.0).into())
 }

@@ -6,6 +6,7 @@ use super::Cloud;
 use crate::api::Verified;
 use crate::audit::Copied;
 use crate::control::Control;
+use crate::store::{AUTHORITY, SALT};
 use crate::{Error, Result};
 
 /// Two leave a node half of its calls of the store for other work.
@@ -26,6 +27,10 @@ impl Cloud {
         );
         noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
         noting_damage(self.context.store.verify_identity().await, &mut found)?;
+        for name in [SALT, AUTHORITY] {
+            // That checks its digest.
+            noting_damage(self.context.store.get_value::<()>(&name.into()).await, &mut found)?;
+        }
         found.faults.extend(self.verify_requests().await?);
         if control.collection().is_some() {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;

@@ -67,6 +67,10 @@ pub(crate) enum Act {
     DeleteRegion,
     /// An operator declared this history the true one.
     Restore,
+    /// A restore passed the versions of the history that it was about to carry over.
+    Jump,
+    /// It found that the back office had written to its backup after this version.
+    BackupEnd(u64),
     Settings(RegionSettings),
     /// Something is damaged or collected.
     Unreadable(Error),
@@ -148,6 +152,7 @@ impl SentRun {
         let effect = match op {
             Op::Carried(Carried::Overtaken(_)) => Effect::Overtaken,
             Op::Carried(Carried::BeforeHeld(_)) => Effect::BeforeHeld,
+            Op::Carried(Carried::InFirstMode(_)) => Effect::InFirstMode,
             _ => Effect::Whole,
         };
         Ok(SentRun { device, stream: run.stream, shared, effect, after, writes, frames })
@@ -234,7 +239,11 @@ impl Region {
 }
 
 fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
-    if let Some(upload) = op.upload() {
+    let upload = match op {
+        Op::Carried(Carried::InFirstMode(upload)) => Some(upload),
+        op => op.upload(),
+    };
+    if let Some(upload) = upload {
         let read = |(run, body)| SentRun::read(upload, run, body, op).map(Act::Upload);
         return upload.runs.iter().zip(bodies).map(read).collect();
     }
@@ -246,6 +255,8 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         Op::Carried(Carried::Removals(all)) => all.iter().cloned().map(Act::Remove).collect(),
         Op::Delete { .. } => vec![Act::DeleteRegion],
         Op::Restore { .. } => vec![Act::Restore],
+        Op::Carried(Carried::Jump { .. }) => vec![Act::Jump],
+        &Op::Carried(Carried::BackupEnd(version)) => vec![Act::BackupEnd(version)],
         Op::Settings(settings) => vec![Act::Settings(*settings)],
         _ => Vec::new(),
     })

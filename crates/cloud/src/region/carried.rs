@@ -41,6 +41,12 @@ pub(crate) enum Carried {
     /// Later patches, again, of the records that the op before has written. The body is a
     /// [`Batch`](super::Batch).
     Patches(Piece),
+    /// The backup's last version, if the back office has written to it before this restore. Those
+    /// writes come after all of the lost history, whatever their versions.
+    BackupEnd(u64),
+    /// Adds that were sent again before the restore, and met the backup's mode. They take effect in
+    /// the mode that they were first confirmed in, and neither join the feed again nor move a mark.
+    InFirstMode(LoggedUpload),
 }
 
 /// A slot of some history, which stands for all of that history up to there.
@@ -65,6 +71,8 @@ pub(crate) enum Effect {
     BeforeHeld,
     /// It only joins the feed.
     Overtaken,
+    /// It is in the feed already, and only changes between shared and held.
+    InFirstMode,
 }
 
 /// What still holds of a lost delete. An id can name both a record and a held capture: a rollback
@@ -96,10 +104,14 @@ impl Carried {
             Carried::Jump { version: higher } => *higher,
             Carried::Overtaken(_)
             | Carried::BeforeHeld(_)
+            | Carried::InFirstMode(_)
             | Carried::Patches(_)
             | Carried::Removals(_)
             | Carried::Rollback { .. } => version + 1,
-            Carried::Mark { .. } | Carried::Progress(_) | Carried::Origin(_) => version,
+            Carried::Mark { .. }
+            | Carried::Progress(_)
+            | Carried::Origin(_)
+            | Carried::BackupEnd(_) => version,
         }
     }
 
@@ -121,7 +133,9 @@ impl Carried {
             | Carried::Mark { .. }
             | Carried::Progress(_)
             | Carried::Origin(_)
+            | Carried::BackupEnd(_)
             | Carried::BeforeHeld(_)
+            | Carried::InFirstMode(_)
             | Carried::Patches(_) => Vec::new(),
         }
     }

@@ -39,6 +39,7 @@ impl CarriedCommit {
         self.ops.push(match effect {
             Effect::Whole => Op::Upload(upload),
             Effect::BeforeHeld => Op::Carried(Carried::BeforeHeld(upload)),
+            Effect::InFirstMode => Op::Carried(Carried::InFirstMode(upload)),
             Effect::Overtaken => Op::Carried(Carried::Overtaken(upload)),
         });
     }
@@ -81,6 +82,10 @@ impl CarriedCommit {
 
     pub fn set(&mut self, settings: RegionSettings) {
         self.ops.push(Op::Settings(settings));
+    }
+
+    pub fn note_backup_end(&mut self, version: u64) {
+        self.ops.push(Op::Carried(Carried::BackupEnd(version)));
     }
 
     pub fn jump(&mut self, version: u64) {

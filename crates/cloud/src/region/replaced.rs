@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use super::acts::Act;
+use super::carried::Effect;
 use super::id_index::spans;
 use super::live_captures::{Found, Wanted, adds_in};
 use super::replay::WINDOW;
@@ -145,7 +146,7 @@ impl Replay {
         let (mut fed, mut passed) = (Vec::new(), slot.entry.captures);
         for (op, acts) in slot.entry.ops.iter().zip(acts) {
             let writes = acts.into_iter().flat_map(|act| match act {
-                Act::Upload(run) => run.writes,
+                Act::Upload(run) if run.effect != Effect::InFirstMode => run.writes,
                 _ => Vec::new(),
             });
             let adds = (passed..).zip(writes.filter(|write| write.is_add));

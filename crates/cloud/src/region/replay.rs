@@ -9,7 +9,7 @@ use cellsync_protocol::{
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::carried::Carried;
+use super::carried::{Carried, Writer};
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
@@ -115,6 +115,19 @@ fn decode(
                             adds.into_iter().map(Change::PackedShare),
                         ),
                     });
+                }
+            }
+            Op::Carried(Carried::InFirstMode(LoggedUpload { device, shared, runs })) => {
+                for run in runs {
+                    for add in packed_captures(device, run, body(), 0..run.adds(), collection)? {
+                        let id = add.id.clone();
+                        match shared {
+                            true => {
+                                changes.extend([Change::EndCapture(id), Change::PackedShare(add)])
+                            }
+                            false => changes.push(Change::Remove { id, by: Writer::Device }),
+                        }
+                    }
                 }
             }
             Op::Change { .. } | Op::Carried(Carried::Patches(_)) => {

@@ -145,6 +145,11 @@ impl Op {
                 (upload, None)
             }
             Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
+            // Only the frames have the ids of the records that held captures no longer are.
+            Op::Carried(Carried::InFirstMode(upload)) => {
+                let source = |run: &Run| Source { object: None, piece: run.frames };
+                return upload.runs.iter().map(source).collect();
+            }
             Op::Change { body, .. } | Op::Carried(Carried::Patches(body)) => {
                 return vec![Source { object: None, piece: *body }];
             }
@@ -219,7 +224,11 @@ impl Entry {
     /// Whether it has a held capture that is not among the first `count` of the feed.
     pub fn holds_captures_past(&self, count: u64) -> bool {
         let mut passed = self.captures;
-        self.ops.iter().filter_map(Op::upload).any(|upload| {
+        self.ops.iter().any(|op| {
+            if let Op::Carried(Carried::InFirstMode(upload)) = op {
+                return !upload.shared && passed > count;
+            }
+            let Some(upload) = op.upload() else { return false };
             let adds: u64 = upload.runs.iter().map(Run::adds).sum();
             passed += adds;
             !upload.shared && adds > 0 && passed > count

@@ -50,6 +50,8 @@ const DELETE_BATCH: usize = 200;
 const CREATE_REPEATS: usize = 4;
 /// The cloud's own certificate authority.
 pub(crate) const AUTHORITY: &str = "tls/authority";
+/// Random bytes that go into each token and key.
+pub(crate) const SALT: &str = "salt";
 /// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
 /// hold up the reads that every request starts with.
 const SHORT_CALLS: usize = 128;

@@ -178,6 +178,17 @@ async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
+    wipe_in_a_backup(false).await;
+}
+
+/// A known bug: that token is like any that an earlier release has forgotten.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is wiped before the restore")]
+async fn so_it_does_before_the_restore_if_that_was_enrolled_beside_an_old_node() {
+    wipe_in_a_backup(true).await;
+}
+
+async fn wipe_in_a_backup(always_polls_early: bool) {
     for is_beside_old_node in [false, true] {
         let lost = Cluster::new(Tuning::default());
         let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
@@ -195,7 +206,9 @@ async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
             token.secret = [7; 32];
         }
         let heir = Tablet { token: token.expose(), ..stolen.clone() };
-        assert!(is_beside_old_node || !is_ordered_to_wipe(&heir, &restored).await);
+        if always_polls_early || !is_beside_old_node {
+            assert!(!is_ordered_to_wipe(&heir, &restored).await, "it is wiped before the restore");
+        }
         restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
         assert!(!is_ordered_to_wipe(&heir, &restored).await);
         assert!(is_ordered_to_wipe(&stolen, &restored).await);

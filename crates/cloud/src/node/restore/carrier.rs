@@ -12,6 +12,7 @@ use super::decide::Decision;
 use super::faults::Faults;
 use super::lost_history::{LostHistory, Place};
 use super::own_writes::OwnWrites;
+use super::rewind::{LostRollback, Rewind};
 use crate::api::{Carried, RegionSettings};
 use crate::log::ATTEMPTS;
 use crate::node::Served;
@@ -46,6 +47,9 @@ enum Step<'a> {
     /// The settings that the lost history ended with.
     Settings,
     Slots(&'a [SlotActs]),
+    /// The ids that a rewind would bring back, each with the place and origin of its removal.
+    RemovedAgain(&'a [(String, Place, u64)]),
+    Rollback(LostRollback),
     Deletion(Deletion),
     /// Some of the ids that went with it.
     Cleared(Deletion, &'a [String]),
@@ -75,7 +79,10 @@ impl Carrier<'_> {
             self.delete_region(start, 0, None).await?;
         }
         self.commit(Step::Settings, None).await?;
-        let mut slots = self.lost.log.acts(start + 1..=end);
+        if let Some(rewind) = self.lost.rewind.clone() {
+            self.rewind(rewind).await?;
+        }
+        let mut slots = self.lost.acts(start + 1..=end);
         let (mut group, mut bytes, mut acts) = (Vec::new(), 0, 0);
         while let Some(slot) = slots.try_next().await? {
             self.check_readable(&slot)?;
@@ -97,6 +104,26 @@ impl Carrier<'_> {
             }
         }
         self.commit_slots(&group).await
+    }
+
+    /// The removals come first, so that no version brings back a record that stays deleted. Making
+    /// it twice does no harm.
+    async fn rewind(&mut self, Rewind { floor, base, rollbacks }: Rewind) -> Result<()> {
+        let mut slots = self.lost.acts(self.lost.fork.slot + 1..=self.lost.head.slot);
+        let mut removals = Vec::new();
+        while let Some(slot) = slots.try_next().await? {
+            self.check_readable(&slot)?;
+            removals.extend(self.lost.removals_after(floor, slot));
+            if removals.len() >= MAX_COMMIT_ACTS {
+                self.commit(Step::RemovedAgain(&std::mem::take(&mut removals)), None).await?;
+            }
+        }
+        self.commit(Step::RemovedAgain(&removals), None).await?;
+        for rollback in rollbacks {
+            self.commit(Step::Rollback(rollback), None).await?;
+        }
+        let Some(served) = &self.served else { return Ok(()) };
+        self.faults.check_rollback(self.region, served, base, self.lost.fork).await.map(drop)
     }
 
     /// Fails at damage that has come since the first reading, and so was never accepted.
@@ -122,7 +149,8 @@ impl Carrier<'_> {
     async fn roll_back(&mut self, slot: SlotActs) -> Result<()> {
         let (rollback, end) = (self.lost.rollbacks[&slot.number], self.end_of(&slot));
         let made = slot.acts.last().map_or(0, LoggedAct::first_version);
-        if (rollback.to + 1..made).contains(&self.own.settled_origin) {
+        let undoes_carried = (rollback.to + 1..made).contains(&self.own.settled_origin);
+        if undoes_carried && self.lost.rewind.is_none() {
             let cause = "one undid what an earlier restore has carried over, so restore a new \
                          copy of the backup";
             let what = format!("the rollbacks of {}", self.region);
@@ -213,8 +241,14 @@ impl Carrier<'_> {
         let (lost, state) = (&self.lost, &self.lost.head.state);
         let mut decision = Decision::new(&self.log, head, lost, &self.own, &self.awaited);
         match step {
-            Step::Jump if head.state.version < state.version => {
-                decision.commit.jump(state.version + UNSEEN_VERSIONS);
+            Step::Jump => {
+                if self.own.has_early_writes {
+                    let version = lost.backup.reach_of_rollback(u64::MAX, lost.fork);
+                    decision.commit.note_backup_end(version);
+                }
+                if head.state.version < state.version {
+                    decision.commit.jump(state.version + UNSEEN_VERSIONS);
+                }
             }
             // A region that stays deleted for now gets its mode from the write that makes it again.
             Step::Settings
@@ -222,7 +256,17 @@ impl Carrier<'_> {
             {
                 decision.set(lost.settings())
             }
-            Step::Jump | Step::Settings => {}
+            Step::Settings => {}
+            Step::RemovedAgain(_) if decision.is_rolled_back() => {}
+            Step::RemovedAgain(removals) => {
+                for (id, place, origin) in removals.iter().cloned() {
+                    let record = Some(Writer::BackOffice);
+                    decision.remove(Removal { id, record, ends_capture: false }, place, origin);
+                }
+            }
+            Step::Rollback(LostRollback { rollback, origin }) => {
+                decision.roll_back(rollback, origin)
+            }
             Step::Slots(slots) => {
                 for slot in slots {
                     decision.take(slot).await?;

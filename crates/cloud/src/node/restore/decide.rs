@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellsync_protocol::{Position, StreamId, split_capture_id};
 
 use super::lost_history::{LostHistory, Place, Rollback};
-use super::own_writes::OwnWrites;
+use super::own_writes::{Arrival, OwnWrites};
 use crate::Result;
 use crate::api::{Carried, RegionSettings};
 use crate::region::carried::{Effect, Removal, Writer};
@@ -52,7 +52,7 @@ impl<'a> Decision<'a> {
             let (what, origin) = (&logged.act, logged.first_version());
             let place = Place { slot: slot.number, act, seq: 0 };
             let is_undone = self.lost.undone.has(logged.version);
-            if place <= self.lost.known && !matches!(what, Act::Upload(_)) {
+            if self.lost.is_had(place, logged) && !matches!(what, Act::Upload(_)) {
                 continue;
             }
             // The write is not carried over, but it made the region again.
@@ -76,7 +76,11 @@ impl<'a> Decision<'a> {
                     let removal = Removal { id: id.clone(), record: None, ends_capture: true };
                     self.remove(removal, place, origin);
                 }
-                Act::Rollback { .. } => self.roll_back(slot.number, origin),
+                Act::Rollback { .. } => {
+                    if let Some(&rollback) = self.lost.rollbacks.get(&slot.number) {
+                        self.roll_back(rollback, origin);
+                    }
+                }
                 // Uploads keep the mode that they met, so the region needn't go through each again.
                 Act::Settings(settings) => {
                     let captures = Some(self.lost.head.state.mode);
@@ -88,14 +92,12 @@ impl<'a> Decision<'a> {
         Ok(())
     }
 
-    fn is_rolled_back(&self) -> bool {
+    pub fn is_rolled_back(&self) -> bool {
         self.own.is_rolled_back(self.lost.backup.reach_of_rollback(u64::MAX, self.lost.fork))
     }
 
-    fn roll_back(&mut self, slot: u64, origin: u64) {
-        let is_superseded = self.is_rolled_back() || self.own.has_deleted_region;
-        let rollback = self.lost.rollbacks.get(&slot).filter(|_| !is_superseded);
-        if let Some(&Rollback { to, until }) = rollback {
+    pub fn roll_back(&mut self, Rollback { to, until }: Rollback, origin: u64) {
+        if !self.is_rolled_back() && !self.own.has_deleted_region {
             self.commit.roll_back(to, until, origin);
             self.counts.rollbacks += u64::from(to < until);
         }
@@ -135,10 +137,13 @@ impl<'a> Decision<'a> {
         for alike in fates.chunk_by(|a, b| a.0 == b.0) {
             let (fate, writes) = (alike[0].0, rest.split_off(..alike.len()).expect("it is within"));
             let Fate::Logged(effect) = fate else { continue };
-            if !is_left_to_device {
+            if !is_left_to_device || effect == Effect::InFirstMode {
                 self.commit.upload(run, writes, effect);
                 if run.shared && effect != Effect::Overtaken {
                     self.patch_again(writes);
+                }
+                if effect == Effect::InFirstMode {
+                    continue;
                 }
                 self.counts.captures += writes.iter().filter(|write| write.is_add).count() as u64;
                 last = writes.last().map(|write| write.seq);
@@ -171,7 +176,17 @@ impl<'a> Decision<'a> {
     }
 
     fn fate(&self, run: &SentRun, write: &SentWrite, mark: u64, place: Place) -> Fate {
-        if write.seq <= mark && (!self.lost.fork.is_exact || self.own.has(run, write.seq)) {
+        let arrival = self.own.arrival(run, write.seq);
+        let is_logged = run.effect == Effect::InFirstMode
+            || (write.seq <= mark && (!self.lost.fork.is_exact || arrival.is_some()));
+        let met_other_mode = match run.effect {
+            Effect::Whole => {
+                write.is_add && arrival == Some(Arrival::Again { shared: !run.shared })
+            }
+            Effect::InFirstMode => write.seq <= mark && arrival != Some(Arrival::Settled),
+            Effect::BeforeHeld | Effect::Overtaken => false,
+        };
+        if is_logged && !met_other_mode {
             return Fate::LoggedAlready;
         }
         let own = self.own.to(&write.id);
@@ -182,6 +197,8 @@ impl<'a> Decision<'a> {
             (false, _) => own.record.max(own.held_capture),
         };
         Fate::Logged(match run.effect {
+            _ if is_logged && rival.max(own.held_capture) > place => return Fate::LoggedAlready,
+            _ if is_logged => Effect::InFirstMode,
             _ if rival > place => Effect::Overtaken,
             Effect::Whole if own.held_capture > place => Effect::BeforeHeld,
             effect => effect,

@@ -2,16 +2,19 @@
 //! what it took back itself, and what can't be read.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::{Position, StreamId};
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 
-use super::backup_end::BackupEnd;
+use super::backup_end::{BackupEnd, Certain};
+use super::rewind::{EarlierRestores, LostRollback, Rewind};
 use crate::api::RegionSettings;
 use crate::log::Divergence;
-use crate::region::carried::LogEnd;
+use crate::region::carried::{Effect, LogEnd, Removal, Writer};
 use crate::region::{Act, Head, LoggedAct, Region, SlotActs, Undone};
 use crate::{Error, Result};
 
@@ -56,7 +59,10 @@ pub(super) struct LostHistory {
     pub fork: Fork,
     pub backup: BackupEnd,
     /// The backup has all that the back office did up to here, though it comes after the fork.
-    pub known: Place,
+    known: Place,
+    /// Each is the last version of a backup that this history was restored from, and the version
+    /// that the restore led to, if the back office wrote in between.
+    early: Vec<(u64, u64)>,
     /// The slots up to this one are in the backup, carried over already, or collected.
     pub start: u64,
     /// Whether slots that the restored store lacks have been collected before that.
@@ -74,13 +80,20 @@ pub(super) struct LostHistory {
     pub deleted_slot: u64,
     /// By slot.
     pub rollbacks: BTreeMap<u64, Rollback>,
-    /// By stream, and by the number of each run's last write: the place of its first.
-    runs: BTreeMap<(String, StreamId), BTreeMap<u64, Place>>,
+    /// It takes the place of the first of them, if that reaches what has been carried over before.
+    pub rewind: Option<Rewind>,
+    /// By stream, and by the number of each run's last write: the place of its first, and its effect.
+    runs: BTreeMap<(String, StreamId), BTreeMap<u64, (Place, Effect)>>,
 }
 
 impl LostHistory {
     /// Reads all that `lost` has and `own` lacks.
-    pub async fn read(own: &Arc<Region>, lost: Arc<Region>, now_ms: u64) -> Result<LostHistory> {
+    pub async fn read(
+        own: &Arc<Region>,
+        lost: Arc<Region>,
+        has_had_nodes: bool,
+        now_ms: u64,
+    ) -> Result<LostHistory> {
         let Divergence { tip: head, common, fault } = own.log().compare(lost.log()).await?;
         let (own_head, floor) = (own.head().await?, lost.log().floor().await?);
         let carried = furthest_carried(&own_head, &lost, &head).await?;
@@ -108,6 +121,8 @@ impl LostHistory {
             fork,
             backup: BackupEnd::at(fork),
             known: Place::default(),
+            early: Vec::new(),
+            rewind: None,
             start,
             begins_after_gap,
             lacks_recent_writes,
@@ -123,8 +138,16 @@ impl LostHistory {
             history.deleted_slot = history.head.state.deleted_slot.min(start);
         }
         if start < history.head.slot {
-            let mut marked = history.read_slots().await?;
-            match BackupEnd::find(own, &own_head, fork, history.restored_ms, now_ms).await? {
+            let marked = history.read_slots().await?;
+            let certain = match has_had_nodes {
+                true => {
+                    let end = furthest_carried(&history.head, own, &own_head).await?;
+                    Certain::UpTo(end.map_or(0, |end| end.slot))
+                }
+                false => Certain::All,
+            };
+            let restored_ms = history.restored_ms;
+            match BackupEnd::find(own, &own_head, fork, certain, restored_ms, now_ms).await? {
                 Some(end) => history.backup = end,
                 None => {
                     let cause = "a calendar was wrong, so the backup's own writes can't be told \
@@ -132,10 +155,17 @@ impl LostHistory {
                     history.fault.get_or_insert(Error::Gone(cause.into()));
                 }
             }
-            let known = marked.iter().rfind(|(_, logged)| history.backup.has(logged));
-            history.known = known.map_or_else(Place::default, |&(place, _)| place);
-            marked.retain(|(place, _)| *place > history.known);
-            history.weigh(&marked);
+            let known = marked.iter().take_while(|(place, logged)| history.is_had(*place, logged));
+            history.known = known.last().map_or_else(Place::default, |&(place, _)| place);
+            let (had, first_new) = history.weigh(&marked);
+            if let Some((slot, new)) = first_new.filter(|_| fork.is_exact) {
+                let earlier = EarlierRestores::read(own, &own_head, fork, history.backup).await?;
+                history.rewind = earlier.rewind(&had, new);
+                if history.rewind.is_some() {
+                    history.rollbacks.remove(&slot);
+                    history.rollbacks.values_mut().for_each(|later| later.until = 0);
+                }
+            }
             if own_head.state.deleted_slot > history.backup.slot {
                 history.rollbacks.retain(|_, rollback| rollback.until <= rollback.to);
             }
@@ -143,29 +173,34 @@ impl LostHistory {
         Ok(history)
     }
 
-    /// Returns its rollbacks and deletions of the region, and the last removal of each version.
+    /// Returns its rollbacks and deletions of the region, and the last removal of each version, since
+    /// the fork.
     async fn read_slots(&mut self) -> Result<Vec<(Place, LoggedAct)>> {
         // An interrupted restore may have got past the slot that dates this history.
         let first = if self.fork.is_exact { self.fork.slot } else { self.start } + 1;
         let (mut slots, mut marked) = (self.log.acts(first..=self.head.slot), Vec::new());
+        let mut restores = Vec::new();
         while let Some(slot) = slots.try_next().await? {
             for (act, logged) in slot.acts.into_iter().enumerate() {
                 let place = Place { slot: slot.number, act, seq: 0 };
                 match logged.act {
-                    Act::Restore => self.restored_ms = slot.unix_ms,
-                    _ if slot.number <= self.start => {}
-                    Act::Upload(run) => {
-                        let (seq, last) = run.numbers().into_inner();
-                        let runs = self.runs.entry((run.device, run.stream)).or_default();
-                        runs.insert(last, Place { seq, ..place });
+                    Act::Restore => {
+                        self.restored_ms = slot.unix_ms;
+                        restores.push(logged.version);
                     }
+                    Act::BackupEnd(last) => self.early.push((last, self.head.state.version)),
                     Act::Rollback { .. } | Act::DeleteRegion | Act::Remove(_) => {
                         marked.pop_if(|(_, last): &mut (_, LoggedAct)| {
                             last.version == logged.version
                         });
                         marked.push((place, logged));
                     }
-                    Act::Unreadable(error) => {
+                    Act::Upload(run) if run.effect != Effect::InFirstMode => {
+                        let (seq, last) = run.numbers().into_inner();
+                        let runs = self.runs.entry((run.device, run.stream)).or_default();
+                        runs.insert(last, (Place { seq, ..place }, run.effect));
+                    }
+                    Act::Unreadable(error) if slot.number > self.start => {
                         self.fault.get_or_insert(error);
                         self.lacks_recent_writes = true;
                     }
@@ -173,25 +208,78 @@ impl LostHistory {
                 }
             }
         }
+        for (last, end) in &mut self.early {
+            *end = restores.iter().copied().find(|restored| restored > last).unwrap_or(*end);
+        }
+        marked.iter_mut().for_each(|(_, logged)| date_early(&self.early, logged));
         Ok(marked)
     }
 
-    /// Works out which of its rollbacks and deletions of the region still hold.
-    fn weigh(&mut self, acts: &[(Place, LoggedAct)]) {
-        for &(Place { slot, .. }, LoggedAct { ref act, version, .. }) in acts.iter().rev() {
-            match *act {
-                _ if self.undone.has(version) => {}
-                Act::DeleteRegion => self.deleted_slot = self.deleted_slot.max(slot),
+    /// What each of `slots` did.
+    pub fn acts(&self, slots: RangeInclusive<u64>) -> BoxStream<'static, Result<SlotActs>> {
+        let early = self.early.clone();
+        let dated = move |mut slot: SlotActs| {
+            slot.acts.iter_mut().for_each(|logged| date_early(&early, logged));
+            slot
+        };
+        self.log.acts(slots).map_ok(dated).boxed()
+    }
+
+    /// Whether the restored store has this act of the back office already.
+    pub fn is_had(&self, place: Place, logged: &LoggedAct) -> bool {
+        let is_removal =
+            matches!(logged.act, Act::Rollback { .. } | Act::DeleteRegion | Act::Remove(_));
+        place.slot <= self.start || place <= self.known || (is_removal && self.backup.has(logged))
+    }
+
+    /// Works out which of its rollbacks and deletions of the region still hold. Returns those of the
+    /// rollbacks that the restored store has, and the new one that goes back furthest, with its slot.
+    fn weigh(
+        &mut self,
+        acts: &[(Place, LoggedAct)],
+    ) -> (Vec<LostRollback>, Option<(u64, LostRollback)>) {
+        let (mut had, mut new, mut is_deleted) = (Vec::new(), Vec::new(), false);
+        for (place, logged) in acts.iter().rev() {
+            let (is_had, origin) = (self.is_had(*place, logged), logged.first_version());
+            match logged.act {
+                _ if self.undone.has(logged.version) => {}
+                Act::DeleteRegion => {
+                    is_deleted = true;
+                    if !is_had {
+                        self.deleted_slot = self.deleted_slot.max(place.slot);
+                    }
+                }
                 Act::Rollback { to, until } => {
-                    self.undone.add_earlier_rollback(version, to, until);
-                    if slot > self.deleted_slot {
-                        let until = self.backup.reach_of_rollback(until, self.fork);
-                        self.rollbacks.insert(slot, Rollback { to, until });
+                    self.undone.add_earlier_rollback(logged.version, to, until);
+                    let rollback =
+                        Rollback { to, until: self.backup.reach_of_rollback(until, self.fork) };
+                    match is_had {
+                        _ if is_deleted => {}
+                        true => had.insert(0, LostRollback { rollback, origin }),
+                        false => {
+                            self.rollbacks.insert(place.slot, rollback);
+                            new.push((place.slot, LostRollback { rollback, origin }));
+                        }
                     }
                 }
                 _ => {}
             }
         }
+        (had, new.into_iter().min_by_key(|(_, new)| new.rollback.to))
+    }
+
+    /// The ids that the back office removed in `slot` after version `floor`, each with its place and
+    /// origin, as far as that holds and the restored store has it.
+    pub fn removals_after(&self, floor: u64, slot: SlotActs) -> Vec<(String, Place, u64)> {
+        let holding = |(act, logged): (usize, LoggedAct)| {
+            let (place, origin) =
+                (Place { slot: slot.number, act, seq: 0 }, logged.first_version());
+            let holds = self.is_had(place, &logged) && !self.undone.has(logged.version);
+            let Act::Remove(Removal { id, record, .. }) = logged.act else { return None };
+            (holds && origin > floor && record == Some(Writer::BackOffice))
+                .then_some((id, place, origin))
+        };
+        slot.acts.into_iter().enumerate().filter_map(holding).collect()
     }
 
     /// The settings that it ended with.
@@ -206,20 +294,33 @@ impl LostHistory {
         let [logged @ LoggedAct { act: Act::DeleteRegion, .. }] = &slot.acts[..] else {
             return None;
         };
-        let holds = slot.number > self.known.slot && !self.undone.has(logged.version);
+        let place = Place { slot: slot.number, ..Place::default() };
+        let holds = !self.is_had(place, logged) && !self.undone.has(logged.version);
         holds.then(|| logged.first_version())
     }
 
-    /// When this history took a device's write. One from before its start has the first place.
-    pub async fn place_of(&self, device: &str, write: Position) -> Result<Place> {
+    /// When this history took a device's write. One from before the fork has the first place.
+    /// So has an add that was overtaken, as the later write may lie anywhere before it.
+    pub async fn place_of(&self, device: &str, write: Position, is_add: bool) -> Result<Place> {
         let runs = self.runs.get(&(device.into(), write.stream));
         let run = runs.and_then(|runs| runs.range(write.seq..).next());
-        if let Some((_, &first)) = run.filter(|(_, first)| first.seq <= write.seq) {
-            return Ok(Place { seq: write.seq, ..first });
+        if let Some((_, &(first, effect))) = run.filter(|(_, run)| run.0.seq <= write.seq) {
+            let is_overtaken = is_add && effect == Effect::Overtaken;
+            return Ok(if is_overtaken {
+                Place::default()
+            } else {
+                Place { seq: write.seq, ..first }
+            });
         }
         let mark = self.log.marks(self.head.clone(), device, &[write.stream]).await?[0];
         Ok(if write.seq <= mark { Place::default() } else { Place::AFTER_ALL })
     }
+}
+
+/// Gives a write that a backup took before its restore the origin that it has among all histories.
+fn date_early(early: &[(u64, u64)], logged: &mut LoggedAct) {
+    let span = early.iter().find(|&&(last, end)| last < logged.version && logged.version <= end);
+    logged.origin = logged.origin.or(span.map(|&(_, end)| end));
 }
 
 /// The last slot of the lost log that a restore has recorded as carried over.

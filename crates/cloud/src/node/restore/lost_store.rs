@@ -12,7 +12,7 @@ use super::lost_history::{LostHistory, Rollback};
 use super::own_writes::OwnWrites;
 use crate::api::{Action, Carried};
 use crate::audit::Author;
-use crate::control::{Control, Edit, Edited};
+use crate::control::{Control, Edit, Edited, LACKED_TOKENS};
 use crate::error::overtaken;
 use crate::log::Divergence;
 use crate::node::Cloud;
@@ -59,8 +59,10 @@ impl Cloud {
             histories.extend(history.map(|history| (region, history)));
         }
         let now_ms = self.context.host.clock.unix_ms();
-        let restored = histories.iter().map(|(_, history)| history.restored_ms);
-        let restored_ms = restored.filter(|&date| date <= now_ms).max().unwrap_or(0);
+        let restored = histories.iter().filter_map(|(_, history)| {
+            history.backup.corrected_ms.or(Some(history.restored_ms).filter(|&date| date <= now_ms))
+        });
+        let restored_ms = restored.max().unwrap_or(0);
         let edited = match common {
             Some(common) => faults.check("tokens", self.edited_since(common, restored_ms).await)?,
             None => {
@@ -86,7 +88,7 @@ impl Cloud {
         let mut carried = Carried::default();
         for edit in own.adopt(theirs, &edited) {
             carried.devices += u64::from(edit.device().is_some());
-            carried.keys += u64::from(matches!(edit, Edit::Key(..)));
+            carried.keys += u64::from(matches!(edit, Edit::Key(hash, _) if hash != LACKED_TOKENS));
         }
         let mut control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
         self.adopt_requests(lost).await?;
@@ -103,15 +105,18 @@ impl Cloud {
     /// Tablets trust the lost store's certificate authority, which may be newer than the backup.
     async fn adopt_authority(&self, lost: &Cloud) -> Result<()> {
         let (store, path) = (&self.context.store, Path::from(AUTHORITY));
-        if store.get(&path).await?.is_some() {
-            return Ok(());
-        }
+        let is_damaged = match store.get_value::<()>(&path).await {
+            Ok(Some(())) => return Ok(()),
+            Err(Error::Damaged(_)) => true,
+            absent => absent.map(|_| false)?,
+        };
         let read = async {
             // That checks its digest.
             lost.context.store.get_value::<()>(&path).await?;
             lost.context.store.get(&path).await
         };
         match read.await.map_err(|error| Error::Damaged(error.to_string()))? {
+            Some(authority) if is_damaged => store.put(&path, authority).await,
             Some(authority) => store.create(&path, authority).await.map(drop),
             None => Ok(()),
         }
@@ -165,7 +170,8 @@ impl Cloud {
     ) -> Result<Option<LostHistory>> {
         let (what, now_ms) = (format!("the writes to {region}"), self.context.host.clock.unix_ms());
         let published = lost.last_published_slot(lost_control, region).await?;
-        let history = LostHistory::read(&self.region(region), lost.region(region), now_ms).await;
+        let (own, has_had_nodes) = (self.region(region), self.context.store.has_had_nodes().await?);
+        let history = LostHistory::read(&own, lost.region(region), has_had_nodes, now_ms).await;
         let Some(mut history) = faults.check(&what, history)? else { return Ok(None) };
         // A log that has lost its last slots looks whole.
         let end = history.head.slot;
@@ -180,6 +186,11 @@ impl Cloud {
         }
         faults.check(&what, history.fault.clone().map_or(Ok(()), Err))?;
         let served = control.collection().map(|_| self.served(control, region)).transpose()?;
+        if let (Some(served), Some(rewind)) = (&served, &history.rewind)
+            && !faults.check_rollback(region, served, rewind.base, history.fork).await?
+        {
+            history.rewind = None;
+        }
         for (slot, Rollback { to, until }) in history.rollbacks.clone() {
             let can_be_made = match &served {
                 _ if until <= to => true,

@@ -10,6 +10,7 @@ mod faults;
 mod lost_history;
 mod lost_store;
 mod own_writes;
+mod rewind;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,11 +64,10 @@ impl Cloud {
         }
         let restore = async {
             let (mut carried, mut above) = (None, above);
-            let mut may_lack_tokens = accept_loss && !self.has_format(Format::Third);
+            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
             if let Some(lost) = lost {
                 let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
                 (carried, above) = (Some(counts), above.max(issued));
-                may_lack_tokens |= lost.control.seen().is_some_and(|tip| tip.state.may_lack_tokens);
             }
             if may_lack_tokens {
                 self.note_lacked_tokens(command.author).await?;

@@ -27,6 +27,15 @@ pub(super) struct LastWrites {
     pub capture_end: Place,
 }
 
+/// How a device's write came to be in the restored store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Arrival {
+    /// The backup has it, or it changed nothing.
+    Settled,
+    /// It was logged after the backup, and so may have met another mode than at first.
+    Again { shared: bool },
+}
+
 /// One region's writes since the fork.
 #[derive(Default)]
 pub(super) struct OwnWrites {
@@ -39,6 +48,9 @@ pub(super) struct OwnWrites {
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
     pub has_deleted_region: bool,
+    /// Whether the back office has written to the backup before any restore of it.
+    pub has_early_writes: bool,
+    is_restored: bool,
     /// The lost version of the last delete or rollback that a finished restore has carried over.
     pub settled_origin: u64,
     carried_origin: u64,
@@ -53,8 +65,8 @@ pub(super) struct OwnWrites {
     /// The version that each rollback made, and the one that it went back to.
     rollbacks: Vec<(u64, u64)>,
     undone: Undone,
-    /// By stream, and by the number of each run's last write: that of its first.
-    runs: BTreeMap<(String, StreamId), BTreeMap<u64, u64>>,
+    /// By stream, and by the number of each run's last write: that of its first, and how it came.
+    runs: BTreeMap<(String, StreamId), BTreeMap<u64, (u64, Arrival)>>,
 }
 
 impl OwnWrites {
@@ -75,7 +87,10 @@ impl OwnWrites {
             for LoggedAct { act, version, origin } in slot.acts {
                 match act {
                     Act::Unreadable(error) => return Err(error),
-                    Act::Upload(run) => self.note_upload(run, lost).await?,
+                    Act::Upload(run) if run.effect == Effect::InFirstMode => {}
+                    Act::Upload(run) => {
+                        self.note_upload(run, slot.number <= lost.backup.slot, lost).await?
+                    }
                     // It is as old as the history that it came from.
                     _ if slot.number <= lost.backup.slot => {}
                     act if slot.is_carried => {
@@ -87,7 +102,9 @@ impl OwnWrites {
                         let origin = origin.filter(|_| is_undoable);
                         self.carried_origin = origin.unwrap_or(self.carried_origin);
                     }
-                    Act::Restore => self.settled_origin = self.carried_origin,
+                    Act::Restore => {
+                        (self.settled_origin, self.is_restored) = (self.carried_origin, true)
+                    }
                     Act::Settings(mut first)
                         if [0, head.state.deleted_slot].contains(&(slot.number - 1)) =>
                     {
@@ -115,11 +132,20 @@ impl OwnWrites {
         Ok(())
     }
 
-    async fn note_upload(&mut self, run: SentRun, lost: &LostHistory) -> Result<()> {
+    async fn note_upload(
+        &mut self,
+        run: SentRun,
+        is_in_backup: bool,
+        lost: &LostHistory,
+    ) -> Result<()> {
+        let arrival = match is_in_backup || run.effect != Effect::Whole {
+            true => Arrival::Settled,
+            false => Arrival::Again { shared: run.shared },
+        };
         let (first, last) = run.numbers().into_inner();
         for write in run.writes.into_iter().filter(|_| run.effect != Effect::Overtaken) {
             let position = Position { stream: run.stream, seq: write.seq };
-            let place = lost.place_of(&run.device, position).await?;
+            let place = lost.place_of(&run.device, position, write.is_add).await?;
             if place > Place::default() {
                 let writes = self.by_id.entry(write.id).or_default();
                 let last = match (write.is_add, run.shared) {
@@ -130,7 +156,7 @@ impl OwnWrites {
                 (*last, self.last) = (place.max(*last), place.max(self.last));
             }
         }
-        self.runs.entry((run.device, run.stream)).or_default().insert(last, first);
+        self.runs.entry((run.device, run.stream)).or_default().insert(last, (first, arrival));
         Ok(())
     }
 
@@ -141,6 +167,7 @@ impl OwnWrites {
         served: Option<&Served>,
     ) -> Result<()> {
         self.last = Place::AFTER_ALL;
+        self.has_early_writes |= !self.is_restored && !matches!(act, Act::Settings(_));
         match (act, served) {
             (Act::Upsert(id), _) => self.upserts.entry(Key::of(&id)).or_default().push(version),
             (Act::Remove(removal), _) => {
@@ -200,10 +227,11 @@ impl OwnWrites {
         self.rollbacks.iter().any(|&(made, to)| to <= version && !self.undone.has(made))
     }
 
-    /// Whether this write of `run` is among them. Its stream's mark doesn't say: a tablet leaves out
-    /// the writes that it no longer has.
-    pub fn has(&self, run: &SentRun, seq: u64) -> bool {
+    /// There is none unless this write of `run` is among them. Its stream's mark doesn't say: a
+    /// tablet leaves out the writes that it no longer has.
+    pub fn arrival(&self, run: &SentRun, seq: u64) -> Option<Arrival> {
         let runs = self.runs.get(&(run.device.clone(), run.stream));
-        runs.and_then(|runs| runs.range(seq..).next()).is_some_and(|(_, &first)| first <= seq)
+        let (_, &(first, arrival)) = runs?.range(seq..).next()?;
+        (first <= seq).then_some(arrival)
     }
 }

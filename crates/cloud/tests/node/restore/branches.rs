@@ -49,6 +49,24 @@ async fn what_was_removed_before_the_backup_is_not_removed_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_that_an_older_backup_took_before_its_restore_holds_in_a_newer_one() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a", "b", "c"]).await;
+    let monday = first.backup();
+    delete_b(&node, 0).await;
+    let tuesday = first.backup();
+
+    wait(600).await;
+    let second = monday.start_idle().await;
+    second.ok(CHANGE, json!({"delete": ["a"]})).await;
+    restore(&second, &first, false).await.unwrap();
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    assert_eq!(present(&third, "a b c").await, "c");
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write_in_silence() {
     for (misdated, days) in (0..4).flat_map(|step| [(step, -400), (step, 400)]) {
         let date = |node: &Member, step| {
@@ -94,58 +112,90 @@ async fn a_token_that_was_revoked_under_a_wrong_date_stays_revoked() {
     assert_eq!(tablet.poll(&restored, &Poll::default()).await, Err(401));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_rollback_to_a_version_that_the_backup_jumped_over_is_carried_over() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let monday = first.backup();
+    let (version, tuesday) = (node.upsert("north", &["b"]).await, first.backup());
+    let second = monday.start_idle().await;
+    restore(&second, &first, false).await.unwrap();
+    second.upsert("north", &["c"]).await;
+
+    wait(600).await;
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    third.upsert("north", &["d"]).await;
+    roll_back(&third, version).await;
+    wait(600).await;
+    let fourth = monday.backup().start_idle().await;
+    restore(&fourth, &tuesday, false).await.unwrap();
+    assert_eq!(present(&fourth, "a c d").await, "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calendar() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let monday = first.backup();
+    node.upsert("north", &["b"]).await;
+    let second = monday.start_idle().await;
+    second.calendar.set_error_days(400);
+    restore(&second, &first, false).await.unwrap();
+    second.ok(CHANGE, json!({"delete": ["a"]})).await;
+    let third = first.backup().start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    assert_eq!(present(&third, "a b").await, "b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_takes_back_a_delete_that_the_lost_store_has_rolled_back_since() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let good = node.upsert("north", &["a"]).await;
+    let restored = lost.backup().start_idle().await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    restore(&restored, &lost, false).await.unwrap();
+    roll_back(&node, good).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a").await, "a");
+}
+
 /// Restores that stop and say why, though the lost store is sound.
 mod known_issues {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the rollbacks of north")]
-    async fn a_lost_rollback_to_a_version_that_the_backup_jumped_over_is_carried_over() {
-        let first = Cluster::new(Tuning::default());
-        let node = first.start_idle().await;
-        node.upsert("north", &["a"]).await;
-        let monday = first.backup();
-        let (version, tuesday) = (node.upsert("north", &["b"]).await, first.backup());
-        let second = monday.start_idle().await;
-        restore(&second, &first, false).await.unwrap();
-        second.upsert("north", &["c"]).await;
-
-        wait(600).await;
-        let third = tuesday.start_idle().await;
-        restore(&third, &monday, false).await.unwrap();
-        third.upsert("north", &["d"]).await;
-        roll_back(&third, version).await;
-        wait(600).await;
-        let fourth = monday.backup().start_idle().await;
-        restore(&fourth, &tuesday, false).await.unwrap();
-        assert_eq!(present(&fourth, "a c d").await, "a");
-    }
-
+    /// The backup's last write may as well be one that a node has taken since.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "a calendar was wrong")]
-    async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calendar() {
+    async fn a_backup_on_which_a_node_has_run_is_restored_after_one_under_a_wrong_calendar() {
         let first = Cluster::new(Tuning::default());
         let node = first.start_idle().await;
         node.upsert("north", &["a"]).await;
         let monday = first.backup();
         node.upsert("north", &["b"]).await;
+        let tuesday = first.backup();
+        node.upsert("north", &["c"]).await;
         let second = monday.start_idle().await;
         second.calendar.set_error_days(400);
         restore(&second, &first, false).await.unwrap();
-        restore(&first.backup().start_idle().await, &monday, false).await.unwrap();
+        restore(&tuesday.start_idle().await, &monday, false).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "a new copy of the backup")]
-    async fn a_second_restore_takes_back_a_delete_that_the_lost_store_has_rolled_back_since() {
+    async fn a_second_restore_takes_back_a_delete_that_it_logged_after_a_write_of_its_own() {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
         let good = node.upsert("north", &["a"]).await;
         let restored = lost.backup().start_idle().await;
         node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        restored.upsert("north", &["b"]).await;
         restore(&restored, &lost, false).await.unwrap();
         roll_back(&node, good).await;
         restore(&restored, &lost, false).await.unwrap();
-        assert_eq!(present(&restored, "a").await, "a");
+        assert_eq!(present(&restored, "a b").await, "a b");
     }
 }

@@ -293,7 +293,7 @@ async fn a_rollback_whose_version_is_collected_during_a_restore_is_never_dropped
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_store_that_went_on_to_undo_what_was_carried_over_is_refused() {
+async fn a_lost_store_that_went_on_to_undo_what_was_carried_over_is_followed() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     let good = node.upsert("north", &["a", "b"]).await;
@@ -306,6 +306,7 @@ async fn a_lost_store_that_went_on_to_undo_what_was_carried_over_is_refused() {
     assert_eq!(present(&restored, "a b").await, "b");
 
     node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
-    let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
-    assert!(refusal.contains("a new copy of the backup"), "{refusal}");
+    restored.upsert("north", &["c"]).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a b c").await, "a b c");
 }

@@ -300,6 +300,23 @@ async fn a_certificate_authority_that_is_newer_than_the_backup_is_carried_over()
     put(&sound).await;
     restore(&restored, &lost, false).await.unwrap();
     assert_eq!(backup.stored("tls").await, lost.stored("tls").await);
+    backup.objects.put(&"tls/authority".into(), "damaged".into()).await.unwrap();
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(backup.stored("tls").await, lost.stored("tls").await);
     put(b"damaged").await;
     restore(&restored, &lost, false).await.unwrap();
+}
+
+/// A known bug: nothing says which of the two the tablets have been given.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node's authority stays")]
+async fn so_is_it_if_a_node_has_made_another_on_the_backup() {
+    let (lost, ..) = cloud().await;
+    let backup = lost.backup();
+    for (store, text) in [(&lost, b"trusted"), (&backup, b"a newer")] {
+        let authority = crate::upgrade::sealed(1, text);
+        store.objects.put(&"tls/authority".into(), authority.into()).await.unwrap();
+    }
+    restore(&backup.start_idle().await, &lost, false).await.unwrap();
+    assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
 }

@@ -46,13 +46,6 @@ impl Model {
         Model(self.0.clone().into_iter().chain(carried).collect())
     }
 
-    /// Whether `lost` was rolled back to a version that an earlier restore of this backup jumped over.
-    pub fn lacks_a_rollbacks_version(&self, lost: &Model) -> bool {
-        let end = self.0.last_key_value().map_or(0, |(&moment, _)| moment);
-        let mut later = lost.0.range(end + 1..).map(|(_, op)| op);
-        later.any(|op| matches!(op, Op::Rollback(to) if *to < end && !self.0.contains_key(to)))
-    }
-
     pub fn can_roll_back(&self, to: Moment) -> bool {
         self.0.contains_key(&to) && !self.0.range(to..).any(|op| matches!(op.1, Op::DeleteRegion))
     }

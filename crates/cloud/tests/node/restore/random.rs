@@ -26,6 +26,8 @@ struct History {
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
     backups: Vec<(Cluster, Model)>,
+    /// Whether the back office deletes from a backup before it is restored.
+    deletes_early: bool,
 }
 
 impl History {
@@ -51,6 +53,7 @@ impl History {
             frames,
             versions,
             backups,
+            deletes_early: false,
         }
     }
 
@@ -174,7 +177,7 @@ impl History {
     /// Goes back to any backup. The restore may be killed, and may find writes sent again.
     async fn restore(&mut self) {
         let (backup, model) = self.backups.choose(&mut self.random).unwrap();
-        let copy = backup.backup();
+        let (copy, mut model) = (backup.backup(), model.clone());
         let unsent = self.model.0.iter().filter(|(moment, _)| !model.0.contains_key(moment));
         let alike = unsent.take_while(|(_, op)| !matches!(op, Op::Mode(_) | Op::DeleteRegion));
         let frames = alike.filter_map(|(moment, _)| self.frames.get(moment).cloned());
@@ -184,14 +187,19 @@ impl History {
             // Its versions now have the numbers of lost ones.
             self.versions.retain(|(moment, _)| model.0.contains_key(moment));
         }
+        if self.deletes_early && self.random.random_bool(0.5) {
+            let id = format!("t/{}", self.random.random_range(0..KEYS));
+            copy.start_idle().await.ok(CHANGE, json!({"delete": [id]})).await;
+            // No rollback is carried across it.
+            self.versions.clear();
+            model.0.insert(self.now, Op::Delete(id));
+            self.now += 1;
+        }
         for _ in 0..self.random.random_range(0..3) {
             restore_until_killed(&copy, &self.cluster, self.random.random_range(0..25)).await;
         }
         let node = copy.start_idle().await;
-        if let Err(error) = restore(&node, &self.cluster, false).await {
-            assert!(model.lacks_a_rollbacks_version(&self.model), "{error}");
-            return assert!(error.to_string().starts_with("the rollbacks of north"), "{error}");
-        }
+        restore(&node, &self.cluster, false).await.unwrap();
         (self.model, self.cluster, self.node) = (model.restored_after(&self.model), copy, node);
         self.note_version().await;
     }
@@ -233,25 +241,60 @@ async fn observe(cluster: &Cluster) -> Value {
     })
 }
 
+async fn restore_five_times(mut history: History, seed: u64) {
+    for round in 0..5 {
+        for step in 0..14 {
+            history.write().await;
+            if (round, step) == (0, 4) || history.random.random_bool(0.07) {
+                history.backups.push((history.cluster.backup(), history.model.clone()));
+            }
+        }
+        history.restore().await;
+        let (mut found, mut expected) =
+            (observe(&history.cluster).await, history.model.state().to_json());
+        if history.deletes_early {
+            // Its feed outlasts a deletion that the region was spared.
+            _ = (found["feed"].take(), expected["feed"].take());
+        }
+        assert_eq!(found, expected, "seed {seed}, round {round}: {:?}", history.model);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restored_store_has_its_backup_and_all_that_is_carried_over_whatever_came_before() {
     for seed in 0..40 {
+        restore_five_times(History::new(seed).await, seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_has_if_backups_took_deletes_before_they_were_restored() {
+    for seed in 0..20 {
+        restore_five_times(History { deletes_early: true, ..History::new(seed).await }, seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_restore_after_a_lost_store_that_has_run_on_carries_over_the_rest() {
+    for seed in 0..30 {
         let mut history = History::new(seed).await;
-        for round in 0..5 {
-            for step in 0..14 {
+        for _ in 0..8 {
+            history.write().await;
+        }
+        let (copy, mut model) = (history.cluster.backup(), history.model.clone());
+        for round in 0..4 {
+            for _ in 0..8 {
                 history.write().await;
-                if (round, step) == (0, 4) || history.random.random_bool(0.07) {
-                    history.backups.push((history.cluster.backup(), history.model.clone()));
-                }
             }
-            history.restore().await;
-            let (found, expected) = (observe(&history.cluster).await, history.model.state());
-            assert_eq!(
-                found,
-                expected.to_json(),
-                "seed {seed}, round {round}: {:?}",
-                history.model
-            );
+            if history.random.random_bool(0.5) {
+                history.roll_back().await;
+                history.note_version().await;
+            }
+            restore_until_killed(&copy, &history.cluster, history.random.random_range(0..25)).await;
+            restore(&copy.start_idle().await, &history.cluster, false).await.unwrap();
+            model = model.restored_after(&history.model);
+            let expected = model.state().to_json();
+            assert_eq!(observe(&copy).await, expected, "seed {seed}, round {round}: {model:?}");
         }
     }
 }

@@ -104,15 +104,22 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too() {
-    audit_cursor_of_an_earlier_format(true).await;
+    audit_cursor_of_an_earlier_format(true, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format() {
-    audit_cursor_of_an_earlier_format(false).await;
+    audit_cursor_of_an_earlier_format(false, false).await;
 }
 
-async fn audit_cursor_of_an_earlier_format(has_lost_store: bool) {
+/// A known bug: such a cursor names no history, and nothing says where the backup ended.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cursor should get 410")]
+async fn so_is_one_whose_place_an_earlier_run_of_a_node_has_taken() {
+    audit_cursor_of_an_earlier_format(false, true).await;
+}
+
+async fn audit_cursor_of_an_earlier_format(has_lost_store: bool, restarts: bool) {
     let lost = Cluster::new(Tuning::default());
     let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
     let node = lost.start_idle().await;
@@ -127,6 +134,7 @@ async fn audit_cursor_of_an_earlier_format(has_lost_store: bool) {
     // It takes the lost cursor's place before the restore has run.
     restored.upsert("north", &["early"]).await;
     restored.get("/v1/audit").await;
+    let restored = if restarts { backup.start_idle().await } else { restored };
     match has_lost_store {
         true => drop(restore(&restored, &lost, false).await.unwrap()),
         false => drop(restored.ok("POST /v1/restore", json!({"accept_loss": true})).await),

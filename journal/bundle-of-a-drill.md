@@ -24,3 +24,5 @@ or records return that the tablet has seen deleted. One of the two has to be wro
 | A restore whose lost store has running nodes serves no tablet | A real restore beside one forgotten node would strand the fleet, and a drill with `--accept-loss` sees no other store. |
 | A tablet follows a restore only at URLs that it has used | A real restore may be at new ones, and the app gives those just as it would a drill's. |
 | A flag for drills | It protects only those who know the danger. |
+
+Nor does it help to take back only a tablet that has seen no write since the drill's restore. No tablet's version may fall, so the older store would have to jump past that restore. Every other tablet that meets it then sees the newest restore, and follows: that is the first row again.

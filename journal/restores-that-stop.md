@@ -25,6 +25,8 @@ For the third, two things need no date. If no node has run on the copy, all its 
 - A snapshot, or a copy that a node has run on, whose dates contradict the lost store's. Its last write may be the backup's or a node's: one guess revives a delete, and the other drops a later write. `cellsync backup` of that copy is taken for the former.
 - A rewind across a write that the back office made on the restored store before the delete was carried over. One rollback undoes one span of versions, and that write lies within it. A new copy of the backup restores whole.
 
+Of 3,000 seeds of the model test, with five restores each, one still stopped: a recorded rollback named a version from before a deletion that both stores had carried over. None was wrong, and nor was any of 3,000 of the new test.
+
 ## A repeat of a call that an old node took
 
 A call that writes no records has no "once" if a node of an earlier release took its first copy, and no later release can give it one. Take two runs in which an old node sets `share`, and then `hold` is set, and then a new node gets `share` with some key.

@@ -15,7 +15,10 @@ were spread by age missed a short spell, and anything past a folder's first 10,0
 versioning is suspended, and passed a dirty bucket, so the node then asks for the bucket's setting. Neither mock checks signatures.
 
 **Still open.** The documented policy doesn't give that permission, so refusing a bucket without it would stop clean clouds at their upgrade. Each delete also leaves a marker in the listing, so it is given up after 30 s.
-In both cases the node warns, and looks at current objects only. Nor does a running node notice that versioning is turned on.
+In both cases the node warns, and looks at current objects only.
+
+**Under a running node.** Versioning that is turned on later went unnoticed until a restart. Each collection now looks at one object that is written often, and fails if that has a version, which the log and `cellsync_upkeep_failures_total` show.
+The node serves on, as stopping would erase nothing. The test is `collection_fails_once_versioning_is_turned_on_under_a_node`.
 
 **Tests.** In `storage::absence`, `a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, `so_is_one_that_had_versioning_on_for_a_while_late_in_its_life` and
 `so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once` each failed before its step. `a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted` is expected to fail. They use a mock: no real bucket was tried.

@@ -10,7 +10,7 @@ use crate::region::Region;
 use crate::store::numbered;
 use crate::{Error, Result};
 
-const MARK: &str = "clock";
+pub(super) const MARK: &str = "clock";
 /// How long each outage counts for, by the mark that it began with.
 const OUTAGES: &str = "outages";
 const PARALLEL_LOGS: usize = 16;

@@ -129,6 +129,10 @@ impl Cloud {
             }
             self.collect_jobs().await?;
             self.audit.collect().await?;
+            // Versioning may have been turned on since the node started. Then nothing was erased.
+            if !self.context.tuning.allow_versioning {
+                self.context.store.check_unversioned(&super::clock::MARK.into()).await?;
+            }
         }
         Ok(())
     }

@@ -248,7 +248,9 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         return upload.runs.iter().zip(bodies).map(read).collect();
     }
     Ok(match op {
-        Op::Change { .. } => Batch::decode(&bodies[0])?.filter_map(act_of_change).collect(),
+        Op::Change { .. } | Op::Carried(Carried::Repeated(_)) => {
+            Batch::decode(&bodies[0])?.filter_map(act_of_change).collect()
+        }
         Op::Import { parts, .. } => vec![Act::Import(parts.clone())],
         &Op::Rollback { to, .. } => vec![Act::Rollback { to, until: u64::MAX }],
         &Op::Carried(Carried::Rollback { to, until }) => vec![Act::Rollback { to, until }],

@@ -85,9 +85,18 @@ impl Batch {
         Stored { upserts, ..Stored::default() }.into()
     }
 
-    /// The same for patches, each an id and a payload.
-    pub(super) fn of_patches(patches: Vec<(String, String)>) -> Batch {
-        Stored { patches, ..Stored::default() }.into()
+    /// The same for the back office's changes. Upserts come before patches, and those before deletes.
+    pub(super) fn of_changes(changes: impl Iterator<Item = Change>) -> Batch {
+        let mut stored = Stored::default();
+        for change in changes {
+            match change {
+                Change::Upsert(it) => stored.upserts.push((it.id, it.payload, it.vector)),
+                Change::Patch { id, payload } => stored.patches.push((id, payload)),
+                Change::Delete(id) => stored.deletes.push(id),
+                _ => {}
+            }
+        }
+        stored.into()
     }
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.

@@ -38,9 +38,9 @@ pub(crate) enum Carried {
     /// Shared captures whose keys a newer held capture has. They become records, and leave it held.
     /// With deletes alone it leaves a deleted region deleted, so that is how those are logged there.
     BeforeHeld(LoggedUpload),
-    /// Later patches, again, of the records that the op before has written. The body is a
-    /// [`Batch`](super::Batch).
-    Patches(Piece),
+    /// The back office's writes, again, as older ones of devices have been logged over them. The
+    /// body is a [`Batch`](super::Batch).
+    Repeated(Piece),
     /// The backup's last version, if the back office has written to it before this restore. Those
     /// writes come after all of the lost history, whatever their versions.
     BackupEnd(u64),
@@ -105,7 +105,7 @@ impl Carried {
             Carried::Overtaken(_)
             | Carried::BeforeHeld(_)
             | Carried::InFirstMode(_)
-            | Carried::Patches(_)
+            | Carried::Repeated(_)
             | Carried::Removals(_)
             | Carried::Rollback { .. } => version + 1,
             Carried::Mark { .. }
@@ -136,7 +136,7 @@ impl Carried {
             | Carried::BackupEnd(_)
             | Carried::BeforeHeld(_)
             | Carried::InFirstMode(_)
-            | Carried::Patches(_) => Vec::new(),
+            | Carried::Repeated(_) => Vec::new(),
         }
     }
 }

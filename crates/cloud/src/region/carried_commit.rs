@@ -7,6 +7,7 @@ use cellsync_protocol::{Digest, Position, split_capture_id};
 
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, LogEnd, Removal};
+use super::history::Change;
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Head, Region};
 use crate::Result;
@@ -44,11 +45,11 @@ impl CarriedCommit {
         });
     }
 
-    /// Gives these ids these payloads.
-    pub fn patch(&mut self, patches: Vec<(String, String)>) {
-        if !patches.is_empty() {
-            let body = self.body.push([Batch::of_patches(patches).bytes]);
-            self.ops.push(Op::Carried(Carried::Patches(body)));
+    /// Makes `changes` of the back office again.
+    pub fn repeat(&mut self, changes: Vec<Change>) {
+        if !changes.is_empty() {
+            let body = self.body.push([Batch::of_changes(changes.into_iter()).bytes]);
+            self.ops.push(Op::Carried(Carried::Repeated(body)));
         }
     }
 

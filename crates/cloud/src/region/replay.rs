@@ -130,7 +130,7 @@ fn decode(
                     }
                 }
             }
-            Op::Change { .. } | Op::Carried(Carried::Patches(_)) => {
+            Op::Change { .. } | Op::Carried(Carried::Repeated(_)) => {
                 changes.extend(Batch::decode(body())?)
             }
             Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),

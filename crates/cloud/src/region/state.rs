@@ -150,7 +150,7 @@ impl Op {
                 let source = |run: &Run| Source { object: None, piece: run.frames };
                 return upload.runs.iter().map(source).collect();
             }
-            Op::Change { body, .. } | Op::Carried(Carried::Patches(body)) => {
+            Op::Change { body, .. } | Op::Carried(Carried::Repeated(body)) => {
                 return vec![Source { object: None, piece: *body }];
             }
             _ => return Vec::new(),

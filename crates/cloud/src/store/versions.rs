@@ -49,6 +49,14 @@ impl Store {
         self.put_value(&note, &now_ms).await.map(|()| false)
     }
 
+    /// Fails if the object at `path`, which is written often, has a version.
+    pub async fn check_unversioned(&self, path: &Path) -> Result<()> {
+        match self.head(path).await?.as_ref().is_some_and(is_versioned) {
+            true => Err(versions_are_kept()),
+            false => Ok(()),
+        }
+    }
+
     /// A listing names no versions, so each object takes a request.
     async fn has_version_since(&self, folder: &Path, since_ms: u64) -> Result<bool> {
         let mut listing = self.objects.list(Some(folder)).fuse();

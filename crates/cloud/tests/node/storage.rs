@@ -127,6 +127,19 @@ async fn a_restore_jumps_past_every_lost_version_even_from_the_same_backup_twice
 }
 
 #[tokio::test(start_paused = true)]
+async fn collection_fails_once_versioning_is_turned_on_under_a_node() {
+    for allow_versioning in [false, true] {
+        let cluster = Cluster::new(Tuning { allow_versioning, ..Tuning::tiny() });
+        let link = Link { versioned: Some("clock"), ..cluster.link() };
+        let node = cluster.start_on(link).await.unwrap();
+        tokio::spawn(node.node.background());
+        wait(120).await;
+        assert_eq!(node.metric("cellsync_upkeep_failures_total").await == 0.0, allow_versioning);
+        node.upsert("north", &["a"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_notices_that_the_store_was_put_back_under_it() {
     let cluster = Cluster::new(Tuning::default());
     let node = cluster.start_idle().await;

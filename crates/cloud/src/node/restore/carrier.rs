@@ -50,6 +50,8 @@ enum Step<'a> {
     /// The ids that a rewind would bring back, each with the place and origin of its removal.
     RemovedAgain(&'a [(String, Place, u64)]),
     Rollback(LostRollback),
+    /// The back office's last writes to these ids, over what tablets have sent again since.
+    Repeated(&'a [String]),
     Deletion(Deletion),
     /// Some of the ids that went with it.
     Cleared(Deletion, &'a [String]),
@@ -79,6 +81,9 @@ impl Carrier<'_> {
             self.delete_region(start, 0, None).await?;
         }
         self.commit(Step::Settings, None).await?;
+        for ids in Vec::from_iter(self.own.overwritten.clone()).chunks(MAX_COMMIT_ACTS) {
+            self.commit(Step::Repeated(ids), None).await?;
+        }
         if let Some(rewind) = self.lost.rewind.clone() {
             self.rewind(rewind).await?;
         }
@@ -257,6 +262,12 @@ impl Carrier<'_> {
                 decision.set(lost.settings())
             }
             Step::Settings => {}
+            Step::Repeated(ids) => {
+                if let Some(served) = &self.served {
+                    let writes = self.own.writes_to(ids, &served.replay, lost.backup.slot);
+                    decision.commit.repeat(writes.await?);
+                }
+            }
             Step::RemovedAgain(_) if decision.is_rolled_back() => {}
             Step::RemovedAgain(removals) => {
                 for (id, place, origin) in removals.iter().cloned() {

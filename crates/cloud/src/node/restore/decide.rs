@@ -9,6 +9,7 @@ use super::own_writes::{Arrival, OwnWrites};
 use crate::Result;
 use crate::api::{Carried, RegionSettings};
 use crate::region::carried::{Effect, Removal, Writer};
+use crate::region::history::Change;
 use crate::region::{Act, CarriedCommit, Head, Region, SentRun, SentWrite, SlotActs};
 
 /// One commit, as it is decided against one `head` of the restored `log`.
@@ -171,8 +172,10 @@ impl<'a> Decision<'a> {
     /// Repeats the later patches that these shared `writes` have just overwritten.
     fn patch_again(&mut self, writes: &[SentWrite]) {
         let added = writes.iter().filter(|write| write.is_add);
-        let patch = |write: &SentWrite| Some((write.id.clone(), self.own.patch(&write.id)?.into()));
-        self.commit.patch(added.filter_map(patch).collect());
+        let patch = |write: &SentWrite| {
+            Some(Change::Patch { id: write.id.clone(), payload: self.own.patch(&write.id)?.into() })
+        };
+        self.commit.repeat(added.filter_map(patch).collect());
     }
 
     fn fate(&self, run: &SentRun, write: &SentWrite, mark: u64, place: Place) -> Fate {

@@ -14,6 +14,7 @@ use super::lost_history::{LostHistory, Place};
 use crate::api::{CaptureMode, RegionSettings};
 use crate::node::Served;
 use crate::region::carried::{Effect, Writer};
+use crate::region::history::{Change, History};
 use crate::region::{Act, Head, LoggedAct, Region, SentRun, Undone};
 use crate::{Error, Result};
 
@@ -54,6 +55,8 @@ pub(super) struct OwnWrites {
     /// The lost version of the last delete or rollback that a finished restore has carried over.
     pub settled_origin: u64,
     carried_origin: u64,
+    /// The ids that the back office has written, and a tablet's lost write has then been logged over.
+    pub overwritten: BTreeSet<String>,
     /// Those of tablets.
     by_id: BTreeMap<String, LastWrites>,
     /// The versions at which the back office wrote each id, and deleted it.
@@ -146,6 +149,11 @@ impl OwnWrites {
         for write in run.writes.into_iter().filter(|_| run.effect != Effect::Overtaken) {
             let position = Position { stream: run.stream, seq: write.seq };
             let place = lost.place_of(&run.device, position, write.is_add).await?;
+            if place == Place::AFTER_ALL {
+                self.overwritten.remove(&write.id);
+            } else if self.last_write(&write.id).is_some() {
+                self.overwritten.insert(write.id.clone());
+            }
             if place > Place::default() {
                 let writes = self.by_id.entry(write.id).or_default();
                 let last = match (write.is_add, run.shared) {
@@ -213,6 +221,48 @@ impl OwnWrites {
         }
         writes.capture_end = if deletes.is_some() { Place::AFTER_ALL } else { writes.delete };
         writes
+    }
+
+    /// The version of the back office's last upsert or delete of `id` that no rollback has undone.
+    fn last_write(&self, id: &str) -> Option<u64> {
+        if self.upserts.is_empty() && self.deletes.is_empty() {
+            return None;
+        }
+        let key = Key::of(id);
+        let versions = self.upserts.get(&key).into_iter().chain(self.deletes.get(&key)).flatten();
+        versions.copied().filter(|&version| !self.undone.has(version)).max()
+    }
+
+    /// The changes that give those of `ids` that are overwritten what the back office last gave them.
+    /// The restored `history` has them after the `backup`'s slot.
+    pub async fn writes_to(
+        &self,
+        ids: &[String],
+        history: &dyn History,
+        backup: u64,
+    ) -> Result<Vec<Change>> {
+        let ids = ids.iter().filter(|id| self.overwritten.contains(*id));
+        let is_imported = |id: &str, version: u64| {
+            let mut later =
+                self.imports.iter().filter(|it| it.0 > version && !self.undone.has(it.0));
+            later.any(|(_, ids)| ids.contains(&Key::of(id)))
+        };
+        let last = ids.filter_map(|id| Some((id.as_str(), self.last_write(id)?)));
+        let last = BTreeMap::from_iter(last.filter(|&(id, version)| !is_imported(id, version)));
+        let (mut changes, mut slot) = (Vec::new(), backup);
+        while slot < self.slot && !last.is_empty() && !self.has_deleted_region {
+            let commits = history.after(slot).await?;
+            slot = commits.last().map_or(self.slot, |commit| commit.slot);
+            let is_repeated = |(version, change): &(u64, Change)| {
+                change.id().and_then(|id| last.get(id)).is_some_and(|last| match change {
+                    Change::Patch { .. } => version > last && !self.undone.has(*version),
+                    _ => version == last,
+                })
+            };
+            let all = commits.into_iter().flat_map(|commit| commit.changes);
+            changes.extend(all.filter(is_repeated).map(|(_, change)| change));
+        }
+        Ok(changes)
     }
 
     /// The payload of the last patch of a capture's `id` that no rollback has undone.

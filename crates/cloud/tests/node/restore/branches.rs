@@ -199,3 +199,24 @@ mod known_issues {
         assert_eq!(present(&restored, "a b").await, "a b");
     }
 }
+
+/// A known bug: the lost store has only the removals of the ids that it had itself.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a record of the deleted region is back")]
+async fn a_deletion_that_only_emptied_an_older_backups_region_holds_in_a_newer_one() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let monday = first.backup();
+    node.upsert("north", &["b"]).await;
+    let tuesday = first.backup();
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+
+    wait(600).await;
+    let second = monday.start_idle().await;
+    second.upsert("north", &["c"]).await;
+    restore(&second, &first, false).await.unwrap();
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    assert_eq!(present(&third, "a b").await, "", "a record of the deleted region is back");
+}

@@ -320,3 +320,55 @@ async fn so_is_it_if_a_node_has_made_another_on_the_backup() {
     restore(&backup.start_idle().await, &lost, false).await.unwrap();
     assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_tablet_sends_again_before_the_restore_undoes_no_write_of_the_back_office() {
+    for mode in ["share", "hold"] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+        let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+        let keys = ["upserted", "patched", "deleted", "freed", "reused"];
+        let writes = [&keys.map(add)[..], &[delete("freed")]].concat();
+        let frames = [Tablet::frame((1, 1), None, &writes)];
+        tablet.upload(&node, &[], &frames).await;
+
+        let early = backup.start_idle().await;
+        early.upsert("north", &["t/upserted", "t/patched", "t/freed", "t/reused"]).await;
+        let change = json!({"delete": ["t/deleted"], "patch": [{"id": "t/patched", "payload": 7}]});
+        early.ok(CHANGE, change).await;
+        tablet.upload(&early, &[], &frames).await;
+        let newer = [delete("reused"), add("reused")];
+        tablet.upload(&early, &[], &[Tablet::frame((1, 7), None, &newer)]).await;
+        for _ in 0..2 {
+            restore(&early, &lost, false).await.unwrap();
+            let copy = backup.backup().start_idle().await;
+            copy.promote_newest(keys.map(|key| format!("t/{key}"))).await;
+            let mut records = super::random::records(&copy).await;
+            assert_ne!(records.remove("t/reused").unwrap(), json!({"of": "t/reused"}));
+            let expected = json!({
+                "a": {"of": "a"},
+                "t/upserted": {"of": "t/upserted"},
+                "t/patched": 7,
+                "t/freed": {"of": "t/freed"},
+            });
+            assert_eq!(json!(records), expected, "{mode}");
+        }
+    }
+}
+
+/// A known bug: that store can't tell it from a new capture of an id that was deleted before.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn nor_does_it_after_a_restore_without_the_lost_store() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+    tablet.capture(&node, 1).await;
+    let restored = backup.start_idle().await;
+    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+    tablet.capture(&restored, 1).await;
+    assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
+}

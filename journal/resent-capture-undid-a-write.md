@@ -1,0 +1,15 @@
+# A capture that was sent again undid a write to the restored store
+
+**How it showed.** An independent tester of the operator's tools upserted a capture's id on a backup, and let its tablet sync before `restore --lost-store`. The old capture replaced the upsert for good. A delete was undone in the same way.
+
+**Cause.** The backup logged the capture as a new write, and the restore found it logged already.
+
+**Fix.** The restore notes each id that the back office wrote, and that a write of the lost history was then logged over. It logs the back office's last upsert or delete of it again, with any later patch. That entry used to carry only patches, and promotions now see it too.
+
+**Test.** `what_a_tablet_sends_again_before_the_restore_undoes_no_write_of_the_back_office`. The tester's script failed before.
+
+**Cost.** If there are such ids, the restored log since the backup is read once more for each 4,096 of them. A record that an import wrote there is not written again.
+
+**Without the lost store it stays open.** The operator deletes the id again, and the tablet then sends its capture again. Take a second run in which the tablet first made that capture after the delete. The store and the upload have the same bytes in both, and there the capture must stay.
+Only the tablet knows, and it can't say whether its receipt was for a delete or for a promotion, which the operator has to make again from that very capture. So such deletes have to be repeated after the tablets have synced.
+`nor_does_it_after_a_restore_without_the_lost_store` is expected to fail.

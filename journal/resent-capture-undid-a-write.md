@@ -13,3 +13,5 @@
 **Without the lost store it stays open.** The operator deletes the id again, and the tablet then sends its capture again. Take a second run in which the tablet first made that capture after the delete. The store and the upload have the same bytes in both, and there the capture must stay.
 Only the tablet knows, and it can't say whether its receipt was for a delete or for a promotion, which the operator has to make again from that very capture. So such deletes have to be repeated after the tablets have synced.
 `nor_does_it_after_a_restore_without_the_lost_store` is expected to fail.
+
+A write counts as sent again only if the lost log's date for it is no later. Without that, two stores that had run side by side would have a capture deleted that came after the delete: `a_capture_that_the_restored_store_had_first_stays_as_it_is`.

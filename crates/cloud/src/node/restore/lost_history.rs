@@ -52,6 +52,14 @@ pub(super) struct Rollback {
     pub until: u64,
 }
 
+/// Consecutive writes of one device's stream in the lost log.
+#[derive(Clone, Copy)]
+struct LostRun {
+    first: Place,
+    effect: Effect,
+    unix_ms: u64,
+}
+
 /// The part of a lost region's log that the restored store lacks.
 pub(super) struct LostHistory {
     pub log: Arc<Region>,
@@ -82,8 +90,8 @@ pub(super) struct LostHistory {
     pub rollbacks: BTreeMap<u64, Rollback>,
     /// It takes the place of the first of them, if that reaches what has been carried over before.
     pub rewind: Option<Rewind>,
-    /// By stream, and by the number of each run's last write: the place of its first, and its effect.
-    runs: BTreeMap<(String, StreamId), BTreeMap<u64, (Place, Effect)>>,
+    /// By stream, and by the number of each one's last write.
+    runs: BTreeMap<(String, StreamId), BTreeMap<u64, LostRun>>,
 }
 
 impl LostHistory {
@@ -198,7 +206,11 @@ impl LostHistory {
                     Act::Upload(run) if run.effect != Effect::InFirstMode => {
                         let (seq, last) = run.numbers().into_inner();
                         let runs = self.runs.entry((run.device, run.stream)).or_default();
-                        runs.insert(last, (Place { seq, ..place }, run.effect));
+                        let first = Place { seq, ..place };
+                        runs.insert(
+                            last,
+                            LostRun { first, effect: run.effect, unix_ms: slot.unix_ms },
+                        );
                     }
                     Act::Unreadable(error) if slot.number > self.start => {
                         self.fault.get_or_insert(error);
@@ -299,12 +311,20 @@ impl LostHistory {
         holds.then(|| logged.first_version())
     }
 
+    /// Whether this history had taken a device's write by `unix_ms`, and since the fork.
+    pub fn had_taken(&self, device: &str, write: Position, unix_ms: u64) -> bool {
+        self.run_with(device, write).is_some_and(|run| run.unix_ms <= unix_ms)
+    }
+
+    fn run_with(&self, device: &str, write: Position) -> Option<LostRun> {
+        let (_, run) = self.runs.get(&(device.into(), write.stream))?.range(write.seq..).next()?;
+        (run.first.seq <= write.seq).then_some(*run)
+    }
+
     /// When this history took a device's write. One from before the fork has the first place.
     /// So has an add that was overtaken, as the later write may lie anywhere before it.
     pub async fn place_of(&self, device: &str, write: Position, is_add: bool) -> Result<Place> {
-        let runs = self.runs.get(&(device.into(), write.stream));
-        let run = runs.and_then(|runs| runs.range(write.seq..).next());
-        if let Some((_, &(first, effect))) = run.filter(|(_, run)| run.0.seq <= write.seq) {
+        if let Some(LostRun { first, effect, .. }) = self.run_with(device, write) {
             let is_overtaken = is_add && effect == Effect::Overtaken;
             return Ok(if is_overtaken {
                 Place::default()

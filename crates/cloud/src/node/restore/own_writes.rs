@@ -31,9 +31,9 @@ pub(super) struct LastWrites {
 /// How a device's write came to be in the restored store.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Arrival {
-    /// The backup has it, or it changed nothing.
+    /// The store had it first, or it changed nothing.
     Settled,
-    /// It was logged after the backup, and so may have met another mode than at first.
+    /// It was sent again after the backup, and so may have met another mode than at first.
     Again { shared: bool },
 }
 
@@ -92,7 +92,7 @@ impl OwnWrites {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) if run.effect == Effect::InFirstMode => {}
                     Act::Upload(run) => {
-                        self.note_upload(run, slot.number <= lost.backup.slot, lost).await?
+                        self.note_upload(run, (slot.number, slot.unix_ms), lost).await?
                     }
                     // It is as old as the history that it came from.
                     _ if slot.number <= lost.backup.slot => {}
@@ -138,18 +138,23 @@ impl OwnWrites {
     async fn note_upload(
         &mut self,
         run: SentRun,
-        is_in_backup: bool,
+        (slot, unix_ms): (u64, u64),
         lost: &LostHistory,
     ) -> Result<()> {
-        let arrival = match is_in_backup || run.effect != Effect::Whole {
-            true => Arrival::Settled,
-            false => Arrival::Again { shared: run.shared },
+        // If both stores have run side by side, it may be the lost one that it was sent to again.
+        let is_again = |seq| {
+            let write = Position { stream: run.stream, seq };
+            slot > lost.backup.slot && lost.had_taken(&run.device, write, unix_ms)
+        };
+        let arrival = match run.effect == Effect::Whole && run.numbers().any(is_again) {
+            true => Arrival::Again { shared: run.shared },
+            false => Arrival::Settled,
         };
         let (first, last) = run.numbers().into_inner();
         for write in run.writes.into_iter().filter(|_| run.effect != Effect::Overtaken) {
             let position = Position { stream: run.stream, seq: write.seq };
             let place = lost.place_of(&run.device, position, write.is_add).await?;
-            if place == Place::AFTER_ALL {
+            if !is_again(write.seq) {
                 self.overwritten.remove(&write.id);
             } else if self.last_write(&write.id).is_some() {
                 self.overwritten.insert(write.id.clone());

@@ -372,3 +372,19 @@ async fn nor_does_it_after_a_restore_without_the_lost_store() {
     tablet.capture(&restored, 1).await;
     assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_the_restored_store_had_first_stays_as_it_is() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let restored = lost.backup().start_idle().await;
+    node.hold("north").await;
+    restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+    tablet.capture(&restored, 1).await;
+    wait(10).await;
+    tablet.capture(&node, 1).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "t%2F1").await, "t%2F1");
+}

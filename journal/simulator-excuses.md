@@ -23,5 +23,4 @@ With a retention of 30 days they are not, so the exception stays for runs with a
 The first failing reads made ledgers count as lost, and I reported that as a bug of the product. It was the simulated disk's: a real file
 remembers a failed read, and the open relies on that.
 
-**Not found.** A delete from the cloud was once refused on a full disk, behind the first record of an empty region. Its seed was not kept.
-It came back neither in 32 staged forms, which `a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region` keeps, nor in 1,500 seeds that all played a full disk.
+A delete from the cloud was once refused on a full disk, and came back in none of 1,500 seeds that all played one. It was [traced later](empty-index-kept-a-delete-out.md).

@@ -40,7 +40,9 @@ impl Region {
         let (reserve, lender) = (&self.context.reserve, self.replica_reserve());
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let bytes = pack_bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE);
-        let admitted = reserve.admit(bytes);
+        // An empty index takes its own reserve with its first record, and fails without room for that.
+        let admitted =
+            reserve.admit(bytes.saturating_add(if lender.size() == 0 { STAGING_BYTES } else { 0 }));
         let fits_reserve = matches!(admitted, Err(Error::DiskFull))
             && step.route != Route::Compare
             && reserve.could_hold(bytes, &lender)?;

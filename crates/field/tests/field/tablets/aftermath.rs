@@ -274,6 +274,37 @@ async fn an_add_that_is_in_doubt_after_one_outage_is_not_taken_for_sent_after_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_add_that_is_in_doubt_after_one_outage_is_ended_by_a_delete_during_the_next() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.engine.flush().unwrap();
+        let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+        tablet.sync().await;
+
+        // It goes on as if it had heard no reply, and gets no receipts either.
+        outage.begin(&backup, &segment);
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.link.intercept(|request| match request.uri().path().ends_with("/upload") {
+            true => Delivery::Passes,
+            false => Delivery::RequestCut(0),
+        });
+        tablet.add([101]);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        tablet.link.heal();
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        site.call("POST", "regions/r/changes", json!({"delete": ["t/100"]})).await;
+        sync_past(&tablet).await;
+        outage.end(&tablet.disk, &segment);
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain([101])), "{mode}, {outage:?}");
+        assert_eq!(site.feed("r").await, [100, 101]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_add_that_went_to_the_feed_alone_is_not_doubled_by_a_backup_in_an_old_format() {
     let mut site = Site::new("share").await;
     let tablet = site.tablet().await;

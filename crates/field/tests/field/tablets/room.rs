@@ -92,3 +92,21 @@ async fn a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_if_the_disk_has_room_for_that_record_but_not_for_its_indexs_reserve() {
+    for free_bytes in (16 << 10..32 << 10).step_by(2 << 10) {
+        let site = Site::new("hold").await;
+        site.call("PUT", "regions/e", json!({"captures": "hold"})).await;
+        let tablet = site.tablet_of(&["e"]).await;
+        let tablet = tablet.restart(|_, options| options.tuning.reserve_bytes = 16 << 10);
+        tablet.add([100]);
+        tablet.sync().await;
+        tablet.finish_upkeep();
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + free_bytes));
+        site.insert("e", [1]).await;
+        site.call("POST", "regions/e/changes", json!({"delete": ["t/100"]})).await;
+        assert!(tablet.try_sync(MINUTE).await.is_ok(), "it is refused with {free_bytes} free");
+        assert_eq!(tablet.found(), set([1]));
+    }
+}

@@ -67,38 +67,17 @@ impl Model {
         self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
     }
 
-    /// The tablets' captures under `id`.
-    fn captures(&self, id: &str) -> Vec<(Batch, Tag)> {
-        let writes = self.writes.get(id).into_iter().flatten();
-        let own = writes.filter(|(batch, _)| self.outcomes[batch.0].author.is_some());
-        own.filter_map(|&(batch, tag)| Some((batch, tag?))).collect()
-    }
-
     /// A known issue may put those captures under `id` in the feed twice that are `at_risk`.
     pub fn may_send_again(&mut self, id: &str, is_at_risk: impl Fn(Tag) -> bool) {
-        let tags = self.captures(id).into_iter().map(|(_, tag)| tag);
+        let tags = self.writes.get(id).into_iter().flatten().filter_map(|write| write.1);
         self.may_be_doubled.extend(tags.filter(|&tag| is_at_risk(tag)));
     }
 
-    /// The cloud has told a tablet that `id` was deleted or overwritten, but not when.
+    /// The cloud has told a tablet that `id` was deleted or overwritten, before the version that says so.
     pub fn may_take_for_deleted(&mut self, id: &str) {
-        if self.writes.get(id).is_some_and(|writes| writes.len() > 1) {
-            self.captures(id).iter().for_each(|(batch, _)| self.outcomes[batch.0].release());
-        }
-    }
-
-    /// A disk has gone back to before uploads stepped over its captures under `id`. So a receipt of a
-    /// region that shares may make it take one for confirmed that the cloud lacks.
-    pub fn forgot_stepping_over(&mut self, tablet: &str, id: &str) {
-        for (batch, _) in self.captures(id) {
-            let outcome = &mut self.outcomes[batch.0];
-            let is_in_doubt =
-                outcome.mode != Mode::Holds && outcome.is_on_disk() && !outcome.is_settled();
-            if let Some((_, saved)) =
-                outcome.author.as_mut().filter(|it| is_in_doubt && it.0 == tablet)
-            {
-                *saved = Saved::Maybe;
-            }
+        let earlier = self.writes.get(id).and_then(|writes| writes.split_last());
+        for (batch, _) in earlier.iter().flat_map(|it| it.1).filter(|write| write.1.is_some()) {
+            self.outcomes[batch.0].release();
         }
     }
 

@@ -113,7 +113,6 @@ impl Tablet {
                 for id in &backup.stepped_over {
                     // It may have been sent under another name.
                     world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
-                    world.model(region).forgot_stepping_over(&self.name, id);
                 }
             }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cellsync::Engine;
 use cellsync_protocol::{
-    Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
+    Facts, Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
 };
 use parking_lot::Mutex;
 
@@ -86,17 +86,11 @@ impl LinkObserver {
         let (world, now) = (&self.world, self.world.sim.elapsed());
         let last = if reply.generation.is_some() { &self.last_fenced } else { &self.last_unfenced };
         *last.lock() = Some(now);
-        let has_expired =
-            |tag| self.uploads.lock().get(&tag).is_some_and(|&sent| world.has_expired(sent, now));
         for ((_, key, _), &answer) in inquiry.iter().flat_map(|it| &it.adds).zip(&reply.marks) {
-            let id = capture_id(&self.name, key);
-            for region in REGIONS {
-                if [Inquiry::UNKNOWN, Inquiry::TOUCHED].contains(&answer) {
-                    world.model(region).may_send_again(&id, has_expired);
-                }
-                if answer == Inquiry::TOUCHED {
-                    world.model(region).may_take_for_deleted(&id);
-                }
+            if Facts::from_answer(answer).is_some_and(|facts| facts.is_touched || facts.is_replaced)
+            {
+                let id = capture_id(&self.name, key);
+                REGIONS.iter().for_each(|region| world.model(region).may_take_for_deleted(&id));
             }
         }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cellsync_host::{Disk, MemoryDisk};
 use serde_json::{Value, json};
 
+use super::rest;
 use super::unreadable::{Outage, files, sorted_feed, sync_past};
 use crate::handover::only_polls;
 use crate::site::*;
@@ -240,4 +241,55 @@ async fn an_old_disk_sends_its_delete_of_a_record_that_the_back_office_had_writt
     let tablet = Tablet::on(backup, tablet.link, tablet.options);
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_are_made_after_the_disk_went_back_are_not_taken_for_late_ones() {
+    for (mode, adds_again) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([99]);
+        tablet.sync().await;
+        let backup = tablet.disk.copy(7);
+        step_over(&tablet, 100..140).await;
+        for number in [200, 201] {
+            site.upsert("r", [("t/99".into(), number)]).await;
+        }
+
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.engine.delete(&["t/99"]).unwrap();
+        if adds_again {
+            tablet.try_add("99", 202).unwrap();
+        }
+        let tablet = tablet.restart(|_, _| {});
+        tablet.sync().await;
+        let found = Vec::from_iter(tablet.found().into_iter().filter(|&it| it >= 200));
+        assert_eq!(found, Vec::from_iter(adds_again.then_some(202)), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_delete_does_not_end_the_absent_capture_that_followed_it() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let tablet = tablet.restart(|_, _| {});
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 101).unwrap();
+        tablet.engine.flush().unwrap();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+        tablet.add([102]);
+        sync_past(&tablet).await;
+        site.insert("r", [50]).await;
+        sync_past(&tablet).await;
+        rest(&tablet).await;
+
+        let tablet = tablet.restart(|disk, _| Outage::Away.end(disk, &segment));
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..51).chain([101, 102])), "{mode}");
+        assert_eq!(sorted_feed(&site).await, [100, 101, 102], "{mode}");
+    }
 }

@@ -79,7 +79,19 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
+        self.read_again();
         Transaction::new(&mut self.store, &mut self.last)
+    }
+
+    /// Lets go of the zeros that stand for pages which the disk refused, where it now gives them.
+    fn read_again(&mut self) {
+        for (id, blob) in self.store.read_again() {
+            if id.is_of_leaves() {
+                self.last.search_index.moved(id, blob);
+            } else {
+                self.last.records.moved(id, &self.store);
+            }
+        }
     }
 
     /// Says whether it is still getting its first records. Meanwhile the process's other indexes
@@ -141,6 +153,7 @@ impl Index {
     }
 
     fn run_task(&mut self, task: Task) -> Result<()> {
+        self.read_again();
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
         match task {
@@ -195,6 +208,7 @@ impl Index {
     /// Returns true at the end of each full pass. A pass goes on where it was after a restart.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         let (findings, is_done) = self.store.scrub(bytes)?;
+        self.read_again();
         self.apply_findings(&findings)?;
         // If this fails, the next open only checks some blobs again.
         let _ = self.store.save_scrub_cursor();

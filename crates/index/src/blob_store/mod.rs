@@ -10,6 +10,7 @@ mod folder;
 mod garbage;
 mod journal;
 pub(crate) mod kind;
+mod outage;
 mod reserve;
 mod scrub;
 mod segment_files;
@@ -159,6 +160,8 @@ pub(crate) struct BlobStore {
     scrubbed: Option<BlobId>,
     /// How much the change under way has written.
     written_bytes: usize,
+    /// Whether it gives up data that it couldn't read.
+    has_loss: bool,
     cache: Cache,
 }
 
@@ -189,6 +192,7 @@ impl BlobStore {
             purpose: Purpose::default(),
             scrubbed: None,
             written_bytes: 0,
+            has_loss: false,
             cache: Cache::default(),
         })
     }
@@ -345,6 +349,7 @@ impl BlobStore {
             self.segments.remove_unused();
             return Ok(());
         }
+        self.confirm_loss()?;
         self.segments.sync()?;
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
@@ -401,7 +406,7 @@ impl BlobStore {
         if has_written {
             self.reclaim_space();
         }
-        (self.purpose, self.written_bytes) = (Purpose::default(), 0);
+        (self.purpose, self.written_bytes, self.has_loss) = (Purpose::default(), 0, false);
     }
 
     fn reclaim_space(&mut self) {

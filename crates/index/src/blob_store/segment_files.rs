@@ -48,9 +48,15 @@ struct SegmentFile {
     /// The padded length of the blobs in use.
     live_bytes: u64,
     is_synced: bool,
+    /// Whether an earlier handle has failed a read.
+    was_reopened: bool,
 }
 
 impl SegmentFile {
+    fn has_bad_sectors(&self) -> bool {
+        self.was_reopened || self.file.has_bad_sectors()
+    }
+
     /// Where the next blob would go.
     fn end(&self) -> u64 {
         self.size.next_multiple_of(ALIGNMENT)
@@ -99,7 +105,7 @@ impl SegmentFiles {
             file.close_descriptor();
             all.insert(
                 number,
-                SegmentFile { file, stream, size, limit: size, live_bytes: 0, is_synced: true },
+                SegmentFile { file, stream, size, limit: size, live_bytes: 0, is_synced: true, was_reopened: false },
             );
             current[stream as usize] = Some(number);
         }
@@ -136,6 +142,25 @@ impl SegmentFiles {
         Ok(segments)
     }
 
+    /// Each file whose handle has failed a read, and its size.
+    pub fn failed(&self) -> impl Iterator<Item = (&dyn File, u64)> {
+        let files = self.all.values().map(|segment| (&*segment.file, segment.size));
+        files.filter(|(file, _)| file.has_bad_sectors())
+    }
+
+    /// Gives those files new handles and mappings where it can, and returns their numbers.
+    pub fn reopen_failed(&mut self) -> BTreeSet<u32> {
+        let reopen = |(&number, segment): (&u32, &mut SegmentFile)| {
+            let file = self.folder.reopen(&file_name(number, segment.stream)).ok()?;
+            // A lack of address space must not look like damage later.
+            file.map(0..1).ok()?;
+            file.close_descriptor();
+            (segment.file, segment.was_reopened) = (file, true);
+            Some(number)
+        };
+        self.all.iter_mut().filter(|(_, it)| it.file.has_bad_sectors()).filter_map(reopen).collect()
+    }
+
     pub fn has(&self, location: &Location) -> bool {
         let size = self.all.get(&location.segment).map_or(0, |segment| segment.size);
         location.len == 0 || location.range().end <= size || self.is_on_heap(location)
@@ -161,7 +186,7 @@ impl SegmentFiles {
     pub fn usage(&self) -> BTreeMap<u32, Usage> {
         let usage = |segment: &SegmentFile| {
             let garbage_bytes = segment.end().saturating_sub(ALIGNMENT + segment.live_bytes);
-            let has_bad_sectors = segment.file.has_bad_sectors();
+            let has_bad_sectors = segment.has_bad_sectors();
             Usage {
                 stream: segment.stream,
                 live_bytes: segment.live_bytes,
@@ -281,7 +306,7 @@ impl SegmentFiles {
         if let Some(number) = self.current[stream as usize] {
             let segment = &self.all[&number];
             let fits = segment.end() + len <= capacity_bytes(segment.limit);
-            if segment.size < segment.limit && fits && !segment.file.has_bad_sectors() {
+            if segment.size < segment.limit && fits && !segment.has_bad_sectors() {
                 return Ok(number);
             }
             // Syncing as we go bounds the dirty pages of a huge commit.
@@ -305,6 +330,7 @@ impl SegmentFiles {
             limit,
             live_bytes: 0,
             is_synced: false,
+            was_reopened: false,
         };
         self.all.insert(number, segment);
         written?;

@@ -47,7 +47,10 @@ impl Draft {
                             self.add_key(Entry { key: record.key().0, digest, row }, store)?;
                         }
                     }
-                    None => self.records.set_live(row, false),
+                    None => {
+                        self.records.set_live(row, false);
+                        store.note_loss();
+                    }
                 }
             }
             if !is_intact {
@@ -70,6 +73,7 @@ impl Draft {
         for number in damaged.map(|(number, _)| number).collect::<Vec<_>>() {
             anchors::ids_in(number).for_each(|id| self.records.anchors.remove(id));
             store.remove(BlobId { kind: kind::ANCHORS, number });
+            store.note_loss();
         }
     }
 }

@@ -9,5 +9,6 @@ mod histories;
 mod loading;
 mod model;
 mod originals;
+mod outages;
 mod space;
 mod upgrade;

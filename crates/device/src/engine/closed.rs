@@ -31,10 +31,10 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
 
 /// The regions that have a log. One that the device has used and that lacks it is an error, since the
 /// folder was copied without it, or its card is out.
-fn regions_of(host: &Host, folder: &Folder, assigned: &[String]) -> Result<Vec<String>> {
-    let logged = logged_regions(host, folder)?;
+fn regions_of(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
+    let logged = logged_regions(host, folder, identity)?;
     let has_index = |name: &&String| host.disk.list(&folder.indexes(name)).is_ok();
-    match assigned.iter().filter(has_index).find(|name| !logged.contains(name)) {
+    match identity.regions.iter().filter(has_index).find(|name| !logged.contains(name)) {
         Some(name) => {
             Err(Error::Damaged(format!("{} is missing", folder.logs().join(name).display())))
         }
@@ -48,7 +48,7 @@ pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
     let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
-    for name in regions_of(host, &folder, &identity.regions)? {
+    for name in regions_of(host, &folder, &identity)? {
         faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
     }
     Ok(faults)
@@ -67,17 +67,17 @@ struct Line {
 pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> {
     let host = &host.read_only();
     let (_lock, identity, faults) = identify(host, dir)?;
-    let Identity { device, regions: assigned, .. } =
-        identity.ok_or(Error::Damaged(faults.join("; ")))?;
+    let identity = identity.ok_or(Error::Damaged(faults.join("; ")))?;
+    let Identity { device, regions: assigned, .. } = &identity;
     let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
     let folder = Folder(dir.to_owned());
-    let mut regions = regions_of(host, &folder, &assigned)?;
+    let mut regions = regions_of(host, &folder, &identity)?;
     // If two regions have a capture with one id, the region that the device writes to has the newer.
     regions.sort_by_key(|name| assigned.first() != Some(name));
     let (mut written, mut damage) = (HashSet::new(), Vec::new());
     for name in regions {
         let mut write = |Original { key, payload, vector, .. }| {
-            let id = capture_id(&device, &key);
+            let id = capture_id(device, &key);
             if written.insert(Key::of(&id)) {
                 let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
                 serde_json::to_writer(&mut *out, &Line { id, vector, payload })
@@ -86,7 +86,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
             }
             Ok(())
         };
-        damage.extend(region::read_captures(host, &folder, &device, &name, is_wiping, &mut write)?);
+        damage.extend(region::read_captures(host, &folder, device, &name, is_wiping, &mut write)?);
     }
     Ok(Exported { captures: written.len() as u64, damage })
 }

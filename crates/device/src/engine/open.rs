@@ -18,6 +18,7 @@ use crate::double_write::DoubleWriteFile;
 use crate::files::{if_found, is_no_folder};
 use crate::identity::Identity;
 use crate::index_folders::ReplacingDisk;
+use crate::log::Log;
 use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
@@ -39,24 +40,40 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
 }
 
 /// The regions that have a log.
-pub fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
+pub fn logged_regions(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
     let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
     let is_stray = |name: &str| match host.disk.list(&folder.logs().join(name)) {
         // A link that leads nowhere may be a log on a card that is out.
         Err(error) if error.kind() == ErrorKind::NotFound => !was_opened(host, folder, name),
-        listed => listed.is_err_and(|error| is_no_folder(&error)),
+        Err(error) => is_no_folder(&error),
+        Ok(_) => is_copy(host, folder, identity, name),
     };
     Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_stray(name)).collect())
 }
 
+/// Whether this is someone's copy of another region's log. In doubt it is not, as it may have unsent writes.
+fn is_copy(host: &Host, folder: &Folder, identity: &Identity, name: &str) -> bool {
+    let (disk, dir) = (host.disk.clone(), folder.logs().join(name));
+    let log = Log { disk, dir, device: identity.device.clone(), region: name.into() };
+    let is_copy = identity.regions.iter().all(|assigned| assigned != name)
+        && log.is_copy().unwrap_or(false)
+        && !was_first(host, folder, name);
+    if is_copy {
+        tracing::warn!("{} is a copy of another region's log, and is not used", log.dir.display());
+    }
+    is_copy
+}
+
 /// Whether the folder shows, apart from a log, that it has had this region.
 fn was_opened(host: &Host, folder: &Folder, name: &str) -> bool {
-    let was_first = |saved: StateFile| {
+    host.disk.list(&folder.indexes(name)).is_ok() || was_first(host, folder, name)
+}
+
+fn was_first(host: &Host, folder: &Folder, name: &str) -> bool {
+    StateFile::open(&host.read_only(), &folder.0).is_ok_and(|saved| {
         let first = &saved.lock().first_region;
         first.name == name || first.earlier.contains(name)
-    };
-    host.disk.list(&folder.indexes(name)).is_ok()
-        || StateFile::open(&host.read_only(), &folder.0).is_ok_and(was_first)
+    })
 }
 
 /// Opens a device's folder, or creates it.
@@ -102,7 +119,7 @@ pub fn open(
         }
     }
 
-    let mut names = logged_regions(&host, &folder)?;
+    let mut names = logged_regions(&host, &folder, &identity)?;
     names.retain(|name| !identity.regions.contains(name));
     names.splice(0..0, identity.regions.iter().cloned());
     let can_flush = host.disk.can_flush(dir);

@@ -8,6 +8,7 @@
 mod append;
 mod deletes;
 mod lists;
+mod origin;
 mod scan;
 
 use std::io;

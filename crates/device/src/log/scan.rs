@@ -17,7 +17,7 @@ use crate::{Result, files};
 /// The numbers left free after an end that couldn't be read, for the writes that it may have.
 pub const UNSEEN_WRITES: u64 = 1 << 26;
 /// More than the longest vector, payload and names take.
-const MAX_ENTRY_BYTES: usize = 21 << 10;
+pub(super) const MAX_ENTRY_BYTES: usize = 21 << 10;
 
 /// What a folder holds, apart from its lines.
 #[derive(Debug, Default)]

@@ -23,6 +23,9 @@ pub struct Poll {
     pub confirmed: Option<Position>,
     /// For the fleet view.
     pub health: Health,
+    /// The last manifest that came with its receipts, unless `holds` is of their version.
+    #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
+    pub receipts_of: Option<Held>,
 }
 message!(Poll);
 

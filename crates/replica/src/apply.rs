@@ -7,7 +7,6 @@ use cellsync_protocol::{AnchorList, Pack, RecordLists, open};
 
 use crate::compare::Plan;
 use crate::read_ahead::ReadAhead;
-use crate::spare::Spare;
 use crate::{Error, Result};
 
 /// `base` is what `change` began with.
@@ -70,14 +69,7 @@ pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Pla
     for id in held.filter(|id| !is_kept(id)).collect::<Vec<_>>() {
         change.drop_anchor(id);
     }
-    let mut unused = plan.placement.spare.clone();
-    for list in plan.spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0) {
-        for record in list.records {
-            if let Some(cell) = unused.take(record.digest()) {
-                change.insert(cell, record)?;
-            }
-        }
-    }
+    plan.spare_records().try_for_each(|(cell, record)| change.insert(cell, record))?;
     *versions = plan.table.cells.iter().map(|state| state.version).collect();
     Ok(())
 }

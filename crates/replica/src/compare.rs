@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, Cell, CellSum, Member};
+use cellsync_codec::{Anchors, Cell, CellSum, Member, Record};
 use cellsync_index::Snapshot;
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, Manifest, MemberLists, Pick, RecordLists, Resource, Table,
@@ -117,6 +117,14 @@ impl Placement {
 }
 
 impl Plan {
+    /// The records of the target that earlier comparisons have fetched, each with its cell.
+    pub fn spare_records(&self) -> impl Iterator<Item = (Cell, Record<'_>)> {
+        let mut unused = self.placement.spare.clone();
+        let lists = self.spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0);
+        let records = lists.flat_map(|list| list.records);
+        records.filter_map(move |record| Some((unused.take(record.digest())?, record)))
+    }
+
     /// Compares `base` with `target`. If `epochs_differ`, any record may have changed cell.
     pub async fn make(
         base: &Snapshot,

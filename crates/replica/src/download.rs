@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use cellsync_codec::Key;
+use cellsync_codec::{Key, Record};
 use cellsync_index::Snapshot;
-use cellsync_protocol::{Pack, Receipt, Receipts, Resource, Route, Step, open};
+use cellsync_protocol::{Pack, Receipt, Receipts, RecordLists, Resource, Route, Step, open};
 
 use crate::batches::{self, Batch, commit_len};
 use crate::compare::Plan;
@@ -100,12 +100,22 @@ impl Part {
         removes || self.receipts.iter().any(|receipt| matches!(receipt, Receipt::Touched(_)))
     }
 
-    /// The keys of the records that its pack inserts under ids that start with `prefix`.
+    /// The keys of the records that it inserts under ids that start with `prefix`.
     pub fn inserted_keys(&self, prefix: &str) -> Vec<Key> {
-        let Content::Pack(bytes) = &self.content else { return Vec::new() };
-        let Ok(pack) = open::<Pack>(bytes) else { return Vec::new() };
-        let inserted = pack.cells.iter().flat_map(|delta| &delta.inserted);
-        inserted.filter(|record| record.id.starts_with(prefix)).map(|record| record.key()).collect()
+        let key = |record: Record<'_>| record.id.starts_with(prefix).then(|| record.key());
+        match &self.content {
+            Content::Nothing | Content::Upkeep(_) => Vec::new(),
+            Content::Pack(bytes) => {
+                let deltas = open::<Pack>(bytes).into_iter().flat_map(|pack| pack.cells);
+                deltas.flat_map(|delta| delta.inserted).filter_map(key).collect()
+            }
+            Content::Batches { plan, is_first, envelopes, .. } => {
+                let spare = plan.spare_records().take_while(|_| *is_first).map(|(_, it)| it);
+                let lists = envelopes.iter().flat_map(|it| open::<RecordLists>(it));
+                let fetched = lists.flat_map(|lists| lists.0).flat_map(|list| list.records);
+                spare.chain(fetched).filter_map(key).collect()
+            }
+        }
     }
 
     /// The step's receipts, in the last part.

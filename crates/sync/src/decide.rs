@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellsync_protocol::{
-    Health, Manifest, Next, Poll, PollReply, Position, Route, Step, WipeOrder, WireError,
+    Health, Held, Manifest, Next, Poll, PollReply, Position, Route, Step, WipeOrder, WireError,
     check_name, open,
 };
 
@@ -18,6 +18,8 @@ pub struct Cursor {
     pub is_damaged: bool,
     /// The version up to which it has applied its receipts.
     pub receipts_through: u64,
+    /// The last manifest that came with them, if that is known. It outlives the replica.
+    pub receipts_of: Option<Held>,
     /// The version of a bundle that an earlier release installed, which the cloud isn't told.
     pub seeded: Option<u64>,
     /// Whether it has writes that receipts may speak of.
@@ -43,6 +45,8 @@ pub enum Decision {
 
 impl Cursor {
     pub(crate) fn poll(&self, nonce: [u8; 8], health: Health) -> Poll {
+        let held_version = self.manifest.as_ref().map_or(0, |manifest| manifest.version);
+        let needs_vouching = ![0, held_version].contains(&self.receipts_through);
         Poll {
             nonce,
             holds: self.manifest.as_ref().map(Manifest::held),
@@ -50,6 +54,7 @@ impl Cursor {
             receipts_through: self.receipts_through,
             confirmed: self.confirmed.1,
             health,
+            receipts_of: self.receipts_of.filter(|_| needs_vouching),
         }
     }
 

@@ -88,6 +88,10 @@ impl Publication {
             Some(held) => self.has_published(snapshot, held).await?,
             None => true,
         };
+        let are_receipts_ours = match poll.receipts_of {
+            Some(held) => self.has_published(snapshot, held).await?,
+            None => true,
+        };
         // Only the manifest that came with them vouches for receipts, so those of a device that has
         // dropped its index, or taken a bundle, may be of a lost history. And an index may go back
         // to that history after its receipts have left it.
@@ -96,7 +100,7 @@ impl Publication {
         let lost_index =
             !is_ours && held_version < snapshot.restored_at && claimed <= newest.version;
         let restored = lost_receipts || lost_index;
-        if !restored && (!is_ours || claimed > newest.version) {
+        if !restored && (!is_ours || !are_receipts_ours || claimed > newest.version) {
             return Ok(Next::Forked);
         }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Route, Step, capture_id};
-use cellsync_replica::{Download, Part, Replica};
+use cellsync_protocol::{Manifest, Receipt, Route, Step, capture_id};
+use cellsync_replica::{Download, Part, Replica, View};
 use cellsync_sync::Cursor;
 
 use super::open::remove_replica;
@@ -131,6 +131,7 @@ impl Region {
             is_damaged: view.manifest.is_some() && !view.complete,
             manifest: view.manifest,
             receipts_through: table.ledger().receipts_through,
+            receipts_of: table.ledger().installed,
             seeded: table.ledger().seeded,
             confirmed: table.confirmed(),
             pending: replica.pending().cloned(),
@@ -167,15 +168,26 @@ impl Region {
             let is_plain_pack = step.route != Route::Compare && !step.restored && !has_gone_back;
             if is_plain_pack { table.ledger().covered } else { 0 }
         };
+        let own_keys = match step.route != Route::Compare || has_other_copy {
+            true => part.inserted_keys(&capture_id(&self.context.device, "")),
+            false => Vec::new(),
+        };
         if retires {
-            let receipts = part.receipts().to_vec();
+            let mut receipts = part.receipts().to_vec();
+            if has_other_copy && !step.restored {
+                self.add_overwrites(&mut receipts, &replica.view(), &own_keys);
+            }
             let staged =
                 Staged { from, through: step.target.version, receipts, restart: step.restored };
-            self.state().table.edit_ledger().staged = Some(staged);
-            self.state().table.edit_ledger().installed = Some(step.target.held());
+            let mut state = self.state();
+            let ledger = state.table.edit_ledger();
+            ledger.staged = Some(staged);
+            if step.restored || step.target.version >= ledger.receipts_through {
+                ledger.installed = Some(step.target.held());
+            }
+            drop(state);
             self.save_ledger()?;
         }
-        let own_keys = part.inserted_keys(&capture_id(&self.context.device, ""));
         let outcome = self.context.compute(|| replica.install(part));
         let retires = retires && outcome.is_ok();
         if (from.is_none() || has_other_copy)
@@ -192,6 +204,17 @@ impl Region {
             self.make_adds_searchable()?;
         }
         Ok(outcome)
+    }
+
+    /// Has a step's receipts end the held captures whose ids another copy of the device has shared since.
+    /// Only a replica that is whole, and as new as the receipts so far, shows which records are new.
+    fn add_overwrites(&self, receipts: &mut Vec<Receipt>, before: &View, inserted: &[Key]) {
+        let through = self.state().table.ledger().receipts_through;
+        if before.complete && before.manifest.as_ref().is_some_and(|it| it.version >= through) {
+            let new = inserted.iter().copied().filter(|&key| !before.snapshot.contains(key));
+            let new = new.collect();
+            self.state().table.add_overwrites(receipts, new);
+        }
     }
 
     /// Notes, before a bundle is installed, that its version can be claimed without receipts.
@@ -211,6 +234,12 @@ impl Region {
             (state.table.live(), state.table.ledger().receipts_through < version);
         if is_behind {
             state.table.edit_ledger().receipts_through = version;
+        }
+        // A bundle may have come without receipts, and an earlier release didn't note the manifest.
+        let manifest = state.records.as_ref().and_then(|records| records.view.manifest.as_ref());
+        let held = manifest.filter(|it| it.version == version).map(Manifest::held);
+        if held.is_some() && held != state.table.ledger().installed {
+            state.table.edit_ledger().installed = held;
         }
         state.keep_captures = keep_captures;
         state.drop_ended();

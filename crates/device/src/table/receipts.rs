@@ -1,5 +1,7 @@
 //! How local writes retire.
 
+use std::collections::BTreeSet;
+
 use cellsync_codec::Key;
 use cellsync_protocol::{Position, Receipt};
 
@@ -120,6 +122,36 @@ impl WriteTable {
             }
             _ => false,
         })
+    }
+
+    /// Adds a `Touched` for each held capture that is older than all that another copy has shared in
+    /// these receipts, and whose key is among the `new` records. The cloud makes none for a new id.
+    pub fn add_overwrites(&self, receipts: &mut Vec<Receipt>, mut new: BTreeSet<Key>) {
+        let Some(first) = receipts.iter().position(|&it| self.shows_other_copy(&[it])) else {
+            return;
+        };
+        let mut covered = self.ledger.covered;
+        let mut held = Vec::from_iter([0..=covered]);
+        for (at, receipt) in receipts.iter().enumerate() {
+            match *receipt {
+                // The record may be the back office's, and older than the capture.
+                Receipt::Touched(key) => _ = new.remove(&key),
+                Receipt::Logged { upto, shared } if at < first => {
+                    let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
+                    let end = stream.map_or(0, |stream| self.number_in(stream, upto.seq));
+                    held.extend((!shared).then_some(covered + 1..=end));
+                    covered = covered.max(end);
+                }
+                Receipt::Logged { .. } => {}
+            }
+        }
+        let is_held = |slot: &Slot| {
+            matches!(slot.state, WriteState::Live | WriteState::Evicted | WriteState::Unreadable)
+                && !self.is_withheld(slot)
+                && held.iter().any(|numbers| numbers.contains(&slot.number))
+        };
+        new.retain(|&key| self.newest(key).is_some_and(is_held));
+        receipts.splice(first..first, new.into_iter().map(Receipt::Touched));
     }
 
     /// How many live captures up to `held` the cloud has.

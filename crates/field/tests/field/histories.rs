@@ -1,7 +1,10 @@
 //! What becomes of a capture, whatever the cloud and the tablet did meanwhile.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
+use cellsync_host::Disk;
 use cellsync_protocol::{Action, Frame, Receipts, open, seal, sealed_len};
 use serde_json::json;
 
@@ -11,7 +14,7 @@ use crate::site::*;
 const MODES: [&str; 2] = ["share", "hold"];
 
 /// Lets the tablet's writes reach the cloud, and nothing more reach the tablet.
-async fn upload_unheard(tablet: &Tablet) {
+pub async fn upload_unheard(tablet: &Tablet) {
     let mut has_sent = false;
     tablet.link.intercept(move |request| {
         has_sent |= carries_writes(request);
@@ -202,6 +205,42 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
         assert!(tablet.sync().await.versions["r"] > before.versions["r"]);
         assert_eq!(tablet.found(), set((0..51).chain(100..120)));
         assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_without_a_replica_sees_that_the_cloud_has_gone_back() {
+    for was_moved in [false, true] {
+        let mut site = Site::new("hold").await;
+        site.insert("s", [500]).await;
+        let mut tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let (backup, lost) = (site.store.fork(), site.store.clone());
+        for number in 50..53 {
+            site.insert("r", [number]).await;
+        }
+        tablet.sync().await;
+        if was_moved {
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+            tablet.sync().await;
+        } else {
+            tablet =
+                tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+        }
+
+        site.go_back_to(backup).await;
+        site.delete(&["t/100"]).await;
+        for number in 60..65 {
+            site.call("GET", "regions/r/records/r0", json!(null)).await;
+            site.insert("r", [number]).await;
+        }
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Forked(_))), "{was_moved}");
+        site.restore_after(lost).await;
+        site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+        tablet.sync().await;
+        let found = tablet.found();
+        assert!(found.contains(&64) && !found.contains(&100), "{was_moved}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What goes wrong in the field, played by a real device against a real node on a virtual clock.
 
 mod bundles;
+mod copies;
 mod failover;
 mod handover;
 mod histories;

@@ -105,7 +105,15 @@ impl SegmentFiles {
             file.close_descriptor();
             all.insert(
                 number,
-                SegmentFile { file, stream, size, limit: size, live_bytes: 0, is_synced: true, was_reopened: false },
+                SegmentFile {
+                    file,
+                    stream,
+                    size,
+                    limit: size,
+                    live_bytes: 0,
+                    is_synced: true,
+                    was_reopened: false,
+                },
             );
             current[stream as usize] = Some(number);
         }

@@ -1,7 +1,7 @@
 //! The collection's settings, and the moment when they become fixed.
 
 use cellsync_codec::{Metric, Space};
-use cellsync_protocol::{Collection, Dtype};
+use cellsync_protocol::{Collection, Digest, Dtype};
 use serde::{Deserialize, Serialize};
 
 use super::{Control, Edit};
@@ -27,14 +27,20 @@ impl Control {
 
     /// The collection, once it is fixed.
     pub fn collection(&self) -> Option<Collection> {
-        self.collection_id.and_then(|id| self.proposed_collection(id, None))
+        self.collection_id.and_then(|id| self.collection_with(id, None))
     }
 
-    /// The collection that a write of vectors with `dim` values would meet, or fix with `new_id`.
-    pub fn proposed_collection(&self, new_id: u64, dim: Option<usize>) -> Option<Collection> {
+    /// The collection that a write of vectors with `dim` values would meet or fix. A new one's id
+    /// follows from `seed` and its settings.
+    pub fn proposed_collection(&self, seed: Digest, dim: Option<usize>) -> Option<Collection> {
+        let draft = self.collection_with(0, dim)?;
+        let new_id = || u64::from_le_bytes(Digest::of_value(&(seed, &draft)).0.as_chunks().0[0]);
+        Some(Collection { id: self.collection_id.unwrap_or_else(new_id), ..draft })
+    }
+
+    fn collection_with(&self, id: u64, dim: Option<usize>) -> Option<Collection> {
         let Embedding { metric, model, dtype, .. } = self.embedding.clone();
-        let (id, dim) = (self.collection_id.unwrap_or(new_id), self.embedding.dim.or(dim)?);
-        Some(Collection { id, dim, metric, model, dtype })
+        Some(Collection { id, dim: self.embedding.dim.or(dim)?, metric, model, dtype })
     }
 
     /// The edits that give the collection `settings`. An absent `dim` or `captures` stays as it is.
@@ -59,8 +65,7 @@ impl Control {
     /// The edit, if any, that fixes the collection as `draft`, which a write was checked against.
     /// That comes from [`Control::proposed_collection`].
     pub fn fix(&self, draft: &Collection) -> Result<Option<Edit>> {
-        let now = self.proposed_collection(draft.id, Some(draft.dim));
-        if now.is_none_or(|now| Collection { id: draft.id, ..now } != *draft) {
+        if self.collection_with(draft.id, Some(draft.dim)).as_ref() != Some(draft) {
             return Err(self.in_use());
         }
         Ok(self.collection_id.is_none().then_some(Edit::Fix { id: draft.id, dim: draft.dim }))

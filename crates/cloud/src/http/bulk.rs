@@ -47,8 +47,11 @@ pub(super) async fn stage(
     let body = read_body(body, ImportPart::MAX_BYTES).await?;
     let mut control = access.control().clone();
     if control.collection().is_none() {
-        let draft = cloud
-            .proposed_collection(&control, Some(ImportPart::dim(&body)?))
+        let draft = control
+            .proposed_collection(
+                cloud.collection_seed(&control).await?,
+                Some(ImportPart::dim(&body)?),
+            )
             .expect("it has a dim");
         ImportPart::check(&body, &draft.space().map_err(ApiError::invalid)?)?;
         let fix = |control: &Control| Ok(Vec::from_iter(control.fix(&draft)?));

@@ -53,7 +53,9 @@ pub(super) async fn enroll(
     };
     let enroll = async |attempt| {
         let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
-        let draft = cloud.proposed_collection(access.control(), None);
+        let draft = access
+            .control()
+            .proposed_collection(cloud.collection_seed(access.control()).await?, None);
         let draft = draft.ok_or_else(|| Error::Conflict(no_dim.into()))?;
         let edits = |control: &Control| {
             let enrolled = devices

@@ -141,7 +141,8 @@ pub(super) async fn change(
     body: Body,
 ) -> Answer<Json<Written>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    let (node, control) = (cloud.clone(), access.control().clone());
+    let (seed, control) =
+        (cloud.collection_seed(access.control()).await?, access.control().clone());
     let room = cloud.context.jobs.parsing.take(PARSING_FACTOR * body.len()).await;
     let check = move || -> Answer<_> {
         // Here, as parsing goes on if the client leaves.
@@ -153,7 +154,7 @@ pub(super) async fn change(
         check_count(changes.delete.len())?;
         let first = changes.upsert.first();
         let draft =
-            first.and_then(|first| node.proposed_collection(&control, Some(first.vector.0.len())));
+            first.and_then(|first| control.proposed_collection(seed, Some(first.vector.0.len())));
         let space = first.zip(draft.as_ref()).map(|(first, draft)| {
             draft.space().map_err(|cause| fault("upsert", 0, &first.id, cause))
         });

@@ -16,6 +16,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 
 use super::Node;
+use super::restore::RESTORED_VERSION;
 use crate::context::Context;
 use crate::control::Control;
 use crate::log::{Floor, Log};
@@ -63,6 +64,7 @@ pub(crate) async fn back_up(
         }
     }
     copier.folder(REQUESTS).await?;
+    copier.object(&RESTORED_VERSION.into()).await?;
     let mark = Path::from(UNFINISHED);
     if with_retries(|| to.store.get(&mark)).await?.is_none() {
         with_retries(|| to.store.put_value(&mark, &None::<u64>)).await?;

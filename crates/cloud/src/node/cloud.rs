@@ -143,8 +143,16 @@ impl Cloud {
         Ok(control)
     }
 
-    /// The collection that a write of vectors with `dim` values should be checked against.
-    pub fn proposed_collection(&self, control: &Control, dim: Option<usize>) -> Option<Collection> {
-        control.proposed_collection(u64::from_le_bytes(self.context.host.random()), dim)
+    /// The seed of the collection's id, unless `control` has that. It is the digest of the oldest
+    /// control slot, so that a backup from before the first write arrives at the id that tablets know.
+    pub async fn collection_seed(&self, control: &Control) -> Result<Digest> {
+        if control.collection().is_none() && self.control.refresh().await?.slot > 0 {
+            let oldest = self.control.floor().await?;
+            match self.control.read(oldest, oldest).await {
+                Err(Error::Damaged(_) | Error::Gone(_)) => {}
+                slots => return Ok(slots?[0].digest),
+            }
+        }
+        Ok(Digest(self.context.host.random()))
     }
 }

@@ -1,9 +1,11 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
 mod backups;
+mod beginnings;
 mod branches;
 mod carrying;
 mod damage;
+mod deleted_regions;
 mod early;
 mod model;
 mod random;

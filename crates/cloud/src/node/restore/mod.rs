@@ -15,6 +15,7 @@ mod rewind;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_protocol::Digest;
+use object_store::path::Path;
 
 use super::{Cloud, Command};
 use crate::api::{Action, Restore, Restored};
@@ -32,6 +33,8 @@ const IMPLAUSIBLE: u64 = 1 << 52;
 /// How far a restore jumps if the calendar is behind the versions. It is more than a region makes
 /// between backups.
 const VERSION_MARGIN: u64 = 1 << 32;
+/// The version that a restore led to, if the store had no region to show it.
+pub(super) const RESTORED_VERSION: &str = "control/restored-version";
 
 impl Cloud {
     /// Writes every region anew, at a version above any that a lost history can have issued. It only
@@ -73,7 +76,8 @@ impl Cloud {
                 self.note_lacked_tokens(command.author).await?;
             }
             self.part_audit_from(lost).await?;
-            let versions = self.jump_versions(above, command).await?;
+            let has_every_region = carried.as_ref().is_some_and(|it| it.faults.is_empty());
+            let versions = self.jump_versions(above, has_every_region, command).await?;
             // Nothing says whether the lost feeds had readers.
             for region in versions.keys().filter(|_| lost.is_none()) {
                 self.region(region).note_lost_reader().await?;
@@ -102,24 +106,37 @@ impl Cloud {
         control: &Control,
         region: &str,
     ) -> Result<()> {
-        for other in &control.regions {
-            let at_least = match self.region(other).head().await {
-                Err(Error::Damaged(_)) => continue,
-                head => head?.state.version,
-            };
-            let log = self.region(region);
-            if at_least >= VERSION_MARGIN && log.head().await?.state.version < VERSION_MARGIN {
-                log.write(Write::Restore { at_least }).await?;
-            }
-            break;
+        let (log, at_least) = (self.region(region), self.version_reached(control).await?);
+        if at_least >= VERSION_MARGIN && log.head().await?.state.version < VERSION_MARGIN {
+            log.write(Write::Restore { at_least }).await?;
         }
         Ok(())
     }
 
-    async fn jump_versions(&self, above: u64, command: Command) -> Result<BTreeMap<String, u64>> {
+    /// The version of any region, or else that of the last restore, or 0.
+    async fn version_reached(&self, control: &Control) -> Result<u64> {
+        for region in &control.regions {
+            match self.region(region).head().await {
+                Err(Error::Damaged(_)) => {}
+                head => return Ok(head?.state.version),
+            }
+        }
+        match self.context.store.get_value(&Path::from(RESTORED_VERSION)).await {
+            Err(Error::Damaged(_)) => Ok(0),
+            version => Ok(version?.unwrap_or(0)),
+        }
+    }
+
+    async fn jump_versions(
+        &self,
+        above: u64,
+        has_every_region: bool,
+        command: Command,
+    ) -> Result<BTreeMap<String, u64>> {
         let control = &self.control.refresh().await?.state;
-        // A device may hold a region that began after the backup.
-        let assigned = control.devices.values().flat_map(|device| &device.regions);
+        // A device may hold a region that began after the backup, unless the lost store lacked it too.
+        let polling = control.devices.values().filter(|it| !has_every_region && !it.is_revoked());
+        let assigned = polling.flat_map(|device| &device.regions);
         let mut versions = BTreeMap::new();
         for region in BTreeSet::from_iter(control.regions.iter().chain(assigned)) {
             versions.insert(region.clone(), self.region(region).head().await?.state.version);
@@ -127,11 +144,15 @@ impl Cloud {
         let reported =
             self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
         let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
-        let issued = versions.values().fold(above.max(held), |issued, &own| issued.max(own));
+        let known = above.max(held).max(self.version_reached(control).await?);
+        let issued = versions.values().fold(known, |issued, &own| issued.max(own));
         let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);
         // Never ahead of the calendar without need, or the next restore would land below this one.
         let at_least = if by_time > issued { by_time } else { issued + VERSION_MARGIN };
         let at_least = self.first_proposal(command.request, at_least).await?;
+        if versions.is_empty() {
+            self.context.store.put_value(&Path::from(RESTORED_VERSION), &at_least).await?;
+        }
 
         for (region, version) in versions.iter_mut().filter(|(_, version)| **version < at_least) {
             if !control.regions.contains(region) {

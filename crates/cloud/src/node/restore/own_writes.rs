@@ -42,7 +42,7 @@ pub(super) enum Arrival {
 pub(super) struct OwnWrites {
     /// The last slot that has been taken in.
     pub slot: u64,
-    /// The place of the last of them.
+    /// The place of the last of them, but for tablets' deletes: those need no region to stay.
     pub last: Place,
     /// The capture mode that the collection gives a new region, if one was set.
     default_mode: Option<CaptureMode>,
@@ -166,7 +166,10 @@ impl OwnWrites {
                     (true, false) => &mut writes.held_capture,
                     (false, _) => &mut writes.delete,
                 };
-                (*last, self.last) = (place.max(*last), place.max(self.last));
+                *last = place.max(*last);
+                if write.is_add {
+                    self.last = place.max(self.last);
+                }
             }
         }
         self.runs.entry((run.device, run.stream)).or_default().insert(last, (first, arrival));

@@ -1,7 +1,7 @@
 //! Logs that have more than can be unpacked at once, as older releases confirmed them.
 
 use cellsync_host::{Host, MemoryDisk};
-use cellsync_protocol::{Dtype, PackedVectors, StreamId, Write, seal};
+use cellsync_protocol::{Digest, Dtype, PackedVectors, StreamId, Write, seal};
 use object_store::memory::InMemory;
 
 use super::*;
@@ -34,7 +34,7 @@ async fn a_slot_that_unpacks_to_many_batches_is_read_packed_and_published_whole(
     let host = Host::simulated(MemoryDisk::new(1), 1);
     let context = Context::new("node", host, Arc::new(InMemory::new()), Tuning::tiny());
     let cloud = Cloud::alone(context, "/cache".into());
-    let draft = cloud.proposed_collection(&Control::default(), Some(DIM)).unwrap();
+    let draft = Control::default().proposed_collection(Digest([0; 16]), Some(DIM)).unwrap();
     let control = cloud.prepare(&Control::default(), "north", Some(&draft)).await.unwrap();
     let frames = (1..200).step_by(10).map(frame).collect();
     let (checked, _) = Checked::new("t", frames, &draft, &draft.space().unwrap()).unwrap();

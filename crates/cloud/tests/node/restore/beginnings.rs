@@ -1,0 +1,99 @@
+//! Restoring a backup from before the cloud's first write, or before a region's.
+
+use cellsync_protocol::{Next, Token};
+
+use super::*;
+
+async fn restore_alone(node: &Member) {
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+}
+
+async fn exists(node: &Member, region: &str) -> bool {
+    node.ask(&format!("GET /v1/regions/{region}"), Value::Null).await.0 == 200
+}
+
+fn collection_id(tablet: &Tablet) -> u64 {
+    tablet.token.parse::<Token>().unwrap().collection.id
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_the_first_write_issues_tokens_of_the_same_collection() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let (backup, other_backup) = (lost.backup(), lost.backup());
+    node.ok("POST /v1/keys", json!({"role": "admin", "name": "later"})).await;
+    node.upsert("north", &["a"]).await;
+    let known = collection_id(&Tablet::enroll(&node, "t", "north").await);
+
+    let restored = backup.start_idle().await;
+    restore_alone(&restored).await;
+    assert_eq!(collection_id(&Tablet::enroll(&restored, "t", "north").await), known);
+
+    let other = other_backup.start_idle().await;
+    other.ok(CHANGE, json!({"upsert": [{"id": "a", "vector": vec![1.0; 2 * DIM]}]})).await;
+    let refusal = restore(&other, &lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains("another cloud"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_backup_may_take_writes_before_the_lost_store_is_carried_over() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let restored = lost.backup().start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+
+    restored.upsert("north", &["early"]).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "early t%2F1").await, "early t%2F1");
+    tablet.capture(&restored, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_no_region_starts_its_first_above_the_lost_versions() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let backup = lost.backup();
+    node.upsert("north", &["a"]).await;
+    let issued = node.upsert("north", &["b"]).await;
+
+    restore_alone(&backup.start_idle().await).await;
+    let copy = Cluster::new(Tuning::default());
+    backup.start_idle().await.node.back_up(copy.objects.clone()).await.unwrap();
+    for store in [backup, copy] {
+        assert!(store.start_idle().await.upsert("north", &["c"]).await > issued);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_makes_no_region_that_a_tablet_was_only_enrolled_ahead_of() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let restored = lost.backup().start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert!(!exists(&restored, "north").await);
+    assert_ne!(tablet.poll(&restored, &Poll::default()).await.unwrap().next, Next::Forked);
+
+    restored.ok("PUT /v1/collection", json!({"captures": "hold"})).await;
+    tablet.capture(&restored, 1).await;
+    assert_eq!(restored.get("/v1/regions/north").await["captures"], "hold");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_of_a_revoked_tablet_if_the_lost_store_is_gone() {
+    let node = Cluster::lone().await;
+    Tablet::enroll(&node, "t", "nrth").await;
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    restore_alone(&node).await;
+    assert!(!exists(&node, "nrth").await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the region exists")]
+async fn a_restore_with_no_lost_store_makes_no_region_that_a_tablet_awaits() {
+    let node = Cluster::lone().await;
+    Tablet::enroll(&node, "t", "north").await;
+    restore_alone(&node).await;
+    assert!(!exists(&node, "north").await, "the region exists");
+}

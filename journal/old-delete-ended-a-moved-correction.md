@@ -16,5 +16,6 @@ delays it by a round trip, so it is made only where replies show a store before 
 
 **What failed.** An independent tester of this fix found that it had at first no such poll, so no delete followed on an earlier cloud. And a delete of the key that the new region had confirmed long ago was taken
 for this one: `a_delete_follows_a_tablet_though_the_cloud_turns_no_upload_away` and `a_delete_follows_a_tablet_to_a_region_where_it_has_deleted_that_key_before`.
+Deletes that a disk error kept from following were sent and then forgotten, so the tablet now remembers until its restart where they began.
 
 **Cost.** One more read of the control log for an upload with a delete, and one more request after a move. Until the store has format 3, deletes wait for one poll, and miss the copy if that fails.

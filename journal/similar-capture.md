@@ -36,4 +36,4 @@ Answering `Conflict` whenever only the code is left would close that gap. But a 
 re-imaged tablet, and on any tablet a week after a capture was shared. The released docs promise that it succeeds, and an
 app that answers a conflict with a new key would put the capture in the feed twice. That is the common case, so the old bug is the
 lesser one. A longer fingerprint would change the length of the codes, by which released tablets tell their width. The gap has a
-test in `tablets::keys` that is expected to fail.
+test in `tablets::keys` that is expected to fail, and so has the multiple, among the tests of each release's frozen store.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::history::RawRecord;
 use super::replay::WINDOW;
-use super::{Region, Replay};
+use super::{Head, Region, Replay};
 use crate::{Error, Result};
 
 /// The segments of one level that make one of the next.
@@ -142,9 +142,10 @@ impl Replay {
         Ok(Some(found))
     }
 
-    /// The live held captures that the kept slots up to `last` have among `ids`.
-    pub async fn find_held(&self, ids: &BTreeSet<String>, last: u64) -> Result<Vec<RawRecord>> {
-        let found = self.find_captures(ids, u64::MAX, 1..=last).await?;
+    /// The live held captures among `ids`, as of `head`.
+    pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
+        let slots = head.state.deleted_slot + 1..=head.slot;
+        let found = self.find_captures(ids, u64::MAX, slots).await?;
         Ok(found.last.into_values().flatten().map(|held| held.record).collect())
     }
 

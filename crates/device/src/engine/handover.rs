@@ -30,8 +30,9 @@ pub fn hand_over(core: &Core) -> Result<()> {
         return Ok(());
     }
     if let Some(former) = others.iter().find(|region| *region.name == old.name) {
-        let Some(deletes) = former.unsent_deletes() else { return Ok(()) };
+        let Some(deletes) = former.deletes_to_hand_to(&first.name) else { return Ok(()) };
         repeat_deletes(core, former, &deletes, first)?;
+        former.note_handed();
         if former.state().table.awaits_unsent_delete() {
             return Ok(());
         }

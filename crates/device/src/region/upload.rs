@@ -26,12 +26,14 @@ pub(super) struct InFlight {
     writes: BTreeMap<u64, Original>,
     /// The unconfirmed deletes up to this one may have been logged all the same.
     unsure_deletes: u64,
+    /// The region that an upload was told to follow the device to, and the last write confirmed then.
+    moved: Option<(String, u64)>,
 }
 
 impl Default for InFlight {
     /// Any may have been sent by an earlier open, or by the folder of which this is a backup.
     fn default() -> InFlight {
-        InFlight { writes: BTreeMap::new(), unsure_deletes: u64::MAX }
+        InFlight { writes: BTreeMap::new(), unsure_deletes: u64::MAX, moved: None }
     }
 }
 
@@ -48,14 +50,25 @@ fn stand_in(Position { stream, seq }: Position) -> Original {
 }
 
 impl Region {
-    /// The readable deletes that the cloud lacks, unless only its marks can tell.
-    pub fn unsent_deletes(&self) -> Option<Vec<u64>> {
+    /// The readable deletes that the cloud lacked when the device was moved to `region`, unless only
+    /// its marks can tell. If they couldn't follow at once, they may have been sent since.
+    pub fn deletes_to_hand_to(&self, region: &str) -> Option<Vec<u64>> {
         let State { table, in_flight, .. } = &*self.state();
-        let unconfirmed = table.sendable_after(table.ledger().confirmed);
-        let is_due =
-            |slot: &&Slot| slot.state == WriteState::Delete && !table.is_unreadable(slot.number);
-        let deletes = unconfirmed.filter(is_due);
-        deletes.map(|slot| Some(slot.number).filter(|&it| it > in_flight.unsure_deletes)).collect()
+        let moved = in_flight.moved.as_ref().filter(|(name, _)| name == region);
+        let lacked = table.sendable_after(moved.map_or(table.ledger().confirmed, |moved| moved.1));
+        let is_due = |slot: &&Slot| {
+            // The back office may have copied that capture.
+            let later = table.newest(slot.key).filter(|it| it.state != WriteState::Delete);
+            let has_later = later.is_some_and(|it| table.is_confirmed(it.number));
+            slot.state == WriteState::Delete && !table.is_unreadable(slot.number) && !has_later
+        };
+        let is_sure = |number: &u64| moved.is_some() || *number > in_flight.unsure_deletes;
+        lacked.filter(is_due).map(|slot| Some(slot.number).filter(is_sure)).collect()
+    }
+
+    /// Notes that they have been handed on.
+    pub fn note_handed(&self) {
+        self.state().in_flight.moved = None;
     }
 
     pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
@@ -281,6 +294,11 @@ impl Region {
         state.in_flight.forget_upto(confirmed);
         if is_known && (!batch.has_writes() || reply.moved_to().is_some()) {
             state.in_flight.unsure_deletes = 0;
+            if let Some([first, ..]) = reply.moved_to() {
+                let moved = &mut state.in_flight.moved;
+                moved.take_if(|(name, _)| name != first);
+                moved.get_or_insert((first.clone(), confirmed));
+            }
         }
         if confirmed < batch.confirmed() && self.revive_unconfirmed(&mut state) {
             self.publish(&mut state);

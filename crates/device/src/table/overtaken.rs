@@ -125,6 +125,7 @@ impl WriteTable {
 
     /// Notes that the cloud has gone back, and has overtaken adds sent again.
     pub(super) fn unconfirm_overtaken(&mut self) {
+        self.repeats.verdicts.clear();
         let ledger = self.edit_ledger();
         ledger.suspects.once_confirmed = ledger.suspects.once_confirmed.max(ledger.confirmed);
         for skip in ledger.skipped.values_mut() {

@@ -336,6 +336,9 @@ async fn a_delete_that_cannot_follow_for_want_of_room_is_uploaded_all_the_same()
     tablet.disk.set_capacity(Some(0));
     upload(&tablet).await;
     assert_eq!((count(&site, "r").await, site.feed("r").await), (json!(51), vec![100, 101]));
+    tablet.disk.set_capacity(None);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([60]), "it follows once there is room");
 }
 
 /// Uploads with no poll.

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use cellsync::Body;
+use cellsync::{Body, Capture};
 use cellsync_frozen::story::*;
 use cellsync_frozen::{Exchange, Recorder};
 use cellsync_protocol::routes::NONCE_HEADER;
@@ -78,6 +78,19 @@ async fn the_old_folder_syncs_with_the_old_store_when_both_are_upgraded() {
     sync(&tablet).await;
     assert_holds(&tablet, &after_sync());
     assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is taken for a retry")]
+async fn a_multiple_of_a_record_that_an_earlier_release_coded_is_a_conflict() {
+    let (dir, cloud) = (tempfile::tempdir().unwrap(), RELEASE.cloud("store").await);
+    let reimaged = RELEASE.tablet(&dir, Arc::new(Recorder::to(cloud)));
+    sync(&reimaged).await;
+    let (id, payload) = (id(PROMOTED), payload(PROMOTED).to_string());
+    let double = Vec::from_iter(vector(PROMOTED, DIM).iter().map(|value| 2.0 * value));
+    let capture = Capture::new(&double).key(id.split_once('/').unwrap().1).payload(&payload);
+    let is_dropped = reimaged.add(&[capture]).is_ok() && reimaged.status().pending == 0;
+    assert!(!is_dropped, "it is taken for a retry");
 }
 
 /// Answers only the requests that were recorded, each with its recorded replies in turn.

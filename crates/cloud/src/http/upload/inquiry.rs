@@ -47,7 +47,7 @@ pub(super) async fn answer(
     let touched = BTreeSet::from_iter(receipts.into_iter().filter_map(key));
     // It may have been sent under another name.
     let others = adds.iter().filter(|(write, _)| !logged.contains(write)).map(|(_, id)| id.clone());
-    let held = served.replay.find_held(&others.collect(), head.slot).await?;
+    let held = served.replay.find_held(&others.collect(), &head).await?;
     for (((write, id), hash), mark) in adds.iter().zip(hashes).zip(marks) {
         let is_same = |record: &RawRecord| is_same(record, id, hash);
         if logged.contains(write) || held.iter().any(is_same) {
@@ -79,7 +79,7 @@ async fn facts(
 ) -> Result<Vec<Facts>> {
     let (head, _) = served.catch_up().await?;
     let ids = writes.iter().map(|(_, id)| id);
-    let held = served.replay.find_held(&ids.clone().cloned().collect(), head.slot).await?;
+    let held = served.replay.find_held(&ids.clone().cloned().collect(), &head).await?;
     let reads = Vec::from_iter(ids.map(|id| served.publication.record(id)));
     let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
     let (mut receipts, mut logged) = (Vec::new(), BTreeSet::new());
@@ -115,7 +115,8 @@ fn is_touched(receipts: &[Receipt], key: Key, Since { write, own_deletes }: Sinc
         is_logged |= *upto == write;
         !is_next
     });
-    later.filter(|receipt| **receipt == Receipt::Touched(key)).count() as u64 > own_deletes
+    let ends = [key, Receipt::whole_region()].map(Receipt::Touched);
+    later.filter(|receipt| ends.contains(receipt)).count() as u64 > own_deletes
 }
 
 async fn receipts(served: &Served, device: &str, version: u64) -> Result<Vec<Receipt>> {

@@ -349,3 +349,31 @@ async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_th
         assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{mode}, {misses_at_open}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn such_a_retry_arrives_if_the_first_has_gone_with_its_region_or_with_the_store() {
+    for is_region_deleted in [true, false] {
+        let mut site = Site::new("hold").await;
+        site.insert("s", [60]).await;
+        let tablet = site.tablet().await;
+        let backup = site.store.fork();
+        tablet.add([100]);
+        tablet.sync().await;
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+        tablet.add([100]);
+        if is_region_deleted {
+            let cursor = site.call("GET", "regions/r/captures", json!(null)).await["next"].take();
+            site.call("POST", "regions/r/captures/ack", json!({"cursor": cursor})).await;
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+            site.call("DELETE", "regions/r", json!(null)).await;
+            site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        } else {
+            sync_past(&tablet).await;
+            site.go_back_to(backup).await;
+            site.call("POST", "restore", json!({"accept_loss": true})).await;
+        }
+        sync_past(&tablet).await;
+        assert_eq!(site.feed("r").await, [100], "{is_region_deleted}");
+    }
+}

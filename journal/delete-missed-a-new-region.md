@@ -25,6 +25,10 @@ was uploaded late could end a newer capture in another region. A folder that lea
 That was rejected at first, since such an upload [made a deleted region exist again](delete-revived-a-region.md). A new folder now asks the cloud for the device's other former regions, and sends them every delete from that open on.
 One that it made in an earlier open, before it had ever synced, stays behind: `so_does_one_from_an_earlier_open` is expected to fail. A backup of such a folder is the same, and its delete could end a later capture there.
 
+A tester of the third fix found that a delete made while an earlier handover waited didn't follow the next move. It now does, unless the tablet restarts again before that news.
+The same tester showed that a correction's delete stops following once its add is in another region than the one that is left: the two tests of `a_corrections_delete_follows...` are expected to fail.
+Handing it on regardless was the second fix, which destroyed corrections. An add that is unconfirmed may have been logged and copied, and in the new region the delete would come after it.
+
 After a restart the copy shows until an upload is answered. The folder can't tell an unsent delete from a backup's, which the cloud took long ago, and hiding the record on a guess could hide a later capture.
 `a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` is expected to fail.
 

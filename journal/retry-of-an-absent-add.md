@@ -9,6 +9,9 @@ and is compared by value. A held capture has no record, so the cloud is asked ab
 
 **Test.** `a_held_add_that_is_retried_while_it_is_absent_arrives_once` and its neighbours in `tablets::reused`.
 
+**What failed.** Reading the fix showed a stand-in for a capture that had gone with its region, or with a store that went back:
+`such_a_retry_arrives_if_the_first_has_gone_with_its_region_or_with_the_store`.
+
 **What lost.** A conflict for every add with a key would let one missing file stop all such adds. Keeping the keys in the ledger would narrow that to the right ones, but an app answers a conflict with
 a new key, and the feed has the capture twice all the same.
 

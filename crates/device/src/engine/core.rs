@@ -111,13 +111,14 @@ impl Tablet for Core {
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
-        regions.store(Arc::new(Regions::new(all, names.len())));
+        let old = regions.swap(Arc::new(Regions::new(all, names.len())));
         drop(writes);
-        Ok(handover::hand_over(self)?)
+        let between = handover::hand_on_between(self, &old.all[0]);
+        Ok(handover::hand_over(self).and(between)?)
     }
 
     fn hands_on_deletes(&self, region: &str) -> bool {
-        self.saved.lock().first_region.name == region
+        *self.regions.load().all[0].name == *region || self.saved.lock().first_region.name == region
     }
 
     fn hand_on_deletes(&self) -> Result<(), LocalError> {

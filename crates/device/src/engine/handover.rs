@@ -48,6 +48,17 @@ pub fn hand_over(core: &Core) -> Result<()> {
     core.saved.save(&core.context.reserve)
 }
 
+/// Hands on the deletes of a region that was the first only while an earlier handover was waiting.
+pub fn hand_on_between(core: &Core, former: &Region) -> Result<()> {
+    let _writes = core.writing.write();
+    let first = core.regions.load().all[0].clone();
+    if former.name == first.name || core.saved.lock().first_region.name == *former.name {
+        return Ok(());
+    }
+    let deletes = former.deletes_to_hand_to(&first.name).unwrap_or_default();
+    repeat_deletes(core, former, &deletes, &first).inspect(|()| former.note_handed())
+}
+
 /// Has deletes go to the regions that the device wrote to before it had this folder. Those made
 /// since the open do too. An earlier one may be a backup's, and older than the captures there.
 pub fn adopt(core: &Core, names: &[String]) -> Result<()> {

@@ -21,20 +21,15 @@ const INQUIRY_BYTES: usize = 56;
 
 /// The unconfirmed writes that requests have carried. The cloud may log a request however late, so
 /// such a write mustn't be stepped over and sent under another name, even if the disk stops giving it.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct InFlight {
     writes: BTreeMap<u64, Original>,
     /// The unconfirmed deletes up to this one may have been logged all the same.
     unsure_deletes: u64,
+    /// Until the marks are known, so may those of earlier opens: the folder may be a backup.
+    knows_marks: bool,
     /// The region that an upload was told to follow the device to, and the last write confirmed then.
     moved: Option<(String, u64)>,
-}
-
-impl Default for InFlight {
-    /// Any may have been sent by an earlier open, or by the folder of which this is a backup.
-    fn default() -> InFlight {
-        InFlight { writes: BTreeMap::new(), unsure_deletes: u64::MAX, moved: None }
-    }
 }
 
 impl InFlight {
@@ -53,7 +48,7 @@ impl Region {
     /// The readable deletes that the cloud lacked when the device was moved to `region`, unless only
     /// its marks can tell. If they couldn't follow at once, they may have been sent since.
     pub fn deletes_to_hand_to(&self, region: &str) -> Option<Vec<u64>> {
-        let State { table, in_flight, .. } = &*self.state();
+        let State { table, in_flight, last_at_open, .. } = &*self.state();
         let moved = in_flight.moved.as_ref().filter(|(name, _)| name == region);
         let lacked = table.sendable_after(moved.map_or(table.ledger().confirmed, |moved| moved.1));
         let is_due = |slot: &&Slot| {
@@ -62,7 +57,9 @@ impl Region {
             let has_later = later.is_some_and(|it| table.is_confirmed(it.number));
             slot.state == WriteState::Delete && !table.is_unreadable(slot.number) && !has_later
         };
-        let is_sure = |number: &u64| moved.is_some() || *number > in_flight.unsure_deletes;
+        let unsure =
+            in_flight.unsure_deletes.max(if in_flight.knows_marks { 0 } else { *last_at_open });
+        let is_sure = |number: &u64| moved.is_some() || *number > unsure;
         lacked.filter(is_due).map(|slot| Some(slot.number).filter(is_sure)).collect()
     }
 
@@ -293,7 +290,7 @@ impl Region {
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
         if is_known && (!batch.has_writes() || reply.moved_to().is_some()) {
-            state.in_flight.unsure_deletes = 0;
+            (state.in_flight.unsure_deletes, state.in_flight.knows_marks) = (0, true);
             if let Some([first, ..]) = reply.moved_to() {
                 let moved = &mut state.in_flight.moved;
                 moved.take_if(|(name, _)| name != first);

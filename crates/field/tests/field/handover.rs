@@ -468,3 +468,52 @@ async fn a_delete_follows_a_tablet_though_the_cloud_turns_no_upload_away() {
     tablet.sync().await;
     assert_eq!((tablet.found(), count(&site, "r").await), (set([60]), json!(50)));
 }
+
+/// Opens a tablet with a token for another region, which it hears of before any reply.
+async fn open_for(site: &Site, tablet: Tablet, region: &str) -> Tablet {
+    let token = site.token("t", &[region]).await;
+    tablet.restart(|_, options| options.token = Some(token))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_is_made_while_a_handover_waits_follows_the_next_move() {
+    let (site, tablet) = split("share").await;
+    tablet.engine.delete(&["t/other"]).unwrap();
+    let tablet = open_for(&site, tablet, "s").await;
+    tablet.engine.delete(&["t/200"]).unwrap();
+    site.upsert("u", [("t/200".into(), 200)]).await;
+    assign(&site, &["u"]).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy stays")]
+async fn a_corrections_delete_follows_though_its_add_is_held_in_the_new_region_first() {
+    let (site, tablet) = split("share").await;
+    site.call("PUT", "regions/s", json!({"captures": "hold"})).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = open_for(&site, tablet, "s").await;
+    tablet.try_add("100", 101).unwrap();
+    tablet.sync().await;
+    assert_eq!(count(&site, "s").await, 1, "the copy stays");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy stays")]
+async fn a_corrections_delete_follows_a_second_move_while_both_are_unsent() {
+    let (site, tablet) = split("share").await;
+    tablet.link.intercept(only_polls);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 101).unwrap();
+    assign(&site, &["s"]).await;
+    // Polls alone bring the news of both moves.
+    let poll = || tokio::time::timeout(MINUTE, tablet.engine.download_forever());
+    poll().await.unwrap_err();
+    site.upsert("u", [("t/100".into(), 100)]).await;
+    assign(&site, &["u"]).await;
+    poll().await.unwrap_err();
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(count(&site, "u").await, 0, "the copy stays");
+}

@@ -19,8 +19,8 @@ The second at first counted every receipt after the last logged write. The simul
 device's next write count. It also showed a backup that owed an add already, in the same generation. So each add that is logged again is asked about too.
 
 The simulator showed two more mistakes in that. Writes that were made after the disk had gone back, in an open with no link, were asked about with the old ones. If the back office had written
-their id meanwhile, a delete was left out, and the add after it went only to the feed. Nothing tells a new stream from an old one that the cloud lacks. So there a receipt now counts only against the add
-of a key with no earlier delete. And a tablet's own delete that had expired passed for another's, which ended the absent add after it. So receipts count only from a write after which none has been forgotten.
+their id meanwhile, a delete was left out, and the add after it went only to the feed. Nothing tells a new stream from an old one that the cloud lacks. So there no receipt counts against a write.
+The cost is that a capture of such a stream which was sent late and deleted is live again: `one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream` is expected to fail. And a tablet's own delete that had expired passed for another's, which ended the absent add after it. So receipts count only from a write after which none has been forgotten.
 
 **What lost.** Holding downloads back until an upload is answered stalls a tablet whose uploads are blocked. A list of passed writes beside the ledger is only one more copy of the ledger.
 Asking about every kept add after a lost ledger would double all the held captures that the cloud has erased.
@@ -28,8 +28,8 @@ Asking about every kept add after a lost ledger would double all the held captur
 **What is left.** A capture that was sent late and has been deleted since reaches the feed again from an old disk: `nor_is_that_capture_in_the_feed_twice` is expected to fail. Once the log has
 expired, the store and that disk are the same whether it had been sent or was deleted while it was still owed, and in the second case the feed lacks it.
 
-By reading the code, two cases are left in a stream that the cloud lacks. An old delete that had been sent late is made again. And if an app makes a key anew after its disk went back, and before its first reply,
-and that id has been deleted since the backup, the capture goes only to the feed.
+By reading the code, an old delete of such a stream that had been sent late is made again too. Counting receipts against adds alone was tried, but a key that the app made anew after the disk went back
+then went only to the feed.
 
 **Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. A few requests for the questions, and a version for each stand-in in a region that holds.
 A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.

@@ -34,7 +34,7 @@ pub trait Tablet: Send + Sync + 'static {
     }
 
     /// Has them follow, if it has been moved and the marks have shown which they are.
-    fn hand_on_deletes(&self) -> Result<(), LocalError> {
+    fn hand_on_deletes(&self, _region: &Self::Region) -> Result<(), LocalError> {
         Ok(())
     }
 

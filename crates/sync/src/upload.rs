@@ -267,8 +267,8 @@ impl<T: Tablet> Syncer<T> {
             _ = self.move_from(region, names).await;
         }
         let is_owed = || self.tablet.hands_on_deletes(region.name());
-        if is_owed() && !Arc::ptr_eq(&self.tablet.regions().all[0], region) {
-            _ = self.offload(region, |tablet, _| tablet.hand_on_deletes()).await;
+        if (was_turned_away || is_owed()) && !Arc::ptr_eq(&self.tablet.regions().all[0], region) {
+            _ = self.offload(region, |tablet, region| tablet.hand_on_deletes(region)).await;
         }
         *self.is_move_stuck.lock() |= was_turned_away && is_owed();
     }

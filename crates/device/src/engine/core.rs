@@ -113,16 +113,16 @@ impl Tablet for Core {
         let writes = self.writing.write();
         let old = regions.swap(Arc::new(Regions::new(all, names.len())));
         drop(writes);
-        let between = handover::hand_on_between(self, &old.all[0]);
-        Ok(handover::hand_over(self).and(between)?)
+        self.hand_on_deletes(&old.all[0])
     }
 
     fn hands_on_deletes(&self, region: &str) -> bool {
         *self.regions.load().all[0].name == *region || self.saved.lock().first_region.name == region
     }
 
-    fn hand_on_deletes(&self) -> Result<(), LocalError> {
-        Ok(handover::hand_over(self)?)
+    fn hand_on_deletes(&self, region: &Region) -> Result<(), LocalError> {
+        let between = handover::hand_on_between(self, region);
+        Ok(handover::hand_over(self).and(between)?)
     }
 
     fn wants_former_regions(&self) -> bool {

@@ -121,12 +121,14 @@ impl WriteTable {
             out_of_turn.contains(&number).then_some(number.min(confirmed + 1))?
         };
         let is_in_turn = |it: &&Slot| !self.is_withheld(it) && !out_of_turn.contains(&it.number);
-        // A delete that has been forgotten since would pass for someone else's.
-        let is_followed_by_all = |it: &&Slot| {
-            let expired = it.number + 1..number.min(self.ledger.expired() + 1);
-            self.within(expired.clone()).len() as u64 == expired.end.saturating_sub(expired.start)
-        };
-        let logged = self.within(0..end).iter().rfind(is_in_turn).filter(is_followed_by_all);
+        let logged = self.within(0..end).iter().rfind(is_in_turn).filter(|logged| {
+            // A write that isn't kept may have been a delete of its key. And one of a stream that the
+            // cloud has never seen may have been made after the disk went back.
+            self.within(logged.number..number).len() as u64 == number - logged.number
+                && (!suspects.of_old_disk.contains(&number)
+                    || self.is_passed(slot)
+                    || self.stream_of(logged) == self.stream_of(slot))
+        });
         let start = logged.or(self.is_passed(slot).then_some(slot))?;
         let between = self.within(logged.map_or(0, |it| it.number) + 1..number).iter();
         let deletes = between.filter(|it| it.key == slot.key && it.state == WriteState::Delete);
@@ -155,19 +157,15 @@ impl WriteTable {
 
     fn judge(&mut self, slot: &Slot, facts: Facts) {
         let (number, is_passed) = (slot.number, self.is_passed(slot));
-        let (is_add, since) = (slot.state != WriteState::Delete, self.unknown_since(slot));
-        let follows_no_delete = since.is_some_and(|it| it.own_deletes == 0);
-        let is_replaced = facts.is_replaced && is_passed && follows_no_delete;
-        // A stream that the cloud lacks may have begun after the disk went back, and then its writes
-        // are later than what has touched their ids. Only a new key can't have been touched before.
-        let stream = self.stream_of(slot).map(|stream| stream.id);
-        let is_old = is_passed || since.is_some_and(|it| Some(it.write.stream) == stream);
-        let is_touched = facts.is_touched && (is_old || (is_add && follows_no_delete));
+        let is_replaced = facts.is_replaced
+            && is_passed
+            && self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
         // Sending it could undo a later write to its id.
         let is_late = match slot.state {
-            WriteState::Delete => facts.is_logged || (is_touched && !facts.is_there),
-            _ => !facts.is_repeat && (is_touched || facts.is_logged || is_replaced),
+            WriteState::Delete => facts.is_logged || (facts.is_touched && !facts.is_there),
+            _ => !facts.is_repeat && (facts.is_touched || facts.is_logged || is_replaced),
         };
+        let is_add = slot.state != WriteState::Delete;
         if is_add && is_late {
             self.set_state(self.position_after(number) - 1, WriteState::Deleted);
             let ledger = self.edit_ledger();

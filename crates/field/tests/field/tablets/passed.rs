@@ -293,3 +293,34 @@ async fn a_forgotten_delete_does_not_end_the_absent_capture_that_followed_it() {
         assert_eq!(sorted_feed(&site).await, [100, 101, 102], "{mode}");
     }
 }
+
+/// Whether an old disk finds its unsent capture 100, which the lost one had sent late and seen deleted.
+async fn found_with_a_stream_of_its_own(adds_after_going_back: bool) -> bool {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    let (early, tablet) = (tablet.disk.copy(5), tablet.restart(|_, _| {}));
+    let (late, segment) = step_over(&tablet, 100..101).await;
+    let tablet = tablet.restart(|disk, _| Outage::Away.end(disk, &segment));
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+
+    let backup = if adds_after_going_back { early } else { late };
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.add([100]);
+    let tablet = tablet.restart(|_, _| {});
+    tablet.sync().await;
+    tablet.found().contains(&100)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_is_made_after_the_disk_went_back_is_a_new_capture() {
+    assert!(found_with_a_stream_of_its_own(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is back")]
+async fn one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream() {
+    assert!(!found_with_a_stream_of_its_own(false).await, "it is back");
+}

@@ -24,3 +24,13 @@ The first failing reads made ledgers count as lost, and I reported that as a bug
 remembers a failed read, and the open relies on that.
 
 A delete from the cloud was once refused on a full disk, and came back in none of 1,500 seeds that all played one. It was [traced later](empty-index-kept-a-delete-out.md).
+
+**A second reading.** Another reader held the exceptions that came with those changes against the known issues.
+
+| It allowed | Now | What that found |
+| --- | --- | --- |
+| After an old disk, any write to a key that had been unreadable could be lost, and any of its captures doubled | No loss. Only a capture that had been sent may be doubled. | nothing that the old exception would have hidden |
+| In a run that began in an old format, the captures of such a key could be doubled for the whole run | Only those sent before, and only until the tablet has seen the switch | [a double after a restore](overtaken-add-doubled-by-a-restore.md) |
+
+Usual rates found five failures in 30,000 seeds. With a few kinds of fault made frequent, one seed in some hundreds or thousands failed, and that found most of the bugs.
+One false alarm came from the narrower exception, which at first didn't see replies that a node had deferred.

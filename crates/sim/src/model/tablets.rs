@@ -73,6 +73,18 @@ impl Model {
         self.may_be_doubled.extend(tags.filter(|&tag| is_at_risk(tag)));
     }
 
+    /// A disk has gone back to before uploads stepped over its writes to `id`, and the cloud kept no
+    /// note of that. So the tablet may take those that the cloud lacks for confirmed.
+    pub fn forgot_stepping_over(&mut self, tablet: &str, id: &str) {
+        for (batch, _) in self.writes.get(id).into_iter().flatten() {
+            let outcome = &mut self.outcomes[batch.0];
+            let is_in_doubt = outcome.is_on_disk() && !outcome.is_settled();
+            if let Some(own) = outcome.author.as_mut().filter(|it| is_in_doubt && it.0 == tablet) {
+                own.1 = Saved::Maybe;
+            }
+        }
+    }
+
     /// The cloud has told a tablet that `id` was deleted or overwritten, before the version that says so.
     pub fn may_take_for_deleted(&mut self, id: &str) {
         let earlier = self.writes.get(id).and_then(|writes| writes.split_last());

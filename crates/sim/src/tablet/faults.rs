@@ -78,8 +78,8 @@ impl Tablet {
         {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(sim.seed()), self.acknowledged.clone());
-            self.backup =
-                Some(Backup { disk, taken, acknowledged, stepped_over: self.stepped_over.clone() });
+            let (time, stepped_over) = (sim.elapsed(), self.stepped_over.clone());
+            self.backup = Some(Backup { disk, time, taken, acknowledged, stepped_over });
         }
         if sim.chance(0.02) { self.crash() } else { Ok(()) }
     }
@@ -113,6 +113,9 @@ impl Tablet {
                 for id in &backup.stepped_over {
                     // It may have been sent under another name.
                     world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
+                    if *self.observer.last_unfenced.lock() >= Some(backup.time) {
+                        world.model(region).forgot_stepping_over(&self.name, id);
+                    }
                 }
             }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);

@@ -98,6 +98,7 @@ struct LogDamage {
 
 struct Backup {
     disk: Arc<MemoryDisk>,
+    time: Duration,
     /// In each of the regions.
     taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,

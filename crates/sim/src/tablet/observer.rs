@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cellsync::Engine;
 use cellsync_protocol::{
-    Facts, Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
+    Deferred, Facts, Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
 };
 use parking_lot::Mutex;
 
@@ -103,7 +103,8 @@ impl LinkObserver {
         let polled = polled.map(|region| (region, world.model(region).sent()));
         let inquiry = open::<Inquiry>(body).ok();
         move |chunk| {
-            if let Ok(reply) = open(chunk) {
+            let deferred = open::<Deferred>(chunk).ok();
+            if let Ok(reply) = open(deferred.as_ref().map_or(chunk, |it| &it.body)) {
                 observer.answers_upload(&reply, inquiry.as_ref());
             }
             let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {

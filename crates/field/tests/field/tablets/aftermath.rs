@@ -478,3 +478,41 @@ async fn blanked_adds_are_destroyed_though_a_delete_with_a_copy_comes_before_the
     tablet.disk.open(&segment).unwrap().write_at(0, &vec![0; size as usize]).unwrap();
     assert!(!tablet.sync().await.damage.is_empty());
 }
+
+/// A tablet whose disk has gone back to before uploads stepped over its capture 100.
+async fn from_before_a_step_over(site: &Site, has_old_format: bool) -> Tablet {
+    let tablet = site.tablet().await;
+    if has_old_format {
+        ignore_generations(&tablet);
+    }
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
+    Outage::Away.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Tablet::on(backup, tablet.link, tablet.options)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is never sent")]
+async fn an_old_disk_sends_a_capture_that_was_passed_before_the_store_had_format_3() {
+    let site = Site::new("hold").await;
+    from_before_a_step_over(&site, true).await.sync().await;
+    assert!(site.feed("r").await.contains(&100), "it is never sent");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it goes early")]
+async fn an_old_disk_searches_a_passed_capture_until_the_version_that_deletes_it() {
+    let site = Site::new("hold").await;
+    let tablet = from_before_a_step_over(&site, false).await;
+    site.delete(&["t/100"]).await;
+    let versions = tablet.engine.status().versions;
+    tablet.link.intercept(|request| match request.uri().path().ends_with("/upload") {
+        true => Delivery::Passes,
+        false => Delivery::RequestCut(0),
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_eq!(tablet.engine.status().versions, versions);
+    assert!(tablet.found().contains(&100), "it goes early");
+}

@@ -17,6 +17,7 @@ use futures::future::join_all;
 
 use super::auth::Access;
 use super::{Answer, RegionName, Shared};
+use crate::Error;
 use crate::node::Cloud;
 use crate::node::health::Report;
 use crate::store::Format;
@@ -93,6 +94,9 @@ pub(super) async fn answer(
         next: Next::Unassigned,
         briefing: None,
     };
+    if !device.reads(region) && matches!(freshness, Freshness::Now) {
+        Box::pin(check_not_ahead(cloud, access, region, &poll)).await?;
+    }
     if !device.reads(region) && !device.writes(region) {
         return Ok(answer);
     }
@@ -144,6 +148,24 @@ pub(super) async fn answer(
         cloud.health.record(name, region, report);
     }
     Ok(answer)
+}
+
+/// Refuses to send a device away from a region of which it holds a later version than the store has.
+/// The store has then gone back, and so may its assignments have. Any restore ends this.
+async fn check_not_ahead(cloud: &Cloud, access: &Access, region: &str, poll: &Poll) -> Answer<()> {
+    // No restore would raise the version of a region that the store doesn't name.
+    let Some(held) = poll.holds.filter(|_| access.control().regions.contains(region)) else {
+        return Ok(());
+    };
+    // A device must be able to leave a region whose log is damaged.
+    match cloud.region(region).head_in_turn().await {
+        Ok(head) if head.state.version < held.version => Err(Error::Conflict(format!(
+            "the cloud has lost history of region {region}; the device keeps its regions until an \
+             operator runs `cellsync restore`"
+        )))?,
+        Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+        Err(error) => Err(error)?,
+    }
 }
 
 /// The regions beside its first that may have writes of a device.

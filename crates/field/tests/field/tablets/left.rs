@@ -95,10 +95,22 @@ async fn a_higher_limit_brings_back_no_capture_whose_key_has_been_used_in_anothe
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_tablet_that_is_ahead_of_a_backup_keeps_its_region_until_the_restore() {
+    capture_after_meeting_a_backup(true).await;
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "it goes to the backup's region")]
 async fn a_capture_goes_to_its_own_region_though_the_tablet_has_met_a_backup_before_its_restore() {
+    capture_after_meeting_a_backup(false).await;
+}
+
+async fn capture_after_meeting_a_backup(has_region_changed: bool) {
     let (mut site, tablet) = two_regions().await;
     let backup = site.store.fork();
+    if has_region_changed {
+        site.insert("s", [61]).await;
+    }
     reassign(&site, &tablet, "s").await;
     let lost = site.store.clone();
     site.go_back_to(backup).await;

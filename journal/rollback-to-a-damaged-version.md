@@ -11,6 +11,19 @@ That mends a region that has stopped already. A copy of the store with such a ro
 
 The version can't be recomputed: an import's records are nowhere else.
 
-**Tests.** The two in `node/rollbacks.rs`. The tester's script failed before.
+**That first left the log saying otherwise,** which I had taken for harmless. Another tester showed that `restore --lost-store` then made the skipped rollback in the backup, and brought back a deleted record.
+A restore and a promotion now ask the publication which rollbacks it has skipped, and the one reader of the log leaves those out. So it does with one that was logged after its version had expired.
 
-**Cost.** A rollback compares two catalogs and reads what comes back twice. `verify` reads about a week of superseded blobs more. The log still has a skipped rollback, so `restore --lost-store` makes it in a backup that can.
+**Tests.** The three in `node/rollbacks.rs`. The testers' scripts failed before.
+
+**Cost.** A rollback compares two catalogs and reads what comes back twice. `verify` reads about a week of superseded blobs more.
+
+Release builds of 9591a51 and bce00392 were timed in turn, three times each, on a folder store of a heavily loaded machine. The region had two imports of 60,000 vectors of 256 values, and 100 small changes of uneven size.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| A rollback by three changes | 0.06, 0.07, 0.06 | 0.07, 0.11, 0.10 |
+| A rollback of the second import | 1.03, 1.28, 1.00 | 1.03, 1.50, 1.79 |
+| `verify` | 0.35, 0.31, 0.55 | 0.52, 0.60, 0.71 |
+
+A node of an earlier release that publishes the region afterwards drops the list of skipped rollbacks, and a restore then makes them again.

@@ -27,7 +27,7 @@ and `a_restore_takes_over_every_token_and_region_of_a_device`.
 **Cost.** 17 bytes of the control log's state for each replaced token. A secret has 224 random bits instead of 256. Health records have an
 appended field. A restore that takes over retired tokens needs store format 2.
 
-**An old node forgot that limit.** Reading the code showed that it was a field which a checkpoint of c35b7ec drops, so that after the upgrade a wipe would reach a replacement again. It is now a revoked key with a reserved hash, which every release keeps, and which a restore carries over like any other.
+**An old node forgot that limit.** Reading the code showed that it was a field which a checkpoint of c35b7ec drops. With that release's binary, a wipe after the upgrade then erased a replacement again. It is now a revoked key with a reserved hash, which every release keeps, and which a restore carries over like any other.
 An old node's audit may list that as a revoked key of the restore. The test is `a_checkpoint_of_an_earlier_release_keeps_that_tokens_may_be_lacking`.
 
 The replacement that polls before `restore` can't be spared. Its token has the same form as one that an old release has forgotten, and a snapshot has the same bytes as the live store had, where that token must be wiped.

@@ -137,7 +137,10 @@ pub(super) async fn promote(
         let served = cloud.served(access.control(), &region)?;
         let Promotion { version, promoted, skipped } = match earlier {
             Some(done) => served.replay.promotion_in(done.slot, done.version, ids).await?,
-            None => served.replay.promote(ticket, ids, cursor, &served).await?,
+            None => {
+                served.note_skipped_rollbacks(0).await?;
+                served.replay.promote(ticket, ids, cursor, &served).await?
+            }
         };
         Ok(Promoted { version, promoted, skipped })
     };

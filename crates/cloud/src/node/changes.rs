@@ -79,9 +79,8 @@ impl Cloud {
     ) -> Result<u64> {
         let served = self.served(control, region)?;
         served.publish(version).await?;
-        served.publication.check_not_skipped(version).await?;
         match served.publication.keeps(to, &served.replay).await? {
-            true => Ok(version),
+            true => served.publication.check_not_skipped(version).await.map(|()| version),
             false => Err(Error::Unavailable(format!("version {to} expired meanwhile"))),
         }
     }

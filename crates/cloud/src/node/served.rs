@@ -12,10 +12,10 @@ use tokio::sync::oneshot;
 
 use super::Vectors;
 use super::changes::Backlog;
-use crate::Result;
 use crate::context::{Context, stopped};
 use crate::publisher::{Goal, Publication, Published};
 use crate::region::{Head, Imports, Region, Replay};
+use crate::{Error, Result};
 
 type Job = Shared<BoxFuture<'static, Result<Published>>>;
 
@@ -53,6 +53,15 @@ impl Served {
 
     pub fn log(&self) -> &Arc<Region> {
         &self.replay.region
+    }
+
+    /// Tells the log which of its rollbacks have changed nothing, at least up to `version`. A damaged
+    /// publication says nothing.
+    pub async fn note_skipped_rollbacks(&self, version: u64) -> Result<()> {
+        match self.publication.skipped_rollbacks(version).await {
+            Err(Error::Damaged(_)) => Ok(()),
+            skipped => skipped.map(|versions| self.log().set_skipped_rollbacks(versions)),
+        }
     }
 
     /// Publishes every write that was confirmed before this call.

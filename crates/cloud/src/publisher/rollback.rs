@@ -67,9 +67,14 @@ impl Publication {
         }
     }
 
+    /// The versions of the rollbacks that have changed nothing, at least up to a published `version`.
+    pub async fn skipped_rollbacks(&self, version: u64) -> Result<Vec<u64>> {
+        Ok(self.covering(version).await?.skipped_rollbacks.clone())
+    }
+
     /// Fails if the rollback that made this published `version` has changed nothing.
     pub async fn check_not_skipped(&self, version: u64) -> Result<()> {
-        match self.covering(version).await?.skipped_rollbacks.contains(&version) {
+        match self.skipped_rollbacks(version).await?.contains(&version) {
             true => Err(Error::Damaged("that version is damaged, so no record has changed".into())),
             false => Ok(()),
         }

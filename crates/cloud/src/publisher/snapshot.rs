@@ -64,7 +64,7 @@ pub struct Snapshot {
     /// The last few in that time, oldest first.
     #[serde(deserialize_with = "appended")]
     pub rollbacks: Vec<Rollback>,
-    /// The versions of the rollbacks in that time that changed nothing, as theirs was damaged.
+    /// The versions of the rollbacks in that time that changed nothing, as theirs was damaged or gone.
     #[serde(deserialize_with = "appended")]
     pub skipped_rollbacks: Vec<u64>,
 }

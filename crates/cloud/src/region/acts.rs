@@ -224,7 +224,14 @@ impl Region {
         chosen: impl Fn(usize, &Op) -> bool,
     ) -> Result<Vec<Vec<Act>>> {
         let ops = slot.entry.ops.iter().enumerate();
-        let sources = Vec::from_iter(ops.map(|(at, op)| chosen(at, op).then(|| op.sources(true))));
+        // A rollback makes the only version of its slot.
+        let is_skipped = self.skipped_rollbacks.lock().contains(&(slot.entry.version + 1));
+        let is_read = |at, op: &Op| {
+            let is_rollback =
+                matches!(op, Op::Rollback { .. } | Op::Carried(Carried::Rollback { .. }));
+            !(is_rollback && is_skipped) && chosen(at, op)
+        };
+        let sources = Vec::from_iter(ops.map(|(at, op)| is_read(at, op).then(|| op.sources(true))));
         let all = Vec::from_iter(sources.iter().flatten().flatten().copied());
         let (mut bodies, slot) = (self.bodies(slot, &all).await?.into_iter(), slot.clone());
         let decode = move || {

@@ -69,6 +69,8 @@ pub(crate) struct Region {
     polls: Coalesced<Result<Head>>,
     /// When each device whose streams are paced may next have its [marks] archived.
     next_archives: Mutex<BTreeMap<String, Instant>>,
+    /// The versions of the rollbacks that the publisher has skipped. They are no [`Act`].
+    skipped_rollbacks: Mutex<Vec<u64>>,
 }
 
 impl Region {
@@ -76,12 +78,27 @@ impl Region {
     pub fn new(context: Arc<Context>, name: &str) -> Region {
         let folder = Path::from_iter(["regions", name]);
         let log = Log::new(context.clone(), folder.clone());
-        let (queue, arrived, has_news, polls, next_archives) = Default::default();
-        Region { context, folder, log, queue, arrived, has_news, polls, next_archives }
+        let (queue, arrived, has_news, polls, next_archives, skipped_rollbacks) =
+            Default::default();
+        Region {
+            context,
+            folder,
+            log,
+            queue,
+            arrived,
+            has_news,
+            polls,
+            next_archives,
+            skipped_rollbacks,
+        }
     }
 
     pub fn log(&self) -> &Log<RegionState> {
         &self.log
+    }
+
+    pub fn set_skipped_rollbacks(&self, versions: Vec<u64>) {
+        *self.skipped_rollbacks.lock() = versions;
     }
 
     /// Whether this node has changed the region's version or settings since the last call.

@@ -86,3 +86,26 @@ async fn a_logged_rollback_to_a_damaged_version_stops_no_region_and_is_never_con
         assert_eq!(send(&node).await, 500);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_was_skipped_counts_neither_for_a_restore_nor_for_a_promotion() {
+    let (cluster, good, blob) = with_superseded_blob().await;
+    let (node, backup) = (cluster.start_idle().await, cluster.backup());
+    node.hold("north").await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    node.upsert("north", &["t/1"]).await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
+    node.region("north").await;
+    *node.link.refused.lock() = Some("published/north/editions");
+    assert_ne!(node.ask(ROLL_BACK, json!({"version": good})).await.0, 200);
+    cluster.kill(&node);
+    damage(&cluster, &blob, false).await;
+    let node = cluster.start_idle().await;
+    assert_eq!(node.region("north").await.1, 50);
+
+    let restored = backup.start_idle().await;
+    restored.node.restore_after(cluster.objects.clone(), Default::default()).await.unwrap();
+    assert_eq!(restored.region("north").await.1, 49);
+    assert_eq!(restored.get("/v1/regions/north/records/6").await["payload"], 3);
+    assert_eq!(node.promote_newest(["t/1"]).await["skipped"], json!(["t/1"]));
+}

@@ -170,6 +170,11 @@ impl Cloud {
     ) -> Result<Option<LostHistory>> {
         let (what, now_ms) = (format!("the writes to {region}"), self.context.host.clock.unix_ms());
         let published = lost.last_published_slot(lost_control, region).await?;
+        for (cloud, control) in [(self, control), (lost, lost_control)] {
+            if control.collection().is_some() {
+                cloud.served(control, region)?.note_skipped_rollbacks(u64::MAX).await?;
+            }
+        }
         let (own, has_had_nodes) = (self.region(region), self.context.store.has_had_nodes().await?);
         let history = LostHistory::read(&own, lost.region(region), has_had_nodes, now_ms).await;
         let Some(mut history) = faults.check(&what, history)? else { return Ok(None) };

@@ -93,6 +93,7 @@ impl Draft<'_> {
             Err(Error::Gone(cause)) => {
                 // Stopping here would stop the region for good. The caller is not told of success.
                 tracing::error!(version = self.version, cause, "a rollback was logged too late");
+                self.snapshot.skipped_rollbacks.push(self.version);
                 return Ok(());
             }
             base => base?.0,
@@ -147,6 +148,7 @@ impl Draft<'_> {
                 }
             }
         }
+        rollbacks.retain(|(version, _)| !self.snapshot.skipped_rollbacks.contains(version));
         let undone = Undone::by(&rollbacks);
         later.retain(|(version, _)| !undone.has(*version));
         since.rewritten.extend(later.into_iter().flat_map(|(_, ids)| ids));

@@ -172,6 +172,7 @@ async fn a_version_can_be_rolled_back_to_for_seven_days() {
     world.log([Change::Rollback { to: head }]);
     world.model.lock().commits.last_mut().unwrap().changes[0].1 = Change::Rollback { to: good };
     cost(&mut tablet, &world, &node).await;
+    assert_eq!(region.skipped_rollbacks(head + 1).await.unwrap(), [head + 1]);
 }
 
 #[tokio::test(start_paused = true)]

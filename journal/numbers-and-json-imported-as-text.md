@@ -7,7 +7,10 @@ a CSV column of numbers such as `.25` or `+3.5`, and a CSV column of JSON object
 and one cell that didn't made its whole column text. Only a column of numbers was guarded against that.
 
 **Fix.** The converted type counts too. Numbers are respelled, and `NaN` inside JSON becomes null, as it does in JSON Lines. A column that is mostly JSON but not all is refused.
-A whole number with a plus is ambiguous, since it may be a telephone number or a country's code. It is a number only beside other numbers, and up to six digits.
+A whole number with a plus is ambiguous, since it may be a telephone number or a country's code. It is a number only beside other numbers, and up to seven digits.
+
+**What failed.** A tester of the fix found that it made `+1.2125550100`, a telephone number, into a float, and refused a column of dialling codes and one of Python's lists with a `nan`. A long number with a plus is now
+as ambiguous as a whole one, neither counts towards "mostly numbers", and `nan` and `None` in a list with no text are null.
 
 **Tests.** `test_numbers_and_json_in_other_spellings` and `test_a_json_column_that_has_only_the_older_mark`.
 

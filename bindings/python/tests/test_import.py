@@ -372,7 +372,10 @@ def test_numbers_and_json_in_other_spellings(tmp_path: Path) -> None:
 
     assert column(".25", "-.5", "+3.5", "3.", "+.5E+2", "+7") == [0.25, -0.5, 3.5, 3, 50, 7]
     assert column('{"a": NaN}', "[1, -Infinity]") == [{"a": None}, [1, None]]
-    for codes in (["+49", "+1"], ["+4915112345678", "112"], ["01.5", "."], ["1.2.3", "-."]):
+    assert column("[1.5]", "[nan, None]") == [[1.5], [None, None]]
+    assert column("+0.123456789", "-1") == [0.123456789, -1]
+    phones = ["+49", "+44", "+1-684"], ["+4915112345678", "112"], ["+1.2125550100"]
+    for codes in (*phones, ["+49", "+1"], ["01.5", "."], ["1.2.3", "-."]):
         assert column(*codes) == codes
     with pytest.raises(ValueError, match="mostly lists or objects"):
         column('["a"]', '["b"]', '["c", ')

@@ -13,8 +13,8 @@ use super::fields::LEAVE_OUT;
 const MISSING: [&str; 9] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n", "inf", "-inf"];
 /// Each costs another parse of its line.
 const MOST_NON_FINITE: usize = 1024;
-/// A plus and more digits than this are a telephone number.
-const MOST_SIGNED_DIGITS: usize = 6;
+/// A plus and more than this may be a telephone number, also with a point in it.
+const MOST_SIGNED_BYTES: usize = 7;
 
 /// The type of a column: the narrowest that fits all of its cells. One type for each cell would
 /// make the asset `123` a number and `123A` text, and no filter would find both.
@@ -24,7 +24,7 @@ pub enum CellType {
     #[default]
     Missing,
     Number,
-    /// Such as `+49`: numbers if the column has others, and else text.
+    /// Such as `+49` or `+1.2125550100`: numbers if the column has others, and else text.
     Signed,
     Boolean,
     /// Lists or objects.
@@ -55,17 +55,19 @@ impl CellType {
             [] => CellType::Missing,
             // JSON has no leading zeros, so the postcode 01234 stays text.
             [b'0'..=b'9' | b'-', ..] if is_json(cell) => CellType::Number,
-            [b'0'..=b'9' | b'-' | b'+' | b'.', ..]
-                if cell.contains('.') && respelled(cell).is_some() =>
-            {
+            [b'0'..=b'9' | b'-' | b'.', ..] if cell.contains('.') && respelled(cell).is_some() => {
                 CellType::Number
             }
-            [b'+', digits @ ..]
-                if digits.len() <= MOST_SIGNED_DIGITS && respelled(cell).is_some() =>
-            {
-                CellType::Signed
+            [b'+', rest @ ..] if respelled(cell).is_some() => {
+                match (cell.contains('.'), rest.len() <= MOST_SIGNED_BYTES) {
+                    (true, true) => CellType::Number,
+                    (false, false) => CellType::Text,
+                    _ => CellType::Signed,
+                }
             }
-            [b'[' | b'{', ..] if is_json(cell) || is_json(&with_nulls(cell)) => CellType::Json,
+            [b'[' | b'{', ..] if is_json(&with_nulls(cell)) || from_python(cell).is_some() => {
+                CellType::Json
+            }
             [b'[' | b'{', b'\'', ..] => CellType::Json,
             _ if is_any(&["true", "false"]) => CellType::Boolean,
             _ if is_any(&MISSING) => CellType::Missing,
@@ -124,7 +126,8 @@ impl Tally {
         }
         match kind {
             CellType::Missing => {}
-            CellType::Number | CellType::Signed => self.numeric += 1,
+            CellType::Number => self.numeric += 1,
+            CellType::Signed => self.others += 1,
             _ => {
                 let is_separator = |c: char| c == ',' || c == '\u{a0}' || c == '\u{202f}';
                 let is_grouped = cell.contains(is_separator)
@@ -201,7 +204,11 @@ fn respelled(cell: &str) -> Option<String> {
 /// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.
 fn from_python(text: &str) -> Option<RawJson<'static>> {
     let is_plain = !text.contains(['"', '\\']);
-    is_plain.then(|| RawJson::parse(&text.replace('\'', "\"")).ok())?
+    let json = match text.contains('\'') {
+        true => text.replace('\'', "\""),
+        false => text.replace("nan", "null").replace("None", "null"),
+    };
+    is_plain.then(|| RawJson::parse(&json).ok())?
 }
 
 /// The digits of a whole number that was written as a float, such as `101.0` or `1.01e+02`. One

@@ -7,6 +7,8 @@
 **Fix.** A device keeps 16 empty folders in `reserve-names`. When the disk refuses a new name although it has room, the device gives them up one at a time, and upkeep takes them back.
 Like the reserve, they also serve the inserts before a delete, and so can run out.
 
+**What failed.** "Has room" first meant 256 KB. A tester of the fix filled the blocks too, and the reserve gives up less than that. It is now 8 KB.
+
 **Test.** `deletes_arrive_on_a_disk_that_has_no_free_inodes`.
 
 **Cost.** 17 inodes, and 68 KB on ext4. Earlier releases ignore the folder.

@@ -8,7 +8,7 @@ use cellsync_host::Disk;
 /// Enough to stage a version, and to start a file of each kind in its index.
 const SPARE_NAMES: usize = 16;
 /// A disk that refuses a new name with so much free lacks inodes.
-const AMPLE_BYTES: u64 = 256 << 10;
+const AMPLE_BYTES: u64 = 8 << 10;
 
 fn folder(device: &Path) -> PathBuf {
     device.join("reserve-names")

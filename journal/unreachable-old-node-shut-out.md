@@ -9,6 +9,9 @@
 **What failed.** At first it only had to be seen alive. It then rested, passed for dead, was told to beat, and so on in turn, so it could still be met in a moment when it seemed dead.
 Neither fix mended the tester's script, since there the old node had never heard of the new one, and sent no pings at all. So a node whose certificate is refused now counts as running.
 
+**Still open.** A tester of the fix closed the old node's address instead. Until its next heartbeat, up to two minutes later, it can't be told from one that was killed. Waiting that long would also hold up
+every restore of a snapshot that has an old heartbeat, so that was not built. `so_does_one_whose_address_is_closed_to_the_others` is expected to fail.
+
 **Tests.** `a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat` and `a_resting_node_whose_certificate_is_refused_holds_a_switch_back`.
 
 **Cost.** After one node of 0.1.0 has died, the others beat in the store until its heartbeat is removed.

@@ -122,6 +122,17 @@ async fn a_resting_node_whose_certificate_is_refused_holds_a_switch_back() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is shut out")]
+async fn so_does_one_whose_address_is_closed_to_the_others() {
+    let cluster = Cluster::new(Tuning::default());
+    start_old_node(&cluster, 1, seconds(120)).await;
+    let node = cluster.start().await;
+    node.hold("south").await;
+    wait(20).await;
+    assert_eq!(node.ask("DELETE /v1/regions/south", Value::Null).await.0, 409, "it is shut out");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     let interval = seconds(60);
     let tuning =

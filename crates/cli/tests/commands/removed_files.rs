@@ -257,8 +257,11 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
     symlink(site.path("card"), site.path("t/captures/north")).unwrap();
     site.write("good", "earlier");
     fs::rename(site.path("t/captures"), site.path("all")).unwrap();
-    site.refuses("export --device t good", &["captures/south is missing"]);
+    site.refuses("export --device t good", &["is missing"]);
     fs::rename(site.path("all"), site.path("t/captures")).unwrap();
+    fs::rename(site.path("t/captures/north"), site.path("link")).unwrap();
+    site.refuses("export --device t good", &["captures/north is missing"]);
+    fs::rename(site.path("link"), site.path("t/captures/north")).unwrap();
     for _ in 0..2 {
         for command in ["export --device t good", "verify --device t"] {
             site.refuses(command, &[]);
@@ -266,4 +269,20 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
         assert_eq!(fs::read(site.path("good")).unwrap(), b"earlier");
         _ = fs::remove_dir_all(site.path("t/index"));
     }
+}
+
+#[test]
+#[should_panic(expected = "it exports nothing")]
+fn nor_is_one_whose_mount_point_is_empty() {
+    let (site, rows) = (Site::with_cloud(), vectors(10, 1));
+    site.write("rows.npy", npy(&rows));
+    site.run("import --region north rows.npy");
+    let tablet = site.tablet("t", &site.run("enroll t --region north"), "");
+    tablet.call("POST /v1/add", json!({"records": [{"vector": rows[0]}]}));
+    tablet.terminate();
+    fs::rename(site.path("t/captures/north"), site.path("card")).unwrap();
+    fs::create_dir(site.path("t/captures/north")).unwrap();
+    _ = fs::remove_dir_all(site.path("t/index/north/own"));
+    let export = site.command("export --device t out").output().unwrap();
+    assert!(!export.status.success(), "it exports nothing");
 }

@@ -1,12 +1,10 @@
 //! Reading a closed device's folder without changing it.
 
-use std::collections::HashSet;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use cellsync_codec::Key;
 use cellsync_host::{Host, Lock};
-use cellsync_protocol::{capture_id, exported_payload};
+use cellsync_protocol::{capture_id, check_name, exported_payload};
 use serde::Serialize;
 
 use super::open::{IDENTITY, lock, logged_regions, space_of};
@@ -32,14 +30,24 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
 /// The regions that have a log. One that the device has used and that lacks it is an error, since the
 /// folder was copied without it, or its card is out.
 fn regions_of(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
-    let logged = logged_regions(host, folder, identity)?;
-    let has_index = |name: &&String| host.disk.list(&folder.indexes(name)).is_ok();
-    match identity.regions.iter().filter(has_index).find(|name| !logged.contains(name)) {
-        Some(name) => {
-            Err(Error::Damaged(format!("{} is missing", folder.logs().join(name).display())))
+    let list = |dir: PathBuf| host.disk.list(&dir);
+    for name in list(folder.all_indexes()).unwrap_or_default() {
+        let (log, own) = (folder.logs().join(&name), list(folder.captures_index(&name)));
+        let is_missing = match if_found(list(log.clone())) {
+            Ok(None) => list(folder.indexes(&name)).is_ok() && check_name(&name).is_ok(),
+            // As where a card is mounted.
+            Ok(Some(files)) => files.is_empty() && own.is_ok_and(|files| !files.is_empty()),
+            Err(_) => false,
+        };
+        if is_missing {
+            let (log, index) = (log.display(), folder.indexes(&name));
+            return Err(Error::Damaged(format!(
+                "{log} is missing. If it is gone for good, remove {}",
+                index.display()
+            )));
         }
-        None => Ok(logged),
     }
+    logged_regions(host, folder, identity)
 }
 
 /// Reads everything, and describes each fault.
@@ -72,21 +80,15 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
     let folder = Folder(dir.to_owned());
     let mut regions = regions_of(host, &folder, &identity)?;
-    // If two regions have a capture with one id, the region that the device writes to has the newer.
     regions.sort_by_key(|name| assigned.first() != Some(name));
-    let (mut written, mut damage) = (HashSet::new(), Vec::new());
-    for name in regions {
-        let mut write = |Original { key, payload, vector, .. }| {
-            let id = capture_id(device, &key);
-            if written.insert(Key::of(&id)) {
-                let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
-                serde_json::to_writer(&mut *out, &Line { id, vector, payload })
-                    .map_err(io::Error::from)?;
-                out.write_all(b"\n")?;
-            }
-            Ok(())
-        };
-        damage.extend(region::read_captures(host, &folder, device, &name, is_wiping, &mut write)?);
-    }
-    Ok(Exported { captures: written.len() as u64, damage })
+    let mut captures = 0;
+    let mut write = |Original { key, payload, vector, .. }| {
+        let id = capture_id(&device, &key);
+        let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
+        serde_json::to_writer(&mut *out, &Line { id, vector, payload }).map_err(io::Error::from)?;
+        captures += 1;
+        Ok(out.write_all(b"\n")?)
+    };
+    let damage = region::read_captures(host, &folder, &device, &regions, is_wiping, &mut write)?;
+    Ok(Exported { captures, damage })
 }

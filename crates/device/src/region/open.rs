@@ -1,5 +1,7 @@
 //! Putting a region together from its files, whatever a crash has left of them.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -119,23 +121,26 @@ pub fn verify(
 }
 
 /// Passes each capture that wasn't deleted or overwritten to `visit`, or with `only_pending` those
-/// that the cloud lacks. It changes nothing, and describes what it couldn't read.
+/// that the cloud lacks. Of an id's captures in several `regions` it takes the latest, and the first
+/// region's if that can't be told. It changes nothing, and describes what it couldn't read.
 pub fn read_captures(
     host: &Host,
     folder: &Folder,
     device: &str,
-    region: &str,
+    regions: &[String],
     only_pending: bool,
     visit: &mut dyn FnMut(Original) -> Result<()>,
 ) -> Result<Vec<String>> {
-    let log = log_of(host, folder, device, region);
-    let (mut table, Contents { mut damage, segments, .. }, _) = load(&log, true, true)?;
-    // The cloud has made these deletes, whether or not their version was installed.
-    table.apply_staged();
-    if damage.is_empty() && table.lacks_absent_captures() {
-        damage.push(format!("some writes in the capture log of region {region} can't be read"));
-    }
-    for (position, segment) in segments.iter().enumerate() {
+    let (mut logs, mut damage, mut latest) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (place, region) in regions.iter().enumerate() {
+        let log = log_of(host, folder, device, region);
+        let (mut table, Contents { damage: found, segments, .. }, _) = load(&log, true, true)?;
+        // The cloud has made these deletes, whether or not their version was installed.
+        table.apply_staged();
+        if found.is_empty() && table.lacks_absent_captures() {
+            damage.push(format!("some writes in the capture log of region {region} can't be read"));
+        }
+        damage.extend(found);
         let is_wanted = |slot: &&Slot| match slot.state {
             _ if only_pending => table.is_pending(slot),
             state => !matches!(
@@ -143,14 +148,29 @@ pub fn read_captures(
                 WriteState::EndedByCloud | WriteState::Deleted | WriteState::Delete
             ),
         };
-        let slots = table.within(span_of(&segments, position)).iter();
-        let lines: Vec<_> = slots.filter(is_wanted).map(Slot::line).collect();
-        for chunk in lines.chunks(READ_WRITES) {
-            for original in log.read(segment, chunk)? {
-                match original {
-                    Ok(original) => visit(original)?,
-                    Err(_) => {
-                        damage.push(format!("a capture in the log of region {region} is damaged"))
+        for slot in table.after(0).iter().filter(is_wanted) {
+            // A key can't be added anew while a capture that has it is pending or searched.
+            let dated = (table.is_pending(slot), slot.is_live(), table.confirmed_at_ms(slot));
+            let rank = (dated, Reverse(place), slot.number);
+            latest.entry(slot.key).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
+        }
+        logs.push((log, table, segments));
+    }
+    for (place, (region, (log, table, segments))) in regions.iter().zip(logs).enumerate() {
+        let is_latest = |slot: &&Slot| {
+            latest
+                .get(&slot.key)
+                .is_some_and(|&(_, at, number)| (at.0, number) == (place, slot.number))
+        };
+        for (position, segment) in segments.iter().enumerate() {
+            let slots = table.within(span_of(&segments, position)).iter();
+            let lines: Vec<_> = slots.filter(is_latest).map(Slot::line).collect();
+            for chunk in lines.chunks(READ_WRITES) {
+                for original in log.read(segment, chunk)? {
+                    match original {
+                        Ok(original) => visit(original)?,
+                        Err(_) => damage
+                            .push(format!("a capture in the log of region {region} is damaged")),
                     }
                 }
             }

@@ -98,6 +98,16 @@ impl WriteTable {
         true
     }
 
+    /// About the date by which a write had been confirmed. It is the latest for one with no stamp yet.
+    pub fn confirmed_at_ms(&self, slot: &Slot) -> u64 {
+        let RetentionClock { now_ms, calendar_ms, stamps, expired } = &self.ledger.ages;
+        match stamps.iter().find(|&&(number, _)| number >= slot.number) {
+            _ if slot.number <= *expired => 0,
+            Some((_, then)) => calendar_ms.saturating_sub(now_ms - then),
+            None => u64::MAX,
+        }
+    }
+
     /// For a plain index, whose writes wait for no cloud.
     pub fn expire_all(&mut self) {
         let ledger = &mut self.ledger;

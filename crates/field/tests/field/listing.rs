@@ -6,6 +6,7 @@ use cellsync::{Engine, Filter, List, Scope};
 use cellsync_host::Host;
 use serde_json::{Value, json};
 
+use crate::link::{Delivery, carries_writes};
 use crate::site::*;
 
 /// The numbers on every page, with `between` run after each.
@@ -90,4 +91,35 @@ async fn an_export_has_every_capture_that_was_not_deleted_bit_for_bit_and_change
         (exported.captures, exported.damage.len(), disk.counters().changes),
         (17, 0, changes)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_has_the_latest_capture_of_a_key_that_was_used_in_two_regions() {
+    for (last, is_sent) in [("r", false), ("u", false), ("r", true), ("u", true)] {
+        let site = Site::new("hold").await;
+        for region in ["s", "u"] {
+            site.call("PUT", &format!("regions/{region}"), json!({"captures": "hold"})).await;
+        }
+        let tablet = site.tablet().await;
+        for (number, next) in [(100, "s"), (101, last)] {
+            tablet.try_add("k", number).unwrap();
+            if number == 101 && !is_sent {
+                tablet.link.intercept(|request| match carries_writes(request) {
+                    true => Delivery::Ignored,
+                    false => Delivery::Passes,
+                });
+            }
+            _ = tablet.try_sync(MINUTE).await;
+            tablet.finish_upkeep();
+            tokio::time::advance(MINUTE).await;
+            site.call("PUT", "devices/t", json!({"regions": [next]})).await;
+            _ = tablet.try_sync(MINUTE).await;
+            assert_eq!(tablet.engine.status().regions, [next]);
+        }
+        tablet.engine.flush().unwrap();
+        let (host, mut line) = (Host::simulated(tablet.disk.copy(1), 1), Vec::new());
+        Engine::export(&host, Path::new("/tablet"), &mut line).unwrap();
+        let capture: Value = serde_json::from_slice(&line).unwrap();
+        assert_eq!(capture["payload"], 101, "{last}, {is_sent}");
+    }
 }

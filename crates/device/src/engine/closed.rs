@@ -83,12 +83,12 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     regions.sort_by_key(|name| assigned.first() != Some(name));
     let mut captures = 0;
     let mut write = |Original { key, payload, vector, .. }| {
-        let id = capture_id(&device, &key);
+        let id = capture_id(device, &key);
         let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
         serde_json::to_writer(&mut *out, &Line { id, vector, payload }).map_err(io::Error::from)?;
         captures += 1;
         Ok(out.write_all(b"\n")?)
     };
-    let damage = region::read_captures(host, &folder, &device, &regions, is_wiping, &mut write)?;
+    let damage = region::read_captures(host, &folder, device, &regions, is_wiping, &mut write)?;
     Ok(Exported { captures, damage })
 }

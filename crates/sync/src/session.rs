@@ -14,7 +14,7 @@ use crate::download::Outcome;
 use crate::failure::jitter;
 use crate::syncer::{Activity, WAIT_PAUSE};
 use crate::turns::Turns;
-use crate::{Error, Region, Syncer, Tablet, Traffic};
+use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 
 /// The least time between two calls of a watcher.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
@@ -194,6 +194,10 @@ impl<T: Tablet> Session<'_, T> {
                     turns.pass();
                     if let Some(head) = head {
                         heads.entry(region.name().clone()).or_insert(head);
+                    }
+                    if in_step.is_none() && has_reached(&**region, &heads) {
+                        // A step that took several turns has got there, with no poll to say so.
+                        syncer.tablet.note(Contact::InStep(region.name()));
                     }
                     let needs_repair = in_step.is_some() && !has_reached(&**region, &heads);
                     if needs_repair {

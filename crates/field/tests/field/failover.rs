@@ -208,3 +208,22 @@ async fn wide_vectors_on_a_slow_link_stall_no_longer() {
         assert!(stall < 4 * SECOND, "{stall:?}");
     }
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_poll_that_was_slow_once_does_not_put_off_the_next_failover() {
+    for seconds in [3, 5, 8] {
+        let site = Site::new("hold").await;
+        let urls = Vec::from(["https://a", "https://b", "https://c"].map(String::from));
+        let tablet = site.tablet().await.restart(|_, options| options.cloud = urls);
+        tablet.sync().await;
+        for round_trip in [seconds * SECOND, SECOND / 5] {
+            tablet.link.pace.lock().1 = round_trip;
+            tablet.sync().await;
+        }
+        let (_, last) = tablet.link.requests.lock().pop().unwrap();
+        *tablet.link.silent.lock() = last.split('/').nth(2).map(String::from);
+        site.delete(&["r0"]).await;
+        tablet.try_sync(5 * SECOND).await.unwrap();
+    }
+}

@@ -78,13 +78,11 @@ impl Link {
         purpose: Purpose,
     ) -> Attempt<Option<Bytes>> {
         let is_download = matches!(purpose, Purpose::Download);
-        let overdue = Instant::now() + self.allowed_delay(purpose);
+        let lost = self.until_lost(&visit.url, purpose, Instant::now(), 1, Duration::ZERO);
         tokio::select! {
             biased;
             chunk = reply.next() => chunk,
-            _ = self.until_overdue(&visit.url, purpose, overdue), if is_download => {
-                Err(Failure::Stalled)
-            }
+            _ = lost, if is_download => Err(Failure::Stalled),
         }
     }
 
@@ -189,9 +187,9 @@ impl Link {
         }
     }
 
-    /// [`Link::until_overdue`], once `factor` allowances have passed since `due`. But an upload's node
-    /// is probed beside the others as soon as its reply is late. If only they answer, it is left
-    /// whatever the allowance. While it answers too, it has at least `if_alive`.
+    /// [`Link::until_overdue`], once `factor` allowances have passed since `due`. But where that
+    /// is later than the least, the node is probed beside the others as soon as its reply is late. If
+    /// only they answer, it is left whatever the allowance. While it answers too, it has at least `if_alive`.
     async fn until_lost(
         &self,
         silent: &str,
@@ -201,7 +199,9 @@ impl Link {
         if_alive: Duration,
     ) -> (String, Duration) {
         let overdue = due + factor * self.allowed_delay(purpose);
-        if !matches!(purpose, Purpose::Upload { .. }) || self.url_count() == 1 {
+        let may_be_patient = matches!(purpose, Purpose::Upload { .. })
+            || self.allowed_delay(purpose) > self.least_delay(purpose);
+        if !may_be_patient || self.url_count() == 1 {
             return self.until_overdue(silent, purpose, overdue).await;
         }
         let (least, latest) = (factor * self.least_delay(purpose), overdue.max(due + if_alive));

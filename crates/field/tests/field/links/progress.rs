@@ -260,3 +260,12 @@ async fn deletes_arrive_on_a_disk_that_has_no_free_inodes() {
     }
     assert_eq!(tablet.found(), set(40..50));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_that_takes_several_turns_counts_as_the_last_sync() {
+    let site = Site::new("hold").await;
+    // More than a first download commits at once.
+    site.insert_large(100..5100).await;
+    let tablet = site.tablet().await;
+    assert!(tablet.sync().await.last_sync_ms.is_some());
+}

@@ -34,11 +34,14 @@ The real run's longest stall is 3.5 s. The constants were chosen on 10,000 seeds
 **Wide vectors.** An independent tester of this fix found stalls of 12 s at 1,536 dimensions and 64 kbps. A frame had eight writes whatever their size, and a request has at least one frame. A frame now has at most
 14 KB, or two fifths of a request. Without the 14 KB, a link with a round trip of 5 s never drained, and 12 KB made most requests two frames long at 64 kbps. `wide_vectors_on_a_slow_link_stall_no_longer` shows it.
 
-**What remains.** About one tablet in 5,000 passes 5 s, by under a second. Mostly the lost node was its region's writer too, just after a cut: the takeover of 3.2 s and two slow confirmations then leave nothing over.
-Behind a balancer a probe says nothing of the tablet's own node, and a few in a hundred pass 5 s. The two tests in `lost_node::known_issues` are expected to fail.
+**What remains.** On seeds that nothing was chosen on, 11 tablets of 30,000 pass 5 s, by at most 0.6 s. So the test's own 2,000 pass partly by luck: any change of timing has about an even chance of failing it.
+Mostly the lost node was its region's writer too, just after a cut: the takeover of 3.2 s and two slow confirmations then leave nothing over. The model's slowest confirmations and its takeover add up to 5.4 s with no delay on the tablet's part.
+Behind a balancer a probe says nothing of the tablet's own node, and 250 of 10,000 pass 5 s. The two tests in `lost_node::known_issues` are expected to fail.
 
-The load run still fails, by one client of 1,500 that hadn't finished its sync at the limit, with every capture read back. The median client drains in 226 s of link-up time, where it took 221 s, and the slowest in 267 s, against 247 s.
-Why the slowest lost more than the median was not traced.
+A second attempt, on 10,000 to 24,000 other seeds for each change, left the rate with every URL as it was or made it worse. It tried shorter requests, more or shorter ones after a cut, a shorter allowance, later followers, one more open connection, fewer detours,
+and sharing a probe that is under way, which tripled it. Behind a balancer, probes every 0.5 s with no dropping of connections cut 121 of 4,000 to 27, but not to none. That was left out, since each is a handshake that an overloaded cloud would get from every tablet.
+
+Why the load run's slowest clients lost more than the median is in [its own file](kept-on-a-slow-node.md).
 
 **Tests.** `no_tablet_stalls_for_over_five_seconds` and `a_lost_reply_does_not_idle_the_link`.
 

@@ -16,4 +16,12 @@ The polls beside a step show when most of its records are gone again. Longer ret
 
 **What remains.** A comparison needs the lists of all changed cells as of one version, at 8 bytes a record, and the cloud keeps a version for 8 days. If most cells change between visits, and the visits of 8 days
 can't carry those lists, it never ends. That takes a tablet that has no packs to go by, as after 23 days offline, and at 200 kbps under 11 minutes online in 8 days for 2M records. Keeping old lists doesn't help, since a changed
-cell's list is out of date. Digests of parts of a cell would, but they are a new message, and were not tried. `visits_a_month_apart_add_up_though_every_cell_changes_between_them` is expected to fail.
+cell's list is out of date.
+
+**What failed.** A new message was built, and thrown away. It cut each cell by key into parts of 8 to 16 records, sent a sum for each, and listed only the parts that neither the replica nor an earlier download had.
+Where cells only gained and lost a few records, visits with room for under a quarter of the lists then added up. But the weekly retrain moves records between cells. In a region of 40,000 records with visits 35 days apart, about 85% of the parts differed,
+and five visits of 230 KB gained nothing, where the whole lists are 320 KB. A tablet whose visits are under 8 days apart has no need of it.
+
+A version's hash covers each record's cell. So a tablet that finds a new epoch at each visit must learn all its moves within one version's life, in any design that commits whole versions. Parts cut across the whole region, with each record's cell beside them,
+would need about 2 bytes a record in place of 8, and a read of the whole region for each request. That only moves the limit, and was not built. The test's visits of 2 s also spend over half their time on round trips.
+`visits_a_month_apart_add_up_though_every_cell_changes_between_them` is expected to fail.

@@ -9,6 +9,8 @@ Like the reserve, they also serve the inserts before a delete, and so can run ou
 
 **What failed.** "Has room" first meant 256 KB. A tester of the fix filled the blocks too, and the reserve gives up less than that. It is now 8 KB.
 
-**Test.** `deletes_arrive_on_a_disk_that_has_no_free_inodes`.
+Taking them back also made the device's own folder again while that was renamed away, so it couldn't be renamed back. A replay of an earlier failing input found that. None are now taken unless that folder is there.
+
+**Tests.** `deletes_arrive_on_a_disk_that_has_no_free_inodes` and `a_folder_that_is_away_is_not_made_again`.
 
 **Cost.** 17 inodes, and 68 KB on ext4. Earlier releases ignore the folder.

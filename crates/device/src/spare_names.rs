@@ -16,7 +16,8 @@ fn folder(device: &Path) -> PathBuf {
 
 /// Takes as many as are missing, if the disk has them.
 pub fn hold(disk: &dyn Disk, device: &Path) -> io::Result<()> {
-    let held = disk.list(&folder(device)).unwrap_or_default();
+    // A device's folder that is away must not be made again, or it couldn't be moved back.
+    let held = disk.list(&folder(device)).or_else(|_| disk.list(device).map(|_| Vec::new()))?;
     let mut missing = (0..SPARE_NAMES).map(|it| it.to_string()).filter(|it| !held.contains(it));
     missing.try_for_each(|name| disk.create_dir_all(&folder(device).join(name)))
 }
@@ -41,4 +42,18 @@ pub fn spend_on<T>(
         }
     }
     create()
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_host::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_that_is_away_is_not_made_again() {
+        let (disk, device) = (MemoryDisk::new(0), Path::new("/tablet"));
+        hold(&*disk, device).unwrap_err();
+        disk.list(device).unwrap_err();
+    }
 }

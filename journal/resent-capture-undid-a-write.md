@@ -15,3 +15,4 @@ Only the tablet knows, and it can't say whether its receipt was for a delete or 
 `nor_does_it_after_a_restore_without_the_lost_store` is expected to fail.
 
 A write counts as sent again only if the lost log's date for it is no later. Without that, two stores that had run side by side would have a capture deleted that came after the delete: `a_capture_that_the_restored_store_had_first_stays_as_it_is`.
+So a calendar on the backup that is behind by more than the time between the two sendings leaves the write undone, as another tester showed. That test and the one for an import, the last two in `restore/early.rs`, are expected to fail.

@@ -4,10 +4,14 @@
 
 **Cause.** The backup logged them in its own mode, and the restore took them for logged already by their numbers alone.
 
-**Fix.** The restore compares the modes. Where they differ it logs the adds once more, in an entry that joins no feed and moves no mark: it makes them records, or removes their records and holds them. A later write to the id wins, as ever.
+**Fix.** The restore compares the modes. Shared captures that the backup held are logged once more, in an entry that makes them records, joins no feed and moves no mark. A later write to the id wins, as ever.
+Held captures that the backup shared stay shared, which is still a bug, and the restore logs a warning. A new copy of the backup restores whole.
+
+**What failed.** My first fix put those back to held too, by removing their records. Another tester showed three harms. Their tablet had been told that they were shared, and no longer found them. They left the feed unacknowledged.
+And an older record of the same id, which the wrong share had replaced, was gone. So that half was taken out. Stopping the restore there was tried next, and failed 4 of the simulator's first 900 seeds, which require a restore from a sound store to go through.
 
 Logging them as an ordinary upload would put them in the feed twice. A tablet can't wait for the restore before it sends them, as a region that holds captures shows it no fork.
 
-**Test.** `captures_that_are_sent_again_before_the_restore_keep_the_mode_that_they_were_confirmed_in`, which goes on to restore three other backups after that store. The tester's script failed before.
+**Test.** `captures_that_are_sent_again_before_the_restore_keep_the_mode_that_they_were_confirmed_in`, which goes on to restore three other backups after that store. Its twin `so_do_held_ones` is expected to fail.
 
-**Cost.** One more kind of entry in format 3. Until the restore, such captures are in the wrong mode. A tablet that was told by then that they were shared doesn't search them again until they are promoted, and they leave the feed after its retention even if they are not acknowledged.
+**Cost.** One more kind of entry in format 3. Until the restore, such captures are in the wrong mode. Those that the backup held put off the log's erasure until the feed is acknowledged past them, as any held capture does.

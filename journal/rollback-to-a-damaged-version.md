@@ -27,3 +27,5 @@ Release builds of 9591a51 and bce00392 were timed in turn, three times each, on 
 | `verify` | 0.35, 0.31, 0.55 | 0.52, 0.60, 0.71 |
 
 A node of an earlier release that publishes the region afterwards drops the list of skipped rollbacks, and a restore then makes them again.
+
+The first reading also regressed: in a log that had lost its last slot, it asked for that slot for ever. It now calls that damage: `a_rollback_is_refused_if_the_log_has_lost_its_last_slot`. That tester's script hung before.

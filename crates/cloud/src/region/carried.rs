@@ -44,8 +44,8 @@ pub(crate) enum Carried {
     /// The backup's last version, if the back office has written to it before this restore. Those
     /// writes come after all of the lost history, whatever their versions.
     BackupEnd(u64),
-    /// Adds that were sent again before the restore, and met the backup's mode. They take effect in
-    /// the mode that they were first confirmed in, and neither join the feed again nor move a mark.
+    /// Shared adds that were sent again before the restore, and that the backup held. They become
+    /// records, and neither join the feed again nor move a mark.
     InFirstMode(LoggedUpload),
 }
 
@@ -71,7 +71,7 @@ pub(crate) enum Effect {
     BeforeHeld,
     /// It only joins the feed.
     Overtaken,
-    /// It is in the feed already, and only changes between shared and held.
+    /// It is in the feed already, as a held one, and only becomes a record.
     InFirstMode,
 }
 

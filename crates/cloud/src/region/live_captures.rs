@@ -186,14 +186,10 @@ impl Wanted {
                 // By id, so that of each only the last add is unpacked.
                 let mut last = BTreeMap::new();
                 for write in &run.writes {
-                    if run.effect == Effect::InFirstMode {
-                        // Its place in the feed is an earlier one, and is not known.
-                        let live = (!run.shared).then_some((write.seq, 0));
-                        last.extend(self.ids.contains(&write.id).then_some((&write.id, live)));
-                        continue;
-                    }
-                    *passed += u64::from(write.is_add);
-                    if run.effect == Effect::Whole && self.ids.contains(&write.id) {
+                    *passed += u64::from(write.is_add && run.effect != Effect::InFirstMode);
+                    if matches!(run.effect, Effect::Whole | Effect::InFirstMode)
+                        && self.ids.contains(&write.id)
+                    {
                         let is_live = write.is_add && !run.shared && *passed <= self.first;
                         last.insert(&write.id, is_live.then(|| (write.seq, *passed - 1)));
                     }

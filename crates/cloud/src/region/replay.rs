@@ -9,7 +9,7 @@ use cellsync_protocol::{
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::carried::{Carried, Writer};
+use super::carried::Carried;
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
@@ -117,16 +117,11 @@ fn decode(
                     });
                 }
             }
-            Op::Carried(Carried::InFirstMode(LoggedUpload { device, shared, runs })) => {
+            Op::Carried(Carried::InFirstMode(LoggedUpload { device, runs, .. })) => {
                 for run in runs {
                     for add in packed_captures(device, run, body(), 0..run.adds(), collection)? {
-                        let id = add.id.clone();
-                        match shared {
-                            true => {
-                                changes.extend([Change::EndCapture(id), Change::PackedShare(add)])
-                            }
-                            false => changes.push(Change::Remove { id, by: Writer::Device }),
-                        }
+                        changes
+                            .extend([Change::EndCapture(add.id.clone()), Change::PackedShare(add)]);
                     }
                 }
             }

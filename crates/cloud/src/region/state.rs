@@ -141,15 +141,12 @@ impl Op {
     pub fn sources(&self, with_held: bool) -> Vec<Source> {
         let (upload, object) = match self {
             Op::Upload(upload)
-            | Op::Carried(Carried::Overtaken(upload) | Carried::BeforeHeld(upload)) => {
-                (upload, None)
-            }
+            | Op::Carried(
+                Carried::Overtaken(upload)
+                | Carried::BeforeHeld(upload)
+                | Carried::InFirstMode(upload),
+            ) => (upload, None),
             Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
-            // Only the frames have the ids of the records that held captures no longer are.
-            Op::Carried(Carried::InFirstMode(upload)) => {
-                let source = |run: &Run| Source { object: None, piece: run.frames };
-                return upload.runs.iter().map(source).collect();
-            }
             Op::Change { body, .. } | Op::Carried(Carried::Repeated(body)) => {
                 return vec![Source { object: None, piece: *body }];
             }
@@ -224,11 +221,7 @@ impl Entry {
     /// Whether it has a held capture that is not among the first `count` of the feed.
     pub fn holds_captures_past(&self, count: u64) -> bool {
         let mut passed = self.captures;
-        self.ops.iter().any(|op| {
-            if let Op::Carried(Carried::InFirstMode(upload)) = op {
-                return !upload.shared && passed > count;
-            }
-            let Some(upload) = op.upload() else { return false };
+        self.ops.iter().filter_map(Op::upload).any(|upload| {
             let adds: u64 = upload.runs.iter().map(Run::adds).sum();
             passed += adds;
             !upload.shared && adds > 0 && passed > count

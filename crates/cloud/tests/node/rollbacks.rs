@@ -109,3 +109,11 @@ async fn a_rollback_that_was_skipped_counts_neither_for_a_restore_nor_for_a_prom
     assert_eq!(restored.get("/v1/regions/north/records/6").await["payload"], 3);
     assert_eq!(node.promote_newest(["t/1"]).await["skipped"], json!(["t/1"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_is_refused_if_the_log_has_lost_its_last_slot() {
+    let (cluster, good, _) = with_superseded_blob().await;
+    let last = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
+    cluster.objects.delete(&last.into()).await.unwrap();
+    assert_eq!(cluster.start_idle().await.ask(ROLL_BACK, json!({"version": good})).await.0, 410);
+}

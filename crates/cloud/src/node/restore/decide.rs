@@ -32,6 +32,8 @@ pub(super) struct Decision<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     LoggedAlready,
+    /// It was held, and the backup has shared it. Its tablet may have let go of it since.
+    WronglyShared,
     Logged(Effect),
 }
 
@@ -137,6 +139,14 @@ impl<'a> Decision<'a> {
         let (mut rest, mut last) = (&run.writes[..], None);
         for alike in fates.chunk_by(|a, b| a.0 == b.0) {
             let (fate, writes) = (alike[0].0, rest.split_off(..alike.len()).expect("it is within"));
+            if fate == Fate::WronglyShared {
+                let (first, count) = (&writes[0].id, writes.len());
+                tracing::warn!(
+                    first,
+                    count,
+                    "held captures stay shared, as the backup shared them"
+                );
+            }
             let Fate::Logged(effect) = fate else { continue };
             if !is_left_to_device || effect == Effect::InFirstMode {
                 self.commit.upload(run, writes, effect);
@@ -201,6 +211,7 @@ impl<'a> Decision<'a> {
         };
         Fate::Logged(match run.effect {
             _ if is_logged && rival.max(own.held_capture) > place => return Fate::LoggedAlready,
+            _ if is_logged && !run.shared => return Fate::WronglyShared,
             _ if is_logged => Effect::InFirstMode,
             _ if rival > place => Effect::Overtaken,
             Effect::Whole if own.held_capture > place => Effect::BeforeHeld,

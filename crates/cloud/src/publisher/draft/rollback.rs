@@ -127,7 +127,11 @@ impl Draft<'_> {
         let (mut since, mut slot) = (Since::default(), base.slot);
         let (mut later, mut rollbacks) = (Vec::new(), Vec::new());
         while slot < self.snapshot.slot {
-            for commit in history.after(slot).await? {
+            let commits = history.after(slot).await?;
+            if commits.is_empty() {
+                return Err(Error::Damaged("the log ends before what was published of it".into()));
+            }
+            for commit in commits {
                 slot = commit.slot;
                 let changes = commit.changes.into_iter().filter(|_| slot <= self.snapshot.slot);
                 for (version, change) in changes {

@@ -388,3 +388,41 @@ async fn a_capture_that_the_restored_store_had_first_stays_as_it_is() {
     restore(&restored, &lost, false).await.unwrap();
     assert_eq!(present(&restored, "t%2F1").await, "t%2F1");
 }
+
+/// Sends a lost capture again after the back office has written its id, by an import or an upsert.
+async fn send_again_over_a_write(is_import: bool, error_days: i64) {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+    tablet.capture(&node, 1).await;
+    let early = backup.start_idle().await;
+    early.calendar.set_error_days(error_days);
+    early.upsert("north", &["t/1"]).await;
+    if is_import {
+        let mut part = cellsync_cloud::ImportPart::new();
+        part.push("t/1", r#"{"of":"t/1"}"#, &vector("imported"));
+        let staged = early.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        early
+            .ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true}))
+            .await;
+    }
+    tablet.capture(&early, 1).await;
+    restore(&early, &lost, false).await.unwrap();
+    let payload = early.get("/v1/regions/north/records/t%2F1").await["payload"].take();
+    assert_eq!(payload, json!({"of": "t/1"}), "the write is undone");
+}
+
+/// A known bug: the log doesn't have an import's records.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write is undone")]
+async fn a_capture_that_is_sent_again_before_the_restore_undoes_no_import() {
+    send_again_over_a_write(true, 0).await;
+}
+
+/// A known bug: by the dates, the restored store had that capture first.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write is undone")]
+async fn nor_an_upsert_if_the_calendar_of_the_backups_node_is_behind() {
+    send_again_over_a_write(false, -1).await;
+}

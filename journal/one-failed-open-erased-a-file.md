@@ -9,6 +9,7 @@ in answers that said `complete: false`. Commit c35b7ec failed that start, and ke
 With that alone, the tester's script still lost records on a disk that failed half of its reads: compaction read a page twice, and then copied it as zeros. A read is now tried as often before it is salvaged page by page.
 
 An error that lasts through all of them still counts as damage, and the next sync fetches those records. Keeping the file for a later open would need a second journal, since the repair's commit forgets where its blobs lay.
+That was not built, and `records_outlast_an_open_at_which_their_file_is_refused` is expected to fail.
 
 **Tests.** `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept` and `a_read_that_fails_a_few_times_is_not_salvaged_as_zeros`.
 

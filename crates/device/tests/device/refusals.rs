@@ -290,3 +290,21 @@ fn an_identity_that_the_disk_refuses_is_not_replaced() {
     files(&disk, "identity").iter().for_each(|(path, _)| disk.mend_sectors(path).unwrap());
     assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..3));
 }
+
+/// The index of captures stands in for a replica, which has the same blob store.
+#[test]
+#[should_panic(expected = "they were removed")]
+fn records_outlast_an_open_at_which_their_file_is_refused() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    add(&engine, 0..30).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+    let kept = files(&disk, ".brief");
+    let refuse = |call, path: &str| match call == Call::Open && path.ends_with(".brief") {
+        true => Err(cellsync_host::unreadable()),
+        false => Ok(()),
+    };
+    drop(open_hooked(&disk, &enrolled(tiny()), refuse).unwrap());
+    assert!(kept.iter().all(|file| files(&disk, ".brief").contains(file)), "they were removed");
+}

@@ -246,11 +246,15 @@ async fn deletes_go_on_arriving_while_another_app_takes_all_space_that_comes_fre
 #[tokio::test(start_paused = true)]
 async fn deletes_arrive_on_a_disk_that_has_no_free_inodes() {
     let site = Site::new("hold").await;
-    let mut tablet = site.tablet().await;
+    let mut tablet = site.tablet().await.restart(|_, it| it.tuning.reserve_bytes = 64 << 10);
     tablet.sync().await;
     tablet.finish_upkeep();
     tablet.disk.use_up_inodes();
     for number in 0..40 {
+        if number == 30 {
+            tablet.disk.use_up_inodes();
+            tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+        }
         site.delete(&[&format!("r{number}")]).await;
         tablet.sync().await;
         _ = tablet.engine.maintain();

@@ -29,6 +29,9 @@ A tester of the third fix found that a delete made while an earlier handover wai
 The same tester showed that a correction's delete stops following once its add is in another region than the one that is left: the two tests of `a_corrections_delete_follows...` are expected to fail.
 Handing it on regardless was the second fix, which destroyed corrections. An add that is unconfirmed may have been logged and copied, and in the new region the delete would come after it.
 
+A folder from a backup doesn't know of captures that were made since in a region that it has left: `a_backups_delete_reaches_a_capture_that_was_made_and_left_since` is expected to fail. An independent tester
+found it, and no fix has been tried. Nor has one for a restart while deletes have no room to follow: `a_delete_that_had_no_room_to_follow_does_so_after_a_restart`.
+
 After a restart the copy shows until an upload is answered. The folder can't tell an unsent delete from a backup's, which the cloud took long ago, and hiding the record on a guess could hide a later capture.
 `a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` is expected to fail.
 

@@ -14,3 +14,6 @@ absent in its turn. The ledger also notes each unsent delete that an add has rep
 from the feed for good. A later write that the ledger never saw, as just before a kill, is still not known.
 
 **Cost.** Up to 40 bytes of disk for each write while others are absent.
+
+**Later.** An independent tester of these fixes found a stepped-over delete that the app had repeated. It was owed again whenever the repeat was absent, and erased a later record. The ledger now
+notes it as replaced once the repeat is confirmed: `a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent`.

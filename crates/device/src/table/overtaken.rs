@@ -65,6 +65,13 @@ impl WriteTable {
 
     pub(super) fn note_replaced(&mut self) {
         let replaced = self.owed().filter(|it| it.has_ended() && self.is_replaced(it));
+        // A delete that a later one has repeated would be owed again whenever that is absent.
+        let is_repeated = |slot: &&Slot| {
+            let later = self.newest(slot.key).filter(|later| later.number > slot.number);
+            slot.state == WriteState::Delete && later.is_some_and(|it| self.is_confirmed(it.number))
+        };
+        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
+        let replaced = replaced.chain(skipped.filter(is_repeated));
         let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
         let (ledger, deletes) = (&mut self.ledger, self.replaced_deletes.values());
         let is_unsent = |it: &&u64| **it > ledger.confirmed || ledger.skipped.contains_key(it);

@@ -517,3 +517,31 @@ async fn a_corrections_delete_follows_a_second_move_while_both_are_unsent() {
     tablet.sync().await;
     assert_eq!(count(&site, "u").await, 0, "the copy stays");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the former region")]
+async fn a_backups_delete_reaches_a_capture_that_was_made_and_left_since() {
+    let (site, tablet) = split("share").await;
+    let backup = tablet.disk.copy(3);
+    tablet.add([101]);
+    tablet.sync().await;
+    assign(&site, &["s"]).await;
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/101"]).unwrap();
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 51, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy is returned")]
+async fn a_delete_that_had_no_room_to_follow_does_so_after_a_restart() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.disk.set_capacity(Some(0));
+    upload(&tablet).await;
+    let tablet = tablet.restart(|disk, _| disk.set_capacity(None));
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([60]), "the copy is returned");
+}

@@ -324,3 +324,76 @@ async fn an_add_that_is_made_after_the_disk_went_back_is_a_new_capture() {
 async fn one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream() {
     assert!(!found_with_a_stream_of_its_own(false).await, "it is back");
 }
+
+/// The newest segment, and the copy of its deletes.
+fn newest_files(tablet: &Tablet) -> [PathBuf; 2] {
+    ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0)
+}
+
+fn restart_without(tablet: Tablet, paths: &[PathBuf]) -> Tablet {
+    tablet.restart(|disk, _| {
+        paths.iter().for_each(|it| disk.rename(it, &it.with_added_extension("away")).unwrap())
+    })
+}
+
+fn restart_with(tablet: Tablet, paths: &[PathBuf]) -> Tablet {
+    tablet.restart(|disk, _| {
+        paths.iter().for_each(|it| disk.rename(&it.with_added_extension("away"), it).unwrap())
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let first = newest_files(&tablet);
+    let tablet = restart_without(tablet, &first);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    sync_past(&tablet).await;
+    let tablet = restart_with(tablet, &first);
+    tablet.sync().await;
+    site.upsert("r", [("t/100".into(), 200)]).await;
+    tablet.sync().await;
+
+    let second = newest_files(&tablet);
+    let tablet = restart_without(tablet, &second);
+    sync_past(&tablet).await;
+    let tablet = restart_with(tablet, &second);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([200])));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is returned")]
+async fn a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it_is_absent() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let paths = newest_files(&tablet);
+    assert!(!restart_without(tablet, &paths).found().contains(&100), "it is returned");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is ended")]
+async fn an_old_disks_delete_ends_no_later_capture_though_the_cloud_has_never_seen_its_stream() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let tablet = tablet.restart(|_, _| {});
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let (backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
+    let tablet = restart_without(tablet, &paths);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 200).unwrap();
+    sync_past(&tablet).await;
+
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    assert!(tablet.found().contains(&200), "the later capture is ended");
+}

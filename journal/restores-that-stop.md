@@ -20,9 +20,10 @@ For the third, two things need no date. If no node has run on the copy, all its 
 
 **Cost.** A restore with a new rollback reads the restored log once more, and a rewind reads the lost one once more.
 
-**What still stops.** The two tests in `restore::branches::known_issues` are expected to fail.
+**What still stops.** The three tests in `restore::branches::known_issues` are expected to fail.
 
 - A snapshot, or a copy that a node has run on, whose dates contradict the lost store's. Its last write may be the backup's or a node's: one guess revives a delete, and the other drops a later write. `cellsync backup` of that copy is taken for the former.
+- A rollback to a lost version, if this backup took writes of the back office before an earlier restore that jumped over it. Those lie before that version here. An independent tester showed that one could even have its number, and the restore then succeeded with the wrong records.
 - A rewind across a write that the back office made on the restored store before the delete was carried over. One rollback undoes one span of versions, and that write lies within it. A new copy of the backup restores whole.
 
 Of 3,000 seeds of the model test, with five restores each, one still stopped: a recorded rollback named a version from before a deletion that both stores had carried over. None was wrong, and nor was any of 3,000 of the new test.

@@ -173,6 +173,12 @@ impl LostHistory {
                     history.rollbacks.remove(&slot);
                     history.rollbacks.values_mut().for_each(|later| later.until = 0);
                 }
+                let Rollback { to, until } = new.rollback;
+                if (fork.version + 1..until).contains(&to) && earlier.has_early_writes_before(to) {
+                    let cause = format!("this backup has other writes in place of version {to}");
+                    history.fault.get_or_insert(Error::Gone(cause));
+                    history.rollbacks.remove(&slot);
+                }
             }
             if own_head.state.deleted_slot > history.backup.slot {
                 history.rollbacks.retain(|_, rollback| rollback.until <= rollback.to);

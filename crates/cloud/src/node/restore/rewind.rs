@@ -105,8 +105,7 @@ impl EarlierRestores {
                 rollbacks.insert(0, *earlier);
             }
         }
-        // Those writes came after version `to`, and yet lie before it.
-        if self.early.iter().any(|&(last, end)| last < to && to < end) {
+        if self.has_early_writes_before(to) {
             return None;
         }
         rollbacks.sort_by_key(|lost| lost.rollback.to);
@@ -121,6 +120,11 @@ impl EarlierRestores {
             None => rollbacks[0].rollback.until = until,
         }
         Some(Rewind { floor: self.floor(to), base, rollbacks })
+    }
+
+    /// Whether writes that came after the lost version `to` lie before it here, or have its number.
+    pub fn has_early_writes_before(&self, to: u64) -> bool {
+        self.early.iter().any(|&(last, end)| last < to && to < end)
     }
 
     fn version_up_to(&self, to: u64) -> u64 {

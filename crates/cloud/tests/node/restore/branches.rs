@@ -167,6 +167,28 @@ async fn a_second_restore_takes_back_a_delete_that_the_lost_store_has_rolled_bac
 mod known_issues {
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "other writes in place of version 2")]
+    async fn a_lost_rollback_to_a_number_that_an_early_delete_has_here_is_carried_over() {
+        let first = Cluster::new(Tuning::default());
+        let node = first.start_idle().await;
+        node.upsert("north", &["a", "b"]).await;
+        let monday = first.backup();
+        delete_b(&node, 0).await;
+        let tuesday = first.backup();
+        let second = monday.start_idle().await;
+        second.ok(CHANGE, json!({"delete": ["a"]})).await;
+        restore(&second, &first, false).await.unwrap();
+
+        wait(600).await;
+        let third = tuesday.start_idle().await;
+        restore(&third, &monday, false).await.unwrap();
+        roll_back(&third, 2).await;
+        let fourth = monday.backup().start_idle().await;
+        restore(&fourth, &tuesday, false).await.unwrap();
+        assert_eq!(present(&fourth, "a b").await, "a");
+    }
+
     /// The backup's last write may as well be one that a node has taken since.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "a calendar was wrong")]

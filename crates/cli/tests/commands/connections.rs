@@ -59,7 +59,8 @@ fn each_write_has_a_key_of_its_own_and_keeps_it_when_sent_again() {
             let (mut stream, _) = node.accept().unwrap();
             let head = read_message(&stream);
             if let Some(status) = status {
-                write!(stream, "HTTP/1.0 {status} Status\r\n\r\n{{}}").unwrap();
+                let body = if status == 202 { r#"{"state": "running"}"# } else { "{}" };
+                write!(stream, "HTTP/1.0 {status} Status\r\n\r\n{body}").unwrap();
             }
             header(&head, "idempotency-key").unwrap().to_owned()
         };

@@ -10,5 +10,6 @@ that holds, the record stayed in the region for good.
 **Test.** `a_delete_that_is_absent_hides_its_record_and_is_not_overtaken_by_a_held_add`.
 
 **What failed.** A conflict for that add broke the test in which an app deletes a key and adds it again, as the guide tells it to. Sending the delete late would end the new capture.
+The delete was at first logged again also if an absent add had followed it. An independent tester showed that a retried correction then arrived twice: `a_correction_that_is_retried_while_it_is_absent_arrives_once`.
 
 **Cost.** Eight bytes in the ledger for each such record. A delete that a kill has kept the ledger from seeing is still unknown while both its copies are missing.

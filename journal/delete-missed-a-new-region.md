@@ -29,6 +29,9 @@ A tester of the third fix found that a delete made while an earlier handover wai
 The same tester showed that a correction's delete stops following once its add is in another region than the one that is left: the two tests of `a_corrections_delete_follows...` are expected to fail.
 Handing it on regardless was the second fix, which destroyed corrections. An add that is unconfirmed may have been logged and copied, and in the new region the delete would come after it.
 
+An independent tester showed that former regions which were learned before a waiting handover made it drop every delete, as they may have had any key. They are now learned after it, and such a log
+stops no delete: `a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_first`.
+
 A folder from a backup doesn't know of captures that were made since in a region that it has left: `a_backups_delete_reaches_a_capture_that_was_made_and_left_since` is expected to fail. An independent tester
 found it, and no fix has been tried. Nor has one for a restart while deletes have no room to follow: `a_delete_that_had_no_room_to_follow_does_so_after_a_restart`.
 

@@ -31,5 +31,7 @@ expired, the store and that disk are the same whether it had been sent or was de
 By reading the code, an old delete of such a stream that had been sent late is made again too. Counting receipts against adds alone was tried, but a key that the app made anew after the disk went back
 then went only to the feed.
 
+A delete that a backup already owes is logged again unasked, and may end a later capture: `a_delete_that_a_backup_owes_ends_no_later_capture` is expected to fail. An independent tester found it, and no fix has been tried.
+
 **Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. A few requests for the questions, and a version for each stand-in in a region that holds.
 A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.

@@ -63,6 +63,10 @@ pub fn hand_on_between(core: &Core, former: &Region) -> Result<()> {
 /// since the open do too. An earlier one may be a backup's, and older than the captures there.
 pub fn adopt(core: &Core, names: &[String]) -> Result<()> {
     let (_assigning, _writes) = (core.identity.lock(), core.writing.write());
+    if core.saved.lock().first_region.name != *core.regions.load().all[0].name {
+        // The first region has yet to be handed those deletes. The next poll asks again.
+        return Ok(());
+    }
     for name in names.iter().filter(|name| check_name(name).is_ok()) {
         let regions = core.regions.load_full();
         let region = match regions.all.iter().find(|region| *region.name == **name) {
@@ -113,7 +117,12 @@ fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> R
         batch.dedup_by_key(|delete| delete.hash);
         // An add in another region is a later one, or the delete would have followed it there already.
         for other in core.regions.load().all.iter().filter(|other| other.name != from.name) {
-            let had = other.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
+            let keys = batch.iter().map(|delete| delete.hash).chain([Key::of("")]);
+            let mut had = other.may_have_had(keys.collect())?;
+            // A third log that may have had any key, even that of no id, says nothing of these.
+            if had.contains(&Key::of("")) && other.name != to.name {
+                had.clear();
+            }
             let table = &other.state().table;
             batch.retain(|delete| match table.newest(delete.hash) {
                 Some(slot) if slot.state != WriteState::Delete => false,

@@ -88,7 +88,7 @@ pub struct Ledger {
     pub(super) generation: Option<u64>,
     #[serde(deserialize_with = "appended")]
     pub(super) suspects: Suspects,
-    /// Those of the hidden keys that have a delete which the cloud lacks.
+    /// Those of the hidden keys whose last write is a delete that the cloud lacks.
     #[serde(deserialize_with = "appended")]
     pub(super) unsent_deletes: Vec<Key>,
 }

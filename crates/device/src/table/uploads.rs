@@ -106,8 +106,7 @@ impl WriteTable {
 
     pub(super) fn has_unsent_delete(&self, key: Key) -> bool {
         let newest = self.newest(key).filter(|slot| slot.state == WriteState::Delete);
-        let last = newest.map(|slot| slot.number).or(self.replaced_deletes.get(&key).copied());
-        last.is_some_and(|number| !self.is_confirmed(number))
+        newest.is_some_and(|slot| !self.is_confirmed(slot.number))
     }
 
     /// The captures that are pending.

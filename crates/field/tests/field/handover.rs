@@ -545,3 +545,17 @@ async fn a_delete_that_had_no_room_to_follow_does_so_after_a_restart() {
     tablet.sync().await;
     assert_eq!(tablet.found(), set([60]), "the copy is returned");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_first() {
+    let (site, tablet) = split("share").await;
+    let options = Options { token: Some(site.token("t", &["s"]).await), ..tablet.options.clone() };
+    let tablet = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = tablet.restart(|_, _| {});
+    site.upsert("u", [("t/100".into(), 100)]).await;
+    assign(&site, &["u"]).await;
+    tokio::time::timeout(MINUTE, tablet.engine.download_forever()).await.unwrap_err();
+    tablet.sync().await;
+    assert_eq!((count(&site, "u").await, count(&site, "r").await), (json!(0), json!(50)));
+}

@@ -397,3 +397,39 @@ async fn an_old_disks_delete_ends_no_later_capture_though_the_cloud_has_never_se
     tablet.sync().await;
     assert!(tablet.found().contains(&200), "the later capture is ended");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_is_retried_while_it_is_absent_arrives_once() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 101).unwrap();
+    tablet.engine.flush().unwrap();
+    let paths = newest_files(&tablet);
+    let tablet = restart_without(tablet, &paths);
+    tablet.try_add("100", 101).unwrap();
+    sync_past(&tablet).await;
+    restart_with(tablet, &paths).sync().await;
+    assert_eq!(site.feed("r").await, [100, 101]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is ended")]
+async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let paths = newest_files(&tablet);
+    let tablet = restart_without(tablet, &paths);
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    let backup = tablet.disk.copy(7);
+    tablet.add([100]);
+    sync_past(&tablet).await;
+
+    let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+    tablet.sync().await;
+    assert!(tablet.found().contains(&100), "the later capture is ended");
+}

@@ -29,3 +29,5 @@ Release builds of 9591a51 and bce00392 were timed in turn, three times each, on 
 A node of an earlier release that publishes the region afterwards drops the list of skipped rollbacks, and a restore then makes them again.
 
 The first reading also regressed: in a log that had lost its last slot, it asked for that slot for ever. It now calls that damage: `a_rollback_is_refused_if_the_log_has_lost_its_last_slot`. That tester's script hung before.
+
+A tester of the fix found that a rollback away from a damaged newest version is still logged, and then stops the region. No fix has been tried: `a_rollback_away_from_a_damaged_version_stops_no_region` is expected to fail.

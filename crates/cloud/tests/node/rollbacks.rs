@@ -31,12 +31,12 @@ async fn with_superseded_blob() -> (Cluster, u64, String) {
 }
 
 async fn damage(cluster: &Cluster, blob: &str, removes: bool) {
+    if removes {
+        return cluster.objects.delete(&blob.into()).await.unwrap();
+    }
     let mut bytes = cluster.stored("published").await[blob].to_vec();
     bytes[100] ^= 1;
-    match removes {
-        true => cluster.objects.delete(&blob.into()).await.unwrap(),
-        false => drop(cluster.objects.put(&blob.into(), bytes.into()).await.unwrap()),
-    }
+    cluster.objects.put(&blob.into(), bytes.into()).await.unwrap();
 }
 
 async fn check_takes_writes(node: &Member) {
@@ -116,4 +116,20 @@ async fn a_rollback_is_refused_if_the_log_has_lost_its_last_slot() {
     let last = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
     cluster.objects.delete(&last.into()).await.unwrap();
     assert_eq!(cluster.start_idle().await.ask(ROLL_BACK, json!({"version": good})).await.0, 410);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the region has stopped")]
+async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
+    let (sound, good, _) = with_superseded_blob().await;
+    for blob in sound.stored("published/north/blobs").await.into_keys() {
+        let cluster = sound.backup();
+        damage(&cluster, &blob, true).await;
+        let node = cluster.start_idle().await;
+        let is_served = async || node.ask("GET /v1/regions/north", Value::Null).await.0 == 200;
+        if is_served().await {
+            node.ask(ROLL_BACK, json!({"version": good})).await;
+            assert!(is_served().await, "the region has stopped, without {blob}");
+        }
+    }
 }

@@ -84,34 +84,51 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 ### A tablet's own writes
 
+- [A delete whose file was missing stopped hiding its record, or was never sent](absent-delete-was-undone.md)
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
+- [A deleted capture was searched for good after two outages of its log file](add-in-doubt-missed-its-delete.md)
 - [An add waited for an earlier add that had been given up](add-waited-for-nothing.md)
 - [A node's bounds added up to more than its memory](bounds-beyond-the-memory.md)
 - [Other users could read the records in a node's cache](cache-open-to-others.md)
 - [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
 - [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
+- [A capture that a restore had carried over was logged again, and undid its delete](carried-capture-was-logged-again.md)
 - [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
 - [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
+- [A copy of a log became a former region](copy-of-a-log-became-a-region.md)
+- [A node often failed to start on MinIO](create-on-a-closed-connection.md)
 - [Queries of bounded or sparse small dimensions missed their neighbours](crowded-dimensions.md)
 - [One flipped bit undid a delete](damaged-delete.md)
 - [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
 - [A delete missed a region that the tablet didn't know yet, or had only read](delete-missed-a-new-region.md)
 - [A tablet's delete made a deleted region exist again](delete-revived-a-region.md)
+- [A deleted region's captures were back in its feed after a restore](deleted-regions-feed-came-back.md)
 - [A destroyed write counted as out of reach again](destroyed-write-awaited-again.md)
-- [A disk that went back never sent the captures that uploads had stepped over](disk-from-before-a-step-over.md)
+- [A ledger that went back, or was lost, never sent the writes that uploads had stepped over](disk-from-before-a-step-over.md)
+- [A capture was lost after two outages of its log file](doubt-outlived-a-step-over.md)
 - [An earlier release lost captures in a folder that was recovering](downgrade-lost-captures.md)
+- [A delete from before a restore came back in the next one](early-delete-came-back.md)
 - [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
+- [The first record of an empty region kept a delete off a nearly full disk](empty-index-kept-a-delete-out.md)
+- [A tablet's export took the older of two captures](export-took-the-older-capture.md)
+- [An export didn't warn of writes that an earlier open had missed](export-was-silent-on-absent-writes.md)
+- [A moment of 404s had a node destroy confirmed data](false-404-destroyed-data.md)
 - [A late upload got past the fence](fence-had-gaps.md)
 - [A few small dimensions were drowned by many huge ones](few-small-dimensions.md)
 - [The fixed counts in a device's code](fixed-counts.md)
 - [The CSV id `1.0` stayed `1.0` beside an id such as `12`](float-ids-among-integers.md)
 - [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
+- [A tablet with no replica missed that the store had gone back](fork-unseen-without-a-replica.md)
 - [A sync succeeded while a full disk kept captures from being logged again](full-disk-hid-owed-captures.md)
+- [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
+- [`get` denied a capture whose file was missing](get-denied-an-absent-capture.md)
 - [`get` mixed two captures](get-of-two-captures.md)
 - [After a store went back, a tablet asked about one stream at a time](going-back-one-stream-at-a-time.md)
 - [A node that stood aside blamed the store](health-blamed-the-store.md)
+- [A held capture hid the record that another copy of its tablet had shared](held-capture-hid-another-copys-record.md)
 - [An upgrade took a key's earlier capture for the one that was written off](inquiry-went-by-the-key.md)
 - [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
+- [One cut kept a tablet on a slow node](kept-on-a-slow-node.md)
 - [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
 - [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
 - [Records vanished from complete answers during a large add](large-add-hid-records.md)
@@ -121,33 +138,45 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A write that came back undid a later one that was absent](later-write-was-absent.md)
 - [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
 - [A list and a get left out captures that they failed to read](list-left-out-unloaded-captures.md)
+- [A listing missed both a name that was replaced and its successor](listing-missed-both-names.md)
 - [Commands took a login page for the cloud's answer](login-page-taken-for-success.md)
 - [A filter on a 20-digit number matched its neighbours](long-integers-in-filters.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
 - [One misplaced string took 25 times its length](long-string-quoted-in-an-error.md)
 - [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)
+- [One failed open of a log file was reported as lost writes](loss-reported-for-one-failed-open.md)
 - [Missing objects passed for a history that never was](missing-objects-passed-for-no-history.md)
 - [A missing segment let its name and its numbers be used again](missing-segments.md)
 - [Near-ties at a score of zero were ranked by the codes' noise](near-ties-at-zero.md)
+- [A disk with no free inodes kept the cloud's deletes out](no-inodes-kept-deletes-out.md)
 - [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [Numbers and JSON were imported as text](numbers-and-json-imported-as-text.md)
 - [Python changed some values in silence](numpy-values-changed.md)
+- [A confirmed delete followed a moved tablet, and destroyed its correction](old-delete-ended-a-moved-correction.md)
 - [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
 - [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
 - [An open waited for the index of captures, at a low priority](open-waited-for-a-rebuild.md)
 - [Overlapping uploads made a lost node slow to notice](overlap-made-replies-late.md)
+- [A healthy cloud answered 503 to a write that many others had overtaken](overtaken-write-got-a-503.md)
 - [A tablet couldn't delete its capture once a region that it only reads had the id](own-delete-refused.md)
+- [Read errors that passed destroyed both copies of a ledger](passing-errors-lost-the-ledger.md)
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
 - [A step finished with the receipts of another history](receipts-of-another-history.md)
 - [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
+- [An add that came back undid a delete that the ledger hadn't seen](recovered-add-undid-an-unseen-delete.md)
 - [One file that the system refused kept a tablet from opening](refused-files.md)
 - [A change of working directory took a device from its folder](relative-folder.md)
+- [A capture that was sent again undid a write to the restored store](resent-capture-undid-a-write.md)
+- [Captures that were sent again before a restore took the backup's mode](resent-captures-changed-mode.md)
 - [An add that was retried while it was absent arrived twice](retry-of-an-absent-add.md)
 - [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
+- [Captures that came back during a request counted as confirmed](returned-writes-taken-for-confirmed.md)
 - [A second header line of numbers became a record](second-header-row.md)
 - [A thin shell's probes missed its crowd](shell-probes-missed-the-crowd.md)
+- [A second of read errors made a running tablet drop its sound records](short-outage-dropped-sound-records.md)
 - [An add was dropped as a retry of a merely similar capture](similar-capture.md)
 - [The simulator allowed more than the promises do](simulator-excuses.md)
 - [A bit that flipped in a filter shard after its check hid matches](small-shard-flipped.md)
@@ -159,6 +188,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Tiny values lost their neighbours under dot](tiny-values-under-dot.md)
 - [A torn delete was reported as damage after an outage](torn-delete-taken-for-damage.md)
 - [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
+- [An import that had been undone was reported as done](undone-import-reported-as-done.md)
+- [A running node of 0.1.0 that the others couldn't reach was shut out](unreachable-old-node-shut-out.md)
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
 - [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
 - [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
@@ -179,6 +210,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [No capture arrived if eight didn't fit between two cuts](frames-never-shrank.md)
 - [Frames stayed too long with two backlogs, or in a short-lived app](frames-of-two-regions-and-short-lives.md)
 - [A kill while seeding took a whole tablet's version away](kill-while-seeding.md)
+- [A long sync didn't count as the last sync](last-sync-stayed-unset.md)
 - [A missing bundle kept a used folder from opening](missing-bundle-stops-an-open.md)
 - [A kill made a wiped tablet forget its new token](new-token-after-a-wipe.md)
 - [An old bundle and a first download were taken for each other](old-bundle-and-a-first-download.md)
@@ -195,6 +227,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Tablets downloaded records that they had, after a rollback](rolled-back-records-downloaded.md)
 - [A tablet with short visits never finished a large step](short-visits.md)
 - [A slow moment on the link put off the next failover](slow-moment-put-off-a-failover.md)
+- [A slow poll put the next failover of downloads off](slow-poll-put-off-a-failover.md)
 - [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
 - [A stray file stopped every wipe, or every download](stray-files-stopped-a-wipe.md)
 - [A sync returned with a readable add still pending](sync-left-a-returned-add.md)
@@ -225,6 +258,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 - [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
 - [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
+- [Tablets refused the tokens of a backup from before the first write](backup-from-before-the-first-write.md)
 - [A restored store kept deleted records past their erasure](backup-kept-stray-blobs.md)
 - [A backup had a new region's name and tablets, but not its log](backup-lacked-a-new-region.md)
 - [A finished backup was refused after a power loss](backup-mark-came-back.md)
@@ -237,6 +271,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A restore refused a lost rollback whose version was by then over seven days old](late-restore-dropped-a-rollback.md)
 - [Without the lost store, a newer region's versions began again at 1](new-region-after-a-vanished-store.md)
 - [A backup of over 30 days kept its own assignments](old-backup-kept-its-assignments.md)
+- [An add that had gone to the feed alone was doubled by a restore](overtaken-add-doubled-by-a-restore.md)
 - [A patch that a backup took before `restore` ran was overwritten](patch-before-the-restore.md)
 - [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
 - [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
@@ -248,14 +283,17 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [One damaged slot cost a restore a whole region's deletes](restore-from-a-damaged-store.md)
 - [A restore lost the regions that were made or remade after the backup](restore-lost-new-regions.md)
 - [A restore soon after two others lowered the versions](restore-lowered-versions.md)
+- [A restore made regions that tablets were only enrolled ahead of](restore-made-awaited-regions.md)
 - [Going back to Monday's backup and then to Tuesday's revived deletes](restore-of-a-replaced-history.md)
 - [A restore recorded its progress too soon, and not at all](restore-progress.md)
-- [Three restores stop though the lost store is sound](restores-that-stop.md)
+- [Three restores stopped though the lost store was sound](restores-that-stop.md)
 - [A backup that was resumed after a restore kept the lost history](resumed-backup-kept-a-lost-history.md)
 - [A rollback that waited brought a deleted region back](rollback-across-a-deletion.md)
+- [A rollback to a damaged version stopped its region for good](rollback-to-a-damaged-version.md)
 - [A rollback to a version of a lost history gave another version's records](rollback-to-a-lost-version.md)
 - [A second restore repeated the lost rollback and deletes](second-restore-repeated-itself.md)
 - [A snapshot taken under an earlier release could not be restored](snapshot-with-an-old-heartbeat.md)
+- [A tablet took a backup's assignment before the restore](tablet-took-a-backups-assignment.md)
 - [Writes that a backup took before `restore` ran got in its way](writes-before-the-restore.md)
 
 ### Repeats, the store and the calendar
@@ -263,6 +301,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A wrong calendar shuffled the audit](audit-out-of-order.md)
 - [A region that had shared many captures could not be deleted](busy-region-never-deleted.md)
 - [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
+- [A cut in an answer ended a call that had taken effect](cut-answer-not-retried.md)
 - [Mending a damaged identity stopped the running nodes](damaged-identity-stopped-nodes.md)
 - [A repeat of a request that had taken effect got a plain refusal](done-request-refused.md)
 - [An enrolment could answer with a token that was never issued](enrolment-across-a-format-switch.md)
@@ -270,6 +309,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A node was healthy while its bucket didn't exist](healthy-without-a-bucket.md)
 - [A late repeat of an admin write took effect again](late-repeats-ran-again.md)
 - [What an old node wrote during an upgrade was erased late](old-writes-in-the-future.md)
+- [One failed open erased a sound file of a replica](one-failed-open-erased-a-file.md)
 - [An outage of the whole cloud put erasure off by its length](outage-put-erasure-off.md)
 - [A refused change fixed the collection's settings](refused-write-fixed-the-collection.md)
 - [A region was deleted while a tablet was moved to it](region-deleted-under-a-tablet.md)

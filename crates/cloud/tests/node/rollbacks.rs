@@ -8,22 +8,26 @@ use crate::rig::*;
 
 const ROLL_BACK: &str = "POST /v1/regions/north/rollback";
 
+async fn import(node: &Member, round: u32, count: u32) -> u64 {
+    let mut part = ImportPart::new();
+    for id in 0..count {
+        part.push(&id.to_string(), &round.to_string(), &vector(&format!("{round} {id}")));
+    }
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    let import = json!({"parts": [part], "overwrite": true});
+    node.ok("POST /v1/regions/north/import", import).await["version"].as_u64().unwrap()
+}
+
 /// A store whose first version is in a blob that its newest does without, and that blob's name.
 async fn with_superseded_blob() -> (Cluster, u64, String) {
     let cluster = Cluster::new(Tuning::default());
     let (node, mut first) = (cluster.start_idle().await, None);
     for round in 0..4 {
-        let mut part = ImportPart::new();
-        for id in 0..50 {
-            part.push(&id.to_string(), &round.to_string(), &vector(&format!("{round} {id}")));
-        }
-        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
-        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
-        let import = json!({"parts": [part], "overwrite": true});
-        let version = node.ok("POST /v1/regions/north/import", import).await["version"].take();
+        let version = import(&node, round, 50).await;
         let blobs = cluster.stored("published/north/blobs").await;
         let blob = blobs.into_keys().find(|name| name.ends_with("-part")).unwrap();
-        first.get_or_insert((version.as_u64().unwrap(), blob));
+        first.get_or_insert((version, blob));
     }
     cluster.kill(&node);
     let (version, blob) = first.unwrap();
@@ -121,15 +125,28 @@ async fn a_rollback_is_refused_if_the_log_has_lost_its_last_slot() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the region has stopped")]
 async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
-    let (sound, good, _) = with_superseded_blob().await;
+    let (sound, ..) = with_superseded_blob().await;
+    let node = sound.start_idle().await;
+    import(&node, 4, 500).await;
+    let good = node.upsert("north", &["a", "b", "c"]).await;
+    node.region("north").await;
+    import(&node, 5, 3000).await;
+    node.ok("POST /v1/retrain", Value::Null).await;
+    import(&node, 6, 3000).await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["2"]})).await;
+    node.region("north").await;
+    sound.kill(&node);
     for blob in sound.stored("published/north/blobs").await.into_keys() {
         let cluster = sound.backup();
         damage(&cluster, &blob, true).await;
         let node = cluster.start_idle().await;
-        let is_served = async || node.ask("GET /v1/regions/north", Value::Null).await.0 == 200;
-        if is_served().await {
+        let is_served =
+            async |node: &Member| node.ask("GET /v1/regions/north", Value::Null).await.0 == 200;
+        if is_served(&node).await {
             node.ask(ROLL_BACK, json!({"version": good})).await;
-            assert!(is_served().await, "the region has stopped, without {blob}");
+            cluster.kill(&node);
+            let node = cluster.start_idle().await;
+            assert!(is_served(&node).await, "the region has stopped, without {blob}");
         }
     }
 }

@@ -40,3 +40,6 @@ After a restart the copy shows until an upload is answered. The folder can't tel
 
 **Cost.** A tablet that was moved before its first download logs each delete twice from then on, and a re-imaged one once for each former region.
 The saved state has a new field at its end, which earlier releases ignore.
+
+The last promise check found two more forms on a re-imaged tablet, for which no fix has been tried. `a_tablet_that_was_imaged_again_and_then_moved_deletes_an_earlier_held_capture` and
+`a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_region` are expected to fail.

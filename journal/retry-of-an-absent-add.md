@@ -19,3 +19,5 @@ A retry after a move still reaches both regions' feeds: `an_add_that_is_retried_
 a stand-in would leave the new region's receipt to say that it has a capture which it lacks. And a key that has left the tablet with its region is free, so the second may be a new capture that must not be dropped.
 
 **Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.
+
+The last promise check found that a held correction is still doubled by such a retry, if its delete's file was missing when it was made. That is not traced, and has no test.

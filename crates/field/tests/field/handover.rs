@@ -559,3 +559,31 @@ async fn a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_fir
     tablet.sync().await;
     assert_eq!((count(&site, "u").await, count(&site, "r").await), (json!(0), json!(50)));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it can still be promoted")]
+async fn a_tablet_that_was_imaged_again_and_then_moved_deletes_an_earlier_held_capture() {
+    let (site, tablet) = split("hold").await;
+    let tablet = imaged_again(&tablet);
+    tablet.sync().await;
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+    assert_eq!(count(&site, "r").await, 50, "it can still be promoted");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the former region")]
+async fn a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_region() {
+    let (site, tablet) = split("share").await;
+    site.insert("u", [70]).await;
+    let options = Options { token: Some(site.token("t", &["u"]).await), ..tablet.options.clone() };
+    let tablet = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 101).unwrap();
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 50, "it stays in the former region");
+}

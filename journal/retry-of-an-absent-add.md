@@ -20,4 +20,5 @@ a stand-in would leave the new region's receipt to say that it has a capture whi
 
 **Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.
 
-The last promise check found that a held correction is still doubled by such a retry, if its delete's file was missing when it was made. That is not traced, and has no test.
+The last promise check found that a correction is still doubled by such a retry, if its delete's file was missing when it was made. Where that delete was still unsent, the fix above brought this in. It is kept,
+since the old bug took one outage and this takes two. It is not traced: `a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage` is expected to fail.

@@ -1,6 +1,6 @@
 //! Keys that are deleted and added again while their first captures can't be read.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cellsync_host::{Disk, Fault, MemoryDisk};
 use cellsync_protocol::{UploadHead, open, seal, sealed_len};
@@ -376,4 +376,32 @@ async fn such_a_retry_arrives_if_the_first_has_gone_with_its_region_or_with_the_
         sync_past(&tablet).await;
         assert_eq!(site.feed("r").await, [100], "{is_region_deleted}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage() {
+    let site = Site::new("hold").await;
+    let mut tablet = site.tablet().await;
+    tablet.try_add("k", 100).unwrap();
+    tablet.sync().await;
+    tablet.engine.delete(&["t/k"]).unwrap();
+    for _ in 0..2 {
+        tablet.engine.flush().unwrap();
+        let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
+        let mut away = vec![segment.with_extension("del"), segment];
+        away.retain(|path| tablet.disk.files().iter().any(|(file, _)| file == path));
+        let aside = |path: &Path| Path::new("/").join(path.file_name().unwrap());
+        tablet = tablet.restart(|disk, _| {
+            away.iter().for_each(|path| disk.rename(path, &aside(path)).unwrap());
+        });
+        tablet.try_add("k", 101).unwrap();
+        sync_past(&tablet).await;
+        tablet.engine.flush().unwrap();
+        tablet = tablet.restart(|disk, _| {
+            away.iter().for_each(|path| disk.rename(&aside(path), path).unwrap());
+        });
+        tablet.sync().await;
+    }
+    assert_eq!(site.feed("r").await, [100, 101], "it arrives twice");
 }

@@ -65,6 +65,17 @@ async fn a_gateways_refusal_in_json_unconfirms_nothing_and_revokes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "it says revoked")]
+async fn nor_does_a_401_that_has_the_clouds_own_code() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let body = r#"{"error": {"code": "unauthorized", "message": "Log in"}}"#;
+    tablet.link.intercept(move |_| Delivery::Answered(reply(401, &[], body)));
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(!tablet.engine.status().revoked, "it says revoked");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_login_page_confirms_nothing_and_is_never_followed() {
     let pages = [
         || reply(200, &[("content-type", "text/html")], "<html>Log in to the Wi-Fi</html>"),

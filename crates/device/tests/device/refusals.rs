@@ -13,6 +13,15 @@ use rand_chacha::ChaCha8Rng;
 use crate::fixture::*;
 use crate::hooked::*;
 
+/// A closed device that has the captures up to 30 in its index.
+fn with_indexed_captures() -> Arc<MemoryDisk> {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    add(&engine, 0..30).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    disk
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn no_single_file_that_cannot_be_opened_keeps_a_device_from_opening() {
@@ -44,11 +53,7 @@ fn no_single_file_that_cannot_be_opened_keeps_a_device_from_opening() {
 
 #[test]
 fn a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture() {
-    let original = MemoryDisk::new(1);
-    let engine = open(&original, &enrolled(tiny())).unwrap();
-    add(&engine, 0..30).unwrap();
-    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
-    drop(engine);
+    let original = with_indexed_captures();
     let paths = [files(&original, "/index/"), files(&original, "/tablet/reserve")];
     for (path, _) in paths.concat() {
         let (disk, name) = (original.copy(1), path.to_str().unwrap().to_owned());
@@ -70,11 +75,7 @@ fn a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture() {
 
 #[test]
 fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
-    let disk = MemoryDisk::new(1);
-    let engine = open(&disk, &enrolled(tiny())).unwrap();
-    add(&engine, 0..30).unwrap();
-    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
-    drop(engine);
+    let disk = with_indexed_captures();
     let kept = files(&disk, ".brief");
     assert!(!kept.is_empty());
     // What a crash in a commit may leave, under the numbers that come next.
@@ -125,11 +126,7 @@ fn errors_that_come_and_go_make_a_device_give_up_no_folder() {
 
 #[test]
 fn a_file_of_an_index_that_fails_to_open_a_few_times_is_kept() {
-    let original = MemoryDisk::new(1);
-    let engine = open(&original, &enrolled(tiny())).unwrap();
-    add(&engine, 0..30).unwrap();
-    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
-    drop(engine);
+    let original = with_indexed_captures();
     let kept = files(&original, "/own/0");
     assert!(!kept.is_empty());
     for error in [cellsync_host::unreadable, || io::ErrorKind::PermissionDenied.into()] {
@@ -295,11 +292,7 @@ fn an_identity_that_the_disk_refuses_is_not_replaced() {
 #[test]
 #[should_panic(expected = "they were removed")]
 fn records_outlast_an_open_at_which_their_file_is_refused() {
-    let disk = MemoryDisk::new(1);
-    let engine = open(&disk, &enrolled(tiny())).unwrap();
-    add(&engine, 0..30).unwrap();
-    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
-    drop(engine);
+    let disk = with_indexed_captures();
     let kept = files(&disk, ".brief");
     let refuse = |call, path: &str| match call == Call::Open && path.ends_with(".brief") {
         true => Err(cellsync_host::unreadable()),

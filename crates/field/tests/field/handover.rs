@@ -272,7 +272,11 @@ async fn a_large_add_that_is_retried_across_a_move_is_searched_and_arrives_once(
     while pending() == 0 {
         std::thread::yield_now();
     }
-    tablet.link.intercept(only_polls);
+    // A download would give the add time to end.
+    tablet.link.intercept(|request| match request.uri().path().ends_with("poll") {
+        true => Delivery::Passes,
+        false => Delivery::Ignored,
+    });
     tablet.try_sync(SECOND).await.unwrap_err();
     assert_eq!(tablet.engine.status().regions, ["s", "r"]);
     tablet.add([8999]);
@@ -586,4 +590,16 @@ async fn a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_re
     assign(&site, &["s"]).await;
     tablet.sync().await;
     assert_eq!(count(&site, "r").await, 50, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the skipped region")]
+async fn a_delete_reaches_a_region_that_the_tablet_was_moved_through_between_syncs() {
+    let (site, tablet) = split("share").await;
+    site.insert("u", [70]).await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    assign(&site, &["u"]).await;
+    tablet.sync().await;
+    assert_eq!(count(&site, "s").await, 1, "it stays in the skipped region");
 }

@@ -26,8 +26,26 @@ Release builds of 9591a51 and bce00392 were timed in turn, three times each, on 
 | A rollback of the second import | 1.03, 1.28, 1.00 | 1.03, 1.50, 1.79 |
 | `verify` | 0.35, 0.31, 0.55 | 0.52, 0.60, 0.71 |
 
-A node of an earlier release that publishes the region afterwards drops the list of skipped rollbacks, and a restore then makes them again.
-
 The first reading also regressed: in a log that had lost its last slot, it asked for that slot for ever. It now calls that damage: `a_rollback_is_refused_if_the_log_has_lost_its_last_slot`. That tester's script hung before.
 
-A tester of the fix found that a rollback away from a damaged newest version is still logged, and then stops the region. No fix has been tried: `a_rollback_away_from_a_damaged_version_stops_no_region` is expected to fail.
+## Damage in the newest version
+
+**How it showed.** An independent tester of that fix removed a blob of the newest version, and rolled back to a sound one, as an operator would. The rollback was logged, and the region then stopped.
+
+**Cause.** Only the first reading could tell that a rollback must be skipped, and it reads less than the rollback does. The rest includes the codes that go, and whichever runs happen to be merged.
+
+**Fix.** The publisher now tries the rollback itself a second time, and skips it if that meets damage too. The empty version merges nothing, or it could meet the same damage. Its caller gets 500, and no record changes.
+
+That alone would have let a restore succeed without a rollback that it had to carry over, where it used to stop. So a restore and `verify` read the whole newest version for each rollback that is yet to be published.
+
+Having every rollback read that first was rejected. It would refuse those that succeed today and leave the damage behind, and a rollback of three records would read the whole region.
+
+**Tests.** `a_rollback_away_from_a_damaged_version_stops_no_region` was expected to fail, and passes, as does the tester's script. `no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_from_it` guards the restore.
+
+**Cost.** A restore reads a region twice more for each rollback that it carries over. That is not timed. Any other write that needs a damaged blob of the newest version still waits until that is put back.
+
+## An old node dropped the list
+
+Reading the code showed that a node of c35b7ec drops the snapshot's list of skipped rollbacks when it publishes, as it does any field that it doesn't know. With that release's binary, a later restore then made the skipped rollback, and brought back a deleted record.
+
+The list is now in the tree of digests, above every version, which that release carries along. It costs no read in a region that has skipped none. The same steps now keep the records. They need the old binary, so no test in the project has them.

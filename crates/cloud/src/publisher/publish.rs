@@ -207,21 +207,27 @@ impl Publication {
         commits: &[Commit],
     ) -> Result<Option<Latest>> {
         let Commit { slot, version, ref changes } = commits[commits.len() - 1];
-        let mut draft = Draft::new(self, parent, version).await?;
-        if let Err(error) = draft.apply(commits, history).await {
-            let damage = match (&error, &changes[..]) {
-                (Error::Damaged(_) | Error::Gone(_), [(_, change)]) => {
-                    Box::pin(self.damage_for(parent, change, history)).await?
-                }
-                _ => None,
+        let is_rollback =
+            matches!(changes[..], [(_, Change::Rollback { .. } | Change::LateRollback { .. })]);
+        let mut is_repeat = false;
+        let cause = loop {
+            let attempt = async {
+                let mut draft = Draft::new(self, parent, version).await?;
+                draft.apply(commits, history).await?;
+                self.commit(parent, draft).await
             };
-            // Stopping at a rollback would stop the region for good. Its caller is refused.
-            let cause = damage.ok_or(error)?;
-            tracing::error!(region = self.name, version, cause, "a rollback can't be made");
-            draft = Draft::new(self, parent, version).await?;
-            draft.snapshot.slot = slot;
-            draft.snapshot.skipped_rollbacks.push(version);
-        }
+            match attempt.await {
+                Err(Error::Damaged(cause) | Error::Gone(cause)) if is_repeat => break cause,
+                // The store may only have denied an object for a moment.
+                Err(Error::Damaged(_) | Error::Gone(_)) if is_rollback => is_repeat = true,
+                outcome => return outcome,
+            }
+        };
+        // Stopping at a rollback would stop the region for good. Its caller is refused.
+        tracing::error!(region = self.name, version, cause, "a rollback can't be made");
+        let mut draft = Draft::new(self, parent, version).await?;
+        draft.snapshot.slot = slot;
+        draft.skip_rollback();
         self.commit(parent, draft).await
     }
 

@@ -5,9 +5,22 @@ use cellsync_protocol::Digest;
 use super::Publication;
 use super::draft::Draft;
 use super::snapshot::{IdHash, Link, Snapshot};
-use super::storage::decode;
+use super::storage::{Blobs, decode};
+use super::verify::read_unseen;
 use crate::region::history::{Change, History};
 use crate::{Error, Result};
+
+/// The tree of digests has an empty entry at this plus the version of each rollback that was skipped.
+/// An earlier release keeps that as it publishes, where it would drop a field of the snapshot.
+pub(super) const SKIPPED: u128 = 1 << 64;
+
+impl Snapshot {
+    /// The versions of the rollbacks that have changed nothing, as what they read was damaged or gone.
+    pub async fn skipped_rollbacks(&self, blobs: &Blobs) -> Result<Vec<u64>> {
+        let entries = self.trees.digests.read(blobs, vec![SKIPPED..=u128::MAX]).await?;
+        Ok(entries.iter().map(|(key, _)| (key - SKIPPED) as u64).collect())
+    }
+}
 
 impl Publication {
     /// Checks that the region could be rolled back to `version`, which is published.
@@ -20,7 +33,8 @@ impl Publication {
         let with_slack = window + self.shared.context.clock.unproven();
         match self.rollback_base(&newest, version, history).await {
             Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => {
-                self.check_readable(version, history).await
+                let rehearsal = self.rehearse(&newest, version, u64::MAX, history).await;
+                refuse_if_damaged(version, damage_in(rehearsal)?)
             }
             Ok(_) | Err(Error::Gone(_)) => Err(Error::Gone(format!(
                 "version {version} is no longer kept: a region can be rolled back by {} days at most",
@@ -30,17 +44,14 @@ impl Publication {
         }
     }
 
-    /// Checks that nothing is damaged that a rollback to `version` reads.
+    /// Checks that nothing is damaged that a rollback to `version` may read.
     pub async fn check_readable(&self, version: u64, history: &dyn History) -> Result<()> {
         let (newest, rollback) = (self.refresh().await?, Change::Rollback { to: version });
-        match self.damage_for(&newest, &rollback, history).await? {
-            Some(cause) => Err(Error::Gone(format!("version {version} is damaged: {cause}"))),
-            None => Ok(()),
-        }
+        refuse_if_damaged(version, self.damage_for(&newest, &rollback, history).await?)
     }
 
-    /// What is damaged or missing of an earlier version that is kept, and that `change` goes back to
-    /// from `snapshot`.
+    /// What damage could have `change` skipped, if that is a rollback some time after `snapshot`.
+    /// It reads all of that, as no rehearsal shows which of its runs will be merged.
     pub(super) async fn damage_for(
         &self,
         snapshot: &Snapshot,
@@ -52,30 +63,43 @@ impl Publication {
             Change::LateRollback { to, until } => (to, until),
             _ => return Ok(None),
         };
+        let read = async {
+            self.rehearse(snapshot, to, until, history).await?;
+            read_unseen(&self.blobs, snapshot, &Default::default()).await
+        };
+        damage_in(read.await)
+    }
+
+    /// Reads what a rollback from `snapshot` needs of the version `to`, if that is kept.
+    async fn rehearse(
+        &self,
+        snapshot: &Snapshot,
+        to: u64,
+        until: u64,
+        history: &dyn History,
+    ) -> Result<()> {
         if to >= snapshot.manifest.version {
-            return Ok(None);
+            return Ok(());
         }
         let draft = Draft::new(self, snapshot, snapshot.manifest.version).await?;
-        let rehearsal = match self.rollback_base(snapshot, to, history).await {
-            Ok((base, _)) => draft.rehearse_rollback(&base, to, until, history).await,
+        match self.rollback_base(snapshot, to, history).await {
             Err(Error::Gone(_)) => Ok(()),
-            Err(error) => Err(error),
-        };
-        match rehearsal {
-            Err(Error::Damaged(cause) | Error::Gone(cause)) => Ok(Some(cause)),
-            rehearsal => rehearsal.map(|()| None),
+            base => draft.rehearse_rollback(&base?.0, to, until, history).await,
         }
     }
 
     /// The versions of the rollbacks that have changed nothing, at least up to a published `version`.
     pub async fn skipped_rollbacks(&self, version: u64) -> Result<Vec<u64>> {
-        Ok(self.covering(version).await?.skipped_rollbacks.clone())
+        self.reading(version, |newest| async move { newest.skipped_rollbacks(&self.blobs).await })
+            .await
     }
 
     /// Fails if the rollback that made this published `version` has changed nothing.
     pub async fn check_not_skipped(&self, version: u64) -> Result<()> {
         match self.skipped_rollbacks(version).await?.contains(&version) {
-            true => Err(Error::Damaged("that version is damaged, so no record has changed".into())),
+            true => Err(Error::Damaged(
+                "that version or the newest is damaged, so no record has changed".into(),
+            )),
             false => Ok(()),
         }
     }
@@ -116,4 +140,18 @@ impl Publication {
         }
         Ok((base, link.target.unix_ms))
     }
+}
+
+/// The cause, if a `reading` has met something damaged or missing.
+fn damage_in(reading: Result<()>) -> Result<Option<String>> {
+    match reading {
+        Err(Error::Damaged(cause) | Error::Gone(cause)) => Ok(Some(cause)),
+        reading => reading.map(|()| None),
+    }
+}
+
+fn refuse_if_damaged(version: u64, damage: Option<String>) -> Result<()> {
+    damage.map_or(Ok(()), |cause| {
+        Err(Error::Gone(format!("version {version} or the newest is damaged: {cause}")))
+    })
 }

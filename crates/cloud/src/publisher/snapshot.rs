@@ -64,9 +64,6 @@ pub struct Snapshot {
     /// The last few in that time, oldest first.
     #[serde(deserialize_with = "appended")]
     pub rollbacks: Vec<Rollback>,
-    /// The versions of the rollbacks in that time that changed nothing, as theirs was damaged or gone.
-    #[serde(deserialize_with = "appended")]
-    pub skipped_rollbacks: Vec<u64>,
 }
 
 /// A rollback, as far as it makes the packs before it a detour.
@@ -155,7 +152,8 @@ pub struct Trees<T = Tree> {
     pub anchors: T,
     /// Anchor id to how many records need it.
     pub anchor_uses: T,
-    /// Every version that was ever published, to its manifest's digest.
+    /// Every version that was ever published, to its manifest's digest. Above them are the skipped
+    /// rollbacks.
     pub digests: T,
     /// Recent version to the [`Link`] that leads on from it.
     pub links: T,

@@ -111,7 +111,7 @@ impl Publication {
 }
 
 /// Reads the extents of `snapshot` that have not been `seen` yet, by blob and checksum.
-async fn read_unseen(
+pub(super) async fn read_unseen(
     blobs: &Blobs,
     snapshot: &Snapshot,
     seen: &Mutex<BTreeSet<(BlobId, u64)>>,

@@ -1,4 +1,6 @@
-//! Rollbacks to a version that is kept, and damaged.
+//! Rollbacks that meet damage in a version that is kept.
+
+use std::collections::BTreeSet;
 
 use cellsync_cloud::{ImportPart, Tuning};
 use object_store::ObjectStoreExt;
@@ -122,11 +124,10 @@ async fn a_rollback_is_refused_if_the_log_has_lost_its_last_slot() {
     assert_eq!(cluster.start_idle().await.ask(ROLL_BACK, json!({"version": good})).await.0, 410);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the region has stopped")]
-async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
-    let (sound, ..) = with_superseded_blob().await;
-    let node = sound.start_idle().await;
+/// A store whose newest version has 3,002 records, and an earlier version that has 503.
+async fn with_unwanted_imports() -> (Cluster, u64) {
+    let (cluster, ..) = with_superseded_blob().await;
+    let node = cluster.start_idle().await;
     import(&node, 4, 500).await;
     let good = node.upsert("north", &["a", "b", "c"]).await;
     node.region("north").await;
@@ -135,7 +136,13 @@ async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
     import(&node, 6, 3000).await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["2"]})).await;
     node.region("north").await;
-    sound.kill(&node);
+    cluster.kill(&node);
+    (cluster, good)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
+    let ((sound, good), mut answers) = (with_unwanted_imports().await, BTreeSet::new());
     for blob in sound.stored("published/north/blobs").await.into_keys() {
         let cluster = sound.backup();
         damage(&cluster, &blob, true).await;
@@ -143,10 +150,34 @@ async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
         let is_served =
             async |node: &Member| node.ask("GET /v1/regions/north", Value::Null).await.0 == 200;
         if is_served(&node).await {
-            node.ask(ROLL_BACK, json!({"version": good})).await;
+            let (status, _) = node.ask(ROLL_BACK, json!({"version": good})).await;
             cluster.kill(&node);
             let node = cluster.start_idle().await;
             assert!(is_served(&node).await, "the region has stopped, without {blob}");
+            let count = if status == 200 { 503 } else { 3002 };
+            assert_eq!(node.region("north").await.1, count, "{status} without {blob}");
+            answers.insert(status);
+        }
+    }
+    assert_eq!(answers, BTreeSet::from([200, 410, 500]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_from_it() {
+    let (lost, good) = with_unwanted_imports().await;
+    let (before, node) = (lost.backup(), lost.start_idle().await);
+    *node.link.refused.lock() = Some("published/north/editions");
+    assert_ne!(node.ask(ROLL_BACK, json!({"version": good})).await.0, 200);
+    lost.kill(&node);
+    let logged = lost.backup();
+    assert_eq!(lost.start_idle().await.region("north").await.1, 503);
+    for blob in before.stored("published/north/blobs").await.into_keys() {
+        for backup in [before.backup(), logged.backup()] {
+            damage(&backup, &blob, true).await;
+            let node = backup.start_idle().await;
+            if node.node.restore_after(lost.objects.clone(), Default::default()).await.is_ok() {
+                assert_eq!(node.region("north").await.1, 503, "without {blob}");
+            }
         }
     }
 }

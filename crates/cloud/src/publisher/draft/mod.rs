@@ -54,6 +54,7 @@ pub struct Draft<'a> {
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
+    is_skipped_rollback: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -77,6 +78,7 @@ impl<'a> Draft<'a> {
             receipts: NewReceipts::default(),
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
+            is_skipped_rollback: false,
         })
     }
 
@@ -198,8 +200,14 @@ impl<'a> Draft<'a> {
             self.drop_unused_anchors().await?;
             self.add_version()?;
         }
-        for (tree, edits) in self.snapshot.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
-            tree.update(&mut self.writer, std::mem::take(edits)).await?;
+        if self.is_skipped_rollback {
+            // A merge could meet the very damage that the rollback was skipped for.
+            self.flush().await?;
+        } else {
+            let trees = self.snapshot.trees.each_mut();
+            for (tree, edits) in trees.into_iter().zip(self.edits.each_mut()) {
+                tree.update(&mut self.writer, std::mem::take(edits)).await?;
+            }
         }
         self.writer.flush().await?;
         Ok((self.snapshot, self.metadata))

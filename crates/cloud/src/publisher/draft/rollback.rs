@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use cellsync_codec::{AnchorId, Anchors};
 use cellsync_protocol::split_capture_id;
 
 use super::Draft;
 use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
+use crate::publisher::rollback::SKIPPED;
 use crate::publisher::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
 use crate::publisher::storage::{Entry, decode};
 use crate::region::Undone;
@@ -75,6 +77,12 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Notes that its version is that of a rollback which changes nothing.
+    pub fn skip_rollback(&mut self) {
+        self.edits.digests.insert(SKIPPED + u128::from(self.version), Some(Bytes::new()));
+        self.is_skipped_rollback = true;
+    }
+
     pub(super) async fn roll_back(&mut self, to: u64, history: &dyn History) -> Result<()> {
         self.roll_back_until(to, u64::MAX, history).await
     }
@@ -93,7 +101,7 @@ impl Draft<'_> {
             Err(Error::Gone(cause)) => {
                 // Stopping here would stop the region for good. The caller is not told of success.
                 tracing::error!(version = self.version, cause, "a rollback was logged too late");
-                self.snapshot.skipped_rollbacks.push(self.version);
+                self.skip_rollback();
                 return Ok(());
             }
             base => base?.0,
@@ -152,7 +160,10 @@ impl Draft<'_> {
                 }
             }
         }
-        rollbacks.retain(|(version, _)| !self.snapshot.skipped_rollbacks.contains(version));
+        if !rollbacks.is_empty() {
+            let skipped = self.snapshot.skipped_rollbacks(&self.blobs).await?;
+            rollbacks.retain(|(version, _)| !skipped.contains(version));
+        }
         let undone = Undone::by(&rollbacks);
         later.retain(|(version, _)| !undone.has(*version));
         since.rewritten.extend(later.into_iter().flat_map(|(_, ids)| ids));

@@ -12,4 +12,6 @@ that holds, the record stayed in the region for good.
 **What failed.** A conflict for that add broke the test in which an app deletes a key and adds it again, as the guide tells it to. Sending the delete late would end the new capture.
 The delete was at first logged again also if an absent add had followed it. An independent tester showed that a retried correction then arrived twice: `a_correction_that_is_retried_while_it_is_absent_arrives_once`.
 
-**Cost.** Eight bytes in the ledger for each such record. A delete that a kill has kept the ledger from seeing is still unknown while both its copies are missing.
+**Cost.** Eight bytes in the ledger for each such record. A delete that a kill has kept the ledger from seeing has [a file of its own](kill-hid-a-delete-from-the-ledger.md).
+
+**Later.** Leaving that delete out lost it: in a region that holds, the retry overtook it, and the old record stayed. Reading the code found that. [It is logged again once more](retry-of-an-absent-add.md), as a precaution.

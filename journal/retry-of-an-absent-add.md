@@ -20,5 +20,14 @@ a stand-in would leave the new region's receipt to say that it has a capture whi
 
 **Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.
 
-The last promise check found that a correction is still doubled by such a retry, if its delete's file was missing when it was made. Where that delete was still unsent, the fix above brought this in. It is kept,
-since the old bug took one outage and this takes two. It is not traced: `a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage` is expected to fail.
+## Corrections
+
+The last promise check found that a correction was still doubled by such a retry, if its delete's file had been missing when it was made. Both causes put a delete between the two tries.
+
+- A key stayed on the list of absent deletes after its delete had been logged again, so each retry logged one more. It now leaves the list.
+- A delete that the correction had overtaken still counted as one that later adds must wait for, and was logged again before the retry. Once the cloud has a later write to its key, it is never sent.
+
+The first change alone would have lost the delete where it is unsent and absent too, as the retry overtakes it. That already happened after one outage. So the ledger also lists the records with an unsent delete
+and an add after it. The delete that is logged for those is a *precaution*: the two tries are compared across it, and the cloud is asked about it as about its add, in case only a reply was lost.
+
+The tests are `a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage` and those of `tablets::corrections`. The cost is a byte more for each listed record, and eight for each precaution.

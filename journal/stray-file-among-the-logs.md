@@ -10,8 +10,7 @@ A link that leads nowhere may be a log on a card that is away. So a move to a re
 
 **What failed.** That also passed over a former region's log on a card that was out. Another tester of the clients showed that the tablet then said `pending: 0`, a delete was undone when the card came back, and
 `export --device` replaced a good file with an empty one. Such a link now counts as a log if the folder has that region's index, or its saved state names the region, and the open fails with the cause.
-`export --device` and `verify` also fail if any region has an index and no log. The open goes on then, as with any log that was removed. An empty mount point was tried too, and shows only once the captures have an index:
-without one it is just like a log that has had no write. `nor_is_one_whose_mount_point_is_empty` is expected to fail.
+`export --device` and `verify` also fail if any region has an index and no log. [An empty mount point](empty-mount-point.md) needed a fix of its own.
 
 **Tests.** `a_stray_file_among_the_logs_lets_a_tablet_open` and `a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one`.
 

@@ -119,6 +119,12 @@ impl DoubleWriteFile {
         Ok(self.disk.sync_dir(&self.dir)?)
     }
 
+    /// Durably makes the file that is written first, which stays empty until then.
+    pub fn create(&self) -> Result<()> {
+        files::open_or_create(&*self.disk, &self.paths[0])?;
+        Ok(self.disk.sync_dir(&self.dir)?)
+    }
+
     /// Makes `value` durable.
     pub fn save(&mut self, value: &impl Serialize) -> Result<()> {
         self.save_as(Format::Original, value)

@@ -15,6 +15,10 @@ pub const CONTENT_TYPE: &str = "application/x-cellsync";
 pub const NEVER_FIRST: &str = "that region has never been this device's first";
 /// See [`NEVER_FIRST`].
 pub const NOT_ASSIGNED: &str = "that region is not one of this device's";
+/// The same for its 401 to a token.
+pub const BAD_TOKEN: &str = "the token is wrong, replaced or revoked";
+/// See [`BAD_TOKEN`].
+pub const JUST_REVOKED: &str = "the key or token was revoked while its request was under way";
 
 /// A header of a [`fetch`], with a random value that its reply repeats. A resource's bytes don't
 /// say what was asked for, so an earlier reply could otherwise pass for this one.

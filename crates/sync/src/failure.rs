@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellsync_host::Host;
 use cellsync_protocol::WireError;
+use cellsync_protocol::routes::{BAD_TOKEN, JUST_REVOKED, NEVER_FIRST, NOT_ASSIGNED};
 use http::StatusCode;
 use tokio::time::sleep;
 
@@ -53,17 +54,24 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// `message` is there only if the cloud itself has answered.
+    /// `message` is there only if the reply has the shape of the cloud's. Gateways refuse in that shape
+    /// too, so a refusal that changes the device's state must have the cloud's own words.
     pub fn of_status(
         status: StatusCode,
         message: Option<String>,
         retry_after: Option<Duration>,
     ) -> Failure {
         match (status, message) {
-            (StatusCode::UNAUTHORIZED, Some(message)) => {
+            (StatusCode::UNAUTHORIZED, Some(message))
+                if [BAD_TOKEN, JUST_REVOKED].contains(&&*message) =>
+            {
                 Failure::Lasting(Error::Unauthorized(message))
             }
-            (StatusCode::FORBIDDEN, Some(message)) => Failure::Forbidden(message),
+            (StatusCode::FORBIDDEN, Some(message))
+                if [NEVER_FIRST, NOT_ASSIGNED].contains(&&*message) =>
+            {
+                Failure::Forbidden(message)
+            }
             (StatusCode::GONE | StatusCode::RANGE_NOT_SATISFIABLE, _) => Failure::Gone,
             (status, message) => Failure::Status { status, message, retry_after },
         }

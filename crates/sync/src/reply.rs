@@ -138,7 +138,7 @@ impl Reply {
         Ok(chunk)
     }
 
-    /// The message of an error reply, if it is one of the cloud's.
+    /// The message of an error reply, if it has the shape of the cloud's.
     async fn error_message(&mut self) -> Option<String> {
         let mut bytes = Vec::new();
         while let Some(chunk) = self.next().await.ok()?.filter(|_| bytes.len() < MAX_MESSAGE_BYTES)
@@ -147,13 +147,6 @@ impl Reply {
         }
         let json: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
         let field = |name| json.get("error")?.get(name)?.as_str();
-        let (code, message) = (field("code")?, field("message")?);
-        // Gateways refuse in the same shape, and a device changes its state for these two.
-        let is_clouds = match self.head.status {
-            StatusCode::UNAUTHORIZED => code == "unauthorized",
-            StatusCode::FORBIDDEN => [routes::NEVER_FIRST, routes::NOT_ASSIGNED].contains(&message),
-            _ => true,
-        };
-        is_clouds.then(|| message.to_owned())
+        field("code").and(field("message")).map(String::from)
     }
 }

@@ -263,7 +263,7 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
     site.refuses("export --device t good", &["captures/north is missing"]);
     fs::rename(site.path("link"), site.path("t/captures/north")).unwrap();
     for _ in 0..2 {
-        for command in ["export --device t good", "verify --device t"] {
+        for command in ["export --device t good", "verify t"] {
             site.refuses(command, &[]);
         }
         assert_eq!(fs::read(site.path("good")).unwrap(), b"earlier");
@@ -272,17 +272,32 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
-#[should_panic(expected = "it exports nothing")]
 fn nor_is_one_whose_mount_point_is_empty() {
-    let (site, rows) = (Site::with_cloud(), vectors(10, 1));
-    site.write("rows.npy", npy(&rows));
-    site.run("import --region north rows.npy");
-    let tablet = site.tablet("t", &site.run("enroll t --region north"), "");
-    tablet.call("POST /v1/add", json!({"records": [{"vector": rows[0]}]}));
-    tablet.terminate();
-    fs::rename(site.path("t/captures/north"), site.path("card")).unwrap();
-    fs::create_dir(site.path("t/captures/north")).unwrap();
-    _ = fs::remove_dir_all(site.path("t/index/north/own"));
-    let export = site.command("export --device t out").output().unwrap();
-    assert!(!export.status.success(), "it exports nothing");
+    for has_mount_point in [true, false] {
+        let (site, rows) = (Site::with_cloud(), vectors(10, 1));
+        site.write("rows.npy", npy(&rows));
+        site.run("import --region north rows.npy");
+        let token = site.run("enroll t --region north");
+        let tablet = site.tablet("t", &token, "");
+        tablet.call("POST /v1/add", json!({"records": [{"vector": rows[0]}]}));
+        tablet.terminate();
+        let (log, card) = (site.path("t/captures/north"), site.path("t/captures/north.old"));
+        fs::rename(&log, &card).unwrap();
+        if has_mount_point {
+            fs::create_dir_all(log.join("lost+found")).unwrap();
+        }
+        _ = fs::remove_dir_all(site.path("t/index/north/own"));
+        site.refuses("export --device t out", &["captures/north is missing or empty"]);
+        site.refuses("verify t", &["captures/north is missing or empty"]);
+
+        let tablet = site.tablet("t", &token, "");
+        assert!(tablet.sync()["damage"].to_string().contains("north was missing"));
+        tablet.terminate();
+        site.refuses("export --device t out", &["north was missing"]);
+        assert!(!site.command("verify t").output().unwrap().status.success());
+
+        fs::remove_dir_all(&log).and_then(|()| fs::rename(&card, &log)).unwrap();
+        site.run("export --device t out");
+        assert_eq!(fs::read_to_string(site.path("out")).unwrap().lines().count(), 1);
+    }
 }

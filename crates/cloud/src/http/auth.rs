@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use cellsync_protocol::{Digest, Token};
+use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, bearer};
 
 use super::{Answer, refuse};
@@ -130,7 +130,7 @@ impl Access {
             },
             Need::Token => match bearer(headers)?.parse::<Token>() {
                 Ok(token) if tip.state.holder(&token).is_some() => (token.device, KeyId::default()),
-                _ => return Err(ApiError::unauthorized("the token is wrong, replaced or revoked")),
+                _ => return Err(ApiError::unauthorized(routes::BAD_TOKEN)),
             },
         };
         Ok(Access { tip, device, key })
@@ -166,7 +166,7 @@ pub(super) async fn guard(
 }
 
 pub(super) fn revoked() -> ApiError {
-    ApiError::unauthorized("the key or token was revoked while its request was under way")
+    ApiError::unauthorized(routes::JUST_REVOKED)
 }
 
 pub(super) fn busy(limit: usize) -> ApiError {

@@ -1,7 +1,7 @@
 //! Reading a closed device's folder without changing it.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use cellsync_host::{Host, Lock};
 use cellsync_protocol::{capture_id, check_name, exported_payload};
@@ -13,6 +13,7 @@ use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
 use crate::log::Original;
+use crate::region::Region;
 use crate::saved_state::{Access, StateFile};
 use crate::{Error, Exported, Result, region};
 
@@ -30,19 +31,12 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
 /// The regions that have a log. One that the device has used and that lacks it is an error, since the
 /// folder was copied without it, or its card is out.
 fn regions_of(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
-    let list = |dir: PathBuf| host.disk.list(&dir);
-    for name in list(folder.all_indexes()).unwrap_or_default() {
-        let (log, own) = (folder.logs().join(&name), list(folder.captures_index(&name)));
-        let is_missing = match if_found(list(log.clone())) {
-            Ok(None) => list(folder.indexes(&name)).is_ok() && check_name(&name).is_ok(),
-            // As where a card is mounted.
-            Ok(Some(files)) => files.is_empty() && own.is_ok_and(|files| !files.is_empty()),
-            Err(_) => false,
-        };
-        if is_missing {
-            let (log, index) = (log.display(), folder.indexes(&name));
+    for name in host.disk.list(&folder.all_indexes()).unwrap_or_default() {
+        if check_name(&name).is_ok() && Region::lacks_log(host, folder, &identity.device, &name) {
+            let (log, index) = (folder.logs().join(&name), folder.indexes(&name));
             return Err(Error::Damaged(format!(
-                "{log} is missing. If it is gone for good, remove {}",
+                "{} is missing or empty. If its log is gone for good, remove {}",
+                log.display(),
                 index.display()
             )));
         }

@@ -180,6 +180,8 @@ pub struct Log {
     pub region: Arc<str>,
 }
 
+/// The name of the ledger's files, beside the segments.
+pub const LEDGER: &str = "ledger";
 const SEGMENT: &str = "log";
 const SUMMARY: &str = "sum";
 const DELETES: &str = "del";

@@ -8,8 +8,8 @@ use cellsync_host::{File, fetch};
 use super::append::Tail;
 use super::deletes::CopiedDeletes;
 use super::{
-    DELETES, Entry, Fault, Line, Location, Log, SECTOR_BYTES, SEGMENT, SUMMARY, Segment, Stream,
-    Summary, TEMPORARY, entries, mend_delete,
+    DELETES, Entry, Fault, LEDGER, Line, Location, Log, SECTOR_BYTES, SEGMENT, SUMMARY, Segment,
+    Stream, Summary, TEMPORARY, entries, mend_delete,
 };
 use crate::sealed::{self, ALIGN};
 use crate::{Result, files};
@@ -136,6 +136,12 @@ impl Log {
             BTreeSet::from_iter(segments.iter().map(Segment::name).chain(known.iter().copied()));
         let end = |name| names.range(name..).nth(1).map_or(u64::MAX, |&(_, first)| first);
         Ok(segments.iter().map(|it| (*it, it.first..end(it.name()))).collect())
+    }
+
+    /// Whether its folder is missing, or has neither a ledger nor a segment.
+    pub fn is_blank(&self) -> Result<bool> {
+        let names = files::if_found(self.disk.list(&self.dir))?.unwrap_or_default();
+        Ok(!names.iter().any(|name| name.starts_with(LEDGER) || parse(name).is_some()))
     }
 
     /// Reads again the segments whose numbers are sought. `last_durable` gives the last of some

@@ -1,5 +1,5 @@
-//! Telling a retried add from another capture with the same key. Where the device can't, it says
-//! that they differ: the app can mend a conflict, but not a capture that was dropped.
+//! Telling a retried add from another capture with the same key. Where the device can't for now,
+//! the add fails and is to be tried again: success could drop a capture, and a conflict double it.
 
 use cellsync_codec::{fingerprint, fingerprint_in};
 use cellsync_protocol::{PackedVectors, capture_id};
@@ -45,15 +45,20 @@ impl Region {
                 // No receipt tells of a record that went with its whole region.
                 let id = capture_id(&self.context.device, add.key);
                 let shown = view.region(&self.name).filter(|_| slot.state == WriteState::Shared);
-                if let Some(shown) = shown.filter(|shown| shown.get(&id).is_none()) {
-                    let is_gone = shown.is_complete();
-                    return Ok(if is_gone { KeyMatch::Nothing } else { KeyMatch::Other });
+                let without_record = shown.filter(|shown| shown.get(&id).is_none());
+                if without_record.is_some_and(|shown| shown.is_complete()) {
+                    return Ok(KeyMatch::Nothing);
                 }
-                if let Some(held) = self.read_one(slot.number)? {
-                    let held = Content { payload: &held.payload, vector: &held.vector };
-                    return Ok(KeyMatch::same_if(content == held));
-                }
-                return self.match_unread(add.key, content, slot.number);
+                return match self.read_one(slot.number)? {
+                    Some(held) if content != Content::of(&held) => Ok(KeyMatch::Other),
+                    _ if without_record.is_some() => Err(Error::Damaged(format!(
+                        "record {}: only a sync can tell whether the region still has {id:?}; \
+                         try again after one, with the same key",
+                        add.index
+                    ))),
+                    Some(_) => Ok(KeyMatch::Same),
+                    None => self.match_unread(add, content, slot.number),
+                };
             }
             // An upgrade has taken it back, without knowing whether it was shared.
             Some(slot)
@@ -74,13 +79,22 @@ impl Region {
     }
 
     /// Compares an add with a capture whose original has just failed to be read.
-    fn match_unread(&self, key: &str, add: Content<'_>, number: u64) -> Result<KeyMatch> {
+    fn match_unread(&self, add: &Write<'_>, content: Content<'_>, number: u64) -> Result<KeyMatch> {
         let state = self.state();
         let is_in_cloud = !self.context.is_plain && state.table.is_confirmed(number);
-        let may_be_intact = state.table.fault(number) == Some(Fault::Unreadable);
+        let may_be_intact = state.table.slot(number).is_some()
+            && state.table.fault(number) != Some(Fault::Destroyed);
         drop(state);
-        let found = if is_in_cloud { self.match_by_code(key, add)? } else { KeyMatch::Nothing };
-        Ok(if found == KeyMatch::Nothing && may_be_intact { KeyMatch::Other } else { found })
+        let found =
+            if is_in_cloud { self.match_by_code(add.key, content)? } else { KeyMatch::Nothing };
+        if found == KeyMatch::Nothing && may_be_intact {
+            let (index, id) = (add.index, capture_id(&self.context.device, add.key));
+            return Err(Error::Damaged(format!(
+                "record {index}: the disk doesn't give the capture {id:?} for now; \
+                 try again with the same key, or delete it first"
+            )));
+        }
+        Ok(found)
     }
 
     fn match_by_code(&self, key: &str, add: Content<'_>) -> Result<KeyMatch> {

@@ -18,7 +18,7 @@ use super::{Captures, READ_WRITES, Region, State, flush, trim::LogUpkeep, write:
 use crate::context::{Context, Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
 use crate::files::{if_found, is_no_folder};
-use crate::log::{Appender, Contents, Known, Log, Original, Stream};
+use crate::log::{Appender, Contents, Known, LEDGER, Log, Original, Stream};
 use crate::table::{Ledger, Retry, Slot, WriteState, WriteTable};
 use crate::{Error, Result};
 
@@ -28,7 +28,7 @@ fn load(
     thorough: bool,
     has_cloud: bool,
 ) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
-    let (file, stored) = DoubleWriteFile::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
+    let (file, stored) = DoubleWriteFile::open::<Ledger>(log.disk.clone(), &log.dir, LEDGER)?;
     let durable = stored.as_ref().map_or(0, Ledger::written);
     let are_forgotten =
         |numbers| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(numbers));
@@ -81,6 +81,18 @@ fn index_names(host: &Host, folder: &Folder, region: &str) -> Result<Vec<String>
     Ok(if_found(host.disk.list(&folder.indexes(region)))?.unwrap_or_default())
 }
 
+fn describe_missing(region: &str) -> String {
+    format!(
+        "the capture log of region {region} was missing at an open, with any writes that it had"
+    )
+}
+
+/// That report, if an open has made it. The log that it began shows no fault.
+fn report_of_missing(table: &WriteTable, region: &str) -> Option<String> {
+    let report = describe_missing(region);
+    table.ledger().damage.iter().any(|(_, it)| *it == report).then_some(report)
+}
+
 /// Makes the names on the way to a new log durable. The app may have made the device's folder, and
 /// a kill may have come between making any other and syncing it.
 fn sync_parent_folders(host: &Host, folder: &Folder) -> Result<()> {
@@ -106,9 +118,9 @@ pub fn verify(
     device: &str,
     region: &str,
 ) -> Result<Vec<String>> {
-    let (_, Contents { mut damage, .. }, file) =
+    let (table, Contents { mut damage, .. }, file) =
         load(&log_of(host, folder, device, region), true, true)?;
-    damage.extend(file.damage());
+    damage.extend(file.damage().into_iter().chain(report_of_missing(&table, region)));
     for name in index_names(host, folder, region)? {
         let (disk, dir) = (host.disk.clone(), folder.indexes(region).join(&name));
         let faults = match &*name {
@@ -140,7 +152,7 @@ pub fn read_captures(
         if found.is_empty() && table.lacks_absent_captures() {
             damage.push(format!("some writes in the capture log of region {region} can't be read"));
         }
-        damage.extend(found);
+        damage.extend(found.into_iter().chain(report_of_missing(&table, region)));
         let is_wanted = |slot: &&Slot| match slot.state {
             _ if only_pending => table.is_pending(slot),
             state => !matches!(
@@ -213,17 +225,30 @@ impl Region {
         })
     }
 
+    /// Whether a region has been opened, and nothing of its log is there, as where a card is mounted.
+    /// A log gets its first file before the region gets an index.
+    pub fn lacks_log(host: &Host, folder: &Folder, device: &str, name: &str) -> bool {
+        log_of(host, folder, device, name).is_blank().unwrap_or(false)
+            && host.disk.list(&folder.indexes(name)).is_ok()
+    }
+
     /// Opens a region, or creates it, and shows it to searches.
     pub fn open(context: Arc<Context>, name: &str, is_assigned: bool) -> Result<Region> {
         let Context { host, folder, space, .. } = &*context;
         let log = log_of(host, folder, &context.device, name);
         Region::make_folder(&context, name)?;
-        let (mut table, contents, file) = load(&log, false, !context.is_plain)?;
+        let (mut table, mut contents, file) = load(&log, false, !context.is_plain)?;
         // A new ledger would bring back what the cloud has deleted.
         file.check_readable()?;
         // Whichever open first saved a write or the ledger has done this.
         if contents.segments.is_empty() && !file.copies_agree() {
             sync_parent_folders(host, folder)?;
+            if Region::lacks_log(host, folder, &context.device, name) {
+                contents.damage.push(describe_missing(name));
+            } else {
+                // Saving the ledger meets any lasting failure again.
+                _ = context.reserve.retry_if_full(|| file.create());
+            }
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
         let tail = context.reserve.retry_if_full(|| log.resume(&contents))?;

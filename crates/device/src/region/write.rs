@@ -166,11 +166,10 @@ impl Region {
         drop(writes);
         // Only the ledger can tell damage to such a call from a crash during it, and that an add has
         // been logged again in a segment that goes missing.
-        // Nor may an earlier write that comes back be sent over this one, should that go missing.
         let has_deletes = batch.iter().any(|write| write.content.is_none());
         if changes.iter().any(Change::may_look_torn)
             || origin == Origin::Recovery
-            || self.state().table.may_be_overtaking(has_deletes)
+            || self.state().table.must_see_call(has_deletes)
         {
             self.state().table.limit_lag(0);
             _ = self.save_ledger();
@@ -246,6 +245,8 @@ impl Region {
         for Call { lines, originals, origin, .. } in calls {
             if *origin == Origin::Recovery {
                 state.table.note_logged_again(lines);
+            } else {
+                state.table.note_call(lines);
             }
             lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
             if *origin == Origin::Recovery {

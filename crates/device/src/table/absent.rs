@@ -17,7 +17,7 @@ use super::faults::{Noted, Retry};
 use super::missed::{Event, Events, Finds, Missed};
 use super::written_off::Unanswered;
 use super::{Ledger, Skip, Slot, Successor, WriteState, WriteTable};
-use crate::log::{Contents, Fault, Found, Segment, UNSEEN_WRITES};
+use crate::log::{Contents, Fault, Found, Line, Segment, UNSEEN_WRITES};
 
 /// Ends the reports of damage that no returning write can take back.
 const PERMANENT: &str = "; the damage is permanent";
@@ -29,8 +29,16 @@ pub(super) struct Absence {
     missed: Missed,
     /// The records that were hidden when they went missing, and that no other write hides.
     hidden: BTreeSet<Key>,
-    /// The records whose deletes were unsent then.
-    deleted: BTreeSet<Key>,
+    /// The records whose deletes were unsent then, and haven't been logged again.
+    deleted: BTreeMap<Key, Unsent>,
+}
+
+/// The last writes to a key, which the cloud lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Unsent {
+    Delete,
+    /// A delete, and then an add.
+    Correction,
 }
 
 impl Absence {
@@ -249,7 +257,7 @@ impl WriteTable {
             };
             self.slots.iter().filter(hides).for_each(|slot| _ = hidden.remove(&slot.key));
             self.ledger.absence.hidden.append(&mut hidden);
-            self.ledger.absence.deleted.extend(&self.ledger.unsent_deletes);
+            self.ledger.absence.deleted.extend(self.ledger.unsent_deletes.iter().copied());
         }
         if !runs.is_empty() {
             let all = &mut self.edit_ledger().absence.runs;
@@ -332,7 +340,28 @@ impl WriteTable {
 
     /// Whether the record with this key has a delete that may be absent and unsent.
     pub fn may_lack_delete_of(&self, key: Key) -> bool {
-        self.ledger.absence.deleted.contains(&key) && self.may_lack_write_to(key)
+        self.ledger.absence.deleted.contains_key(&key) && self.may_lack_write_to(key)
+    }
+
+    /// Takes in a call of the app's, before its `lines` are pushed. Its deletes replace absent ones.
+    pub fn note_call(&mut self, lines: &[Line]) {
+        for (at, delete) in lines.iter().enumerate().filter(|(_, line)| line.is_delete) {
+            let unsent = self.ledger.absence.deleted.remove(&delete.key);
+            let has_add = lines.get(at + 1).is_some_and(|add| add.key == delete.key);
+            if has_add && unsent == Some(Unsent::Correction) {
+                self.edit_ledger().precautions.insert(delete.number);
+                self.suspect_retry(delete.number);
+                self.suspect_retry(delete.number + 1);
+            }
+        }
+    }
+
+    /// The add that a write stands for: itself, or the one after a delete that was only a precaution.
+    pub(super) fn as_add(&self, slot: &Slot) -> Option<u64> {
+        match slot.state {
+            WriteState::Delete => self.ledger.precautions.get(&slot.number).map(|it| it + 1),
+            _ => Some(slot.number),
+        }
     }
 
     /// Whether the last write to a key may be an absent one that searches lack.
@@ -573,7 +602,8 @@ impl WriteTable {
         };
         for slot in forgotten.iter().filter(|slot| slot.number > first) {
             // An add that never reached the cloud has replaced nothing there.
-            if slot.state == WriteState::Delete || !self.is_withheld(slot) {
+            let is_precaution = self.ledger.precautions.contains(&slot.number);
+            if !is_precaution && (slot.state == WriteState::Delete || !self.is_withheld(slot)) {
                 let (Slot { key, number, .. }, digest) =
                     (*slot, digests.get(&slot.number).copied());
                 self.ledger.absence.missed.push(Event::Forgotten { key, number, digest }, 0);

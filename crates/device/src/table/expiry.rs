@@ -194,6 +194,7 @@ impl WriteTable {
             self.ledger.replaced.remove(&slot.number);
             self.ledger.successors.remove(&slot.number);
             self.ledger.out_of_turn.remove(&slot.number);
+            self.ledger.precautions.remove(&slot.number);
         }
         for successor in self.ledger.successors.values_mut() {
             if let Successor::Kept(number) = *successor {

@@ -191,11 +191,12 @@ impl WriteTable {
         owed.count() as u64 + self.absent_and_pending()
     }
 
-    /// Whether a new call may have a later write to the key of one that is yet to be sent again. An add
-    /// alone does so only if the app reuses a key that it can't see, so it must be known that one is.
-    pub fn may_be_overtaking(&self, has_deletes: bool) -> bool {
-        self.absent_and_pending() > 0
-            || (has_deletes && (self.has_unconfirmed_absent() || self.owed().next().is_some()))
+    /// Whether the ledger must see a new call before it returns, in case that goes missing. Its deletes
+    /// must go on hiding, and no earlier write that is yet to be sent again may undo it. An add
+    /// overtakes one only if the app reuses a key that it can't see, so it must be known that one is.
+    pub fn must_see_call(&self, has_deletes: bool) -> bool {
+        let may_overtake = || self.has_unconfirmed_absent() || self.owed().next().is_some();
+        self.absent_and_pending() > 0 || (has_deletes && (self.is_ledger_small() || may_overtake()))
     }
 
     /// Whether an owed write is one of those.

@@ -7,7 +7,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
-use super::absent::Absence;
+use super::absent::{Absence, Unsent};
 use super::expiry::RetentionClock;
 use super::faults::Noted;
 use super::repeats::Suspects;
@@ -18,6 +18,10 @@ use crate::sealed::{Format, appended};
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
+/// Saving a ledger takes little longer than its syncs while it has this many runs and hidden keys at
+/// most, and is made from that many writes.
+const SMALL_LEDGER_ENTRIES: usize = 4096;
+const SMALL_LEDGER_WRITES: usize = 1 << 18;
 
 /// What the cloud has said about a region's local writes. If it is lost, the cloud says it again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,9 +92,13 @@ pub struct Ledger {
     pub(super) generation: Option<u64>,
     #[serde(deserialize_with = "appended")]
     pub(super) suspects: Suspects,
-    /// Those of the hidden keys whose last write is a delete that the cloud lacks.
+    /// Those of the hidden keys that have a delete which the cloud lacks.
     #[serde(deserialize_with = "appended")]
-    pub(super) unsent_deletes: Vec<Key>,
+    pub(super) unsent_deletes: Vec<(Key, Unsent)>,
+    /// The deletes that were logged before an add only because an absent correction's may be unsent.
+    /// Each stands or falls with that add, which may be the correction's retry.
+    #[serde(deserialize_with = "appended")]
+    pub(super) precautions: BTreeSet<u64>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -117,7 +125,8 @@ pub enum Skip {
     /// The cloud had confirmed it, but may have gone back while uploads went on without it. Its own
     /// stream's mark will tell, and it isn't pending meanwhile.
     Unchecked,
-    /// The cloud lacks it, and a later add is the same capture.
+    /// The cloud lacks it, and a later add is the same capture. Or it is a delete, and the cloud has a
+    /// later write to its key.
     Repeated,
     /// The cloud has it as an overtaken add, since the write `after` was the last.
     InFeed {
@@ -217,6 +226,13 @@ impl WriteTable {
         self.ledger_changed |= self.last - self.saved > writes;
     }
 
+    /// Whether it can be saved for each delete. A larger one would make many take quadratic time.
+    pub(super) fn is_ledger_small(&self) -> bool {
+        let hidden = self.ledger.hidden_keys.as_ref().map_or(0, |hidden| hidden.keys.len());
+        self.ledger.states.len() + hidden <= SMALL_LEDGER_ENTRIES
+            && self.slots.len() <= SMALL_LEDGER_WRITES
+    }
+
     /// Changes the ledger.
     pub fn edit_ledger(&mut self) -> &mut Ledger {
         self.ledger_changed = true;
@@ -243,7 +259,8 @@ impl WriteTable {
         self.note_replaced();
         self.miss_writes();
         let hidden = self.ledger.hidden_keys.iter().flat_map(|hidden| &hidden.keys).copied();
-        self.ledger.unsent_deletes = hidden.filter(|&key| self.has_unsent_delete(key)).collect();
+        self.ledger.unsent_deletes =
+            hidden.filter_map(|key| Some((key, self.unsent_delete(key)?))).collect();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

@@ -187,9 +187,9 @@ impl WriteTable {
                 if is_add && earlier.is_live() {
                     self.suspect_retry(self.slots[position].number);
                 }
-                if is_add && may_be_owed {
+                if let Some(add) = self.as_add(&self.slots[position]).filter(|_| may_be_owed) {
                     // If it has ended already, a delete that is forgotten lay between them.
-                    let later = Successor::Kept(self.slots[position].number);
+                    let later = Successor::Kept(add);
                     self.ledger
                         .successors
                         .extend((!earlier.has_ended()).then_some((number, later)));

@@ -71,8 +71,14 @@ impl WriteTable {
             slot.state == WriteState::Delete && later.is_some_and(|it| self.is_confirmed(it.number))
         };
         let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
-        let replaced = replaced.chain(skipped.filter(is_repeated));
-        let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
+        let repeated = Vec::from_iter(skipped.filter(is_repeated).map(|slot| slot.number));
+        let replaced = Vec::from_iter(replaced.map(|it| it.number).chain(repeated.iter().copied()));
+        for number in repeated {
+            // Nor may it be logged again before a later add, and end the capture that has followed it.
+            if let Some(skip) = self.ledger.skipped.get_mut(&number).filter(|it| it.may_be_owed()) {
+                *skip = Skip::Repeated;
+            }
+        }
         let (ledger, deletes) = (&mut self.ledger, self.replaced_deletes.values());
         let is_unsent = |it: &&u64| **it > ledger.confirmed || ledger.skipped.contains_key(it);
         ledger.replaced.extend(deletes.filter(is_unsent).copied().chain(replaced));

@@ -86,7 +86,7 @@ impl WriteTable {
     /// Whether a write mustn't be sent until the cloud has been asked about it.
     pub fn awaits_verdict(&self, slot: &Slot) -> bool {
         let Suspects { retries, of_old_disk, .. } = &self.ledger.suspects;
-        let may_be_retry = slot.state != WriteState::Delete && retries.contains(&slot.number);
+        let may_be_retry = retries.contains(&slot.number) && self.as_add(slot).is_some();
         (may_be_retry || of_old_disk.contains(&slot.number))
             && !self.repeats.verdicts.contains_key(&slot.number)
     }
@@ -103,10 +103,11 @@ impl WriteTable {
         self.passed().chain(next).take(limit).copied().collect()
     }
 
-    /// The add whose content stands for a write: itself, or the one that it deleted.
+    /// The add whose content stands for a write: its own, or else the one that it deleted.
     pub fn add_of(&self, slot: &Slot) -> Option<u64> {
-        let mut upto = self.within(0..slot.number + 1).iter();
-        upto.rfind(|it| it.key == slot.key && it.state != WriteState::Delete).map(|it| it.number)
+        let is_add = |it: &&Slot| it.key == slot.key && it.state != WriteState::Delete;
+        let deleted = || Some(self.within(0..slot.number).iter().rfind(is_add)?.number);
+        self.as_add(slot).or_else(deleted)
     }
 
     /// From where on the history of a write's id is unknown to this ledger, if any is.
@@ -175,7 +176,8 @@ impl WriteTable {
                 if facts.is_there || facts.is_logged { Skip::Repeated } else { Skip::Damaged },
             );
         } else if !is_passed {
-            self.repeats.verdicts.insert(number, is_late || (is_add && facts.is_repeat));
+            let is_retry = facts.is_repeat && self.as_add(slot).is_some();
+            self.repeats.verdicts.insert(number, is_late || is_retry);
         } else if is_late {
             self.edit_ledger().skipped.remove(&number);
         } else {

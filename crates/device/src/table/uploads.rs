@@ -6,6 +6,7 @@ use std::iter::successors;
 use cellsync_codec::Key;
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 
+use super::absent::Unsent;
 use super::{Skip, Slot, WriteState, WriteTable};
 
 impl WriteTable {
@@ -104,9 +105,14 @@ impl WriteTable {
         number <= self.ledger.confirmed && self.slot(number).is_none_or(|it| !self.is_withheld(it))
     }
 
-    pub(super) fn has_unsent_delete(&self, key: Key) -> bool {
-        let newest = self.newest(key).filter(|slot| slot.state == WriteState::Delete);
-        newest.is_some_and(|slot| !self.is_confirmed(slot.number))
+    /// What the cloud lacks of a key, if that includes a delete which no upload has overtaken.
+    pub(super) fn unsent_delete(&self, key: Key) -> Option<Unsent> {
+        let newest = self.newest(key).filter(|slot| !self.is_confirmed(slot.number))?;
+        if newest.state == WriteState::Delete {
+            return Some(Unsent::Delete);
+        }
+        let delete = self.replaced_deletes.get(&key)?;
+        (!self.is_confirmed(*delete)).then_some(Unsent::Correction)
     }
 
     /// The captures that are pending.

@@ -65,7 +65,6 @@ async fn a_gateways_refusal_in_json_unconfirms_nothing_and_revokes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it says revoked")]
 async fn nor_does_a_401_that_has_the_clouds_own_code() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

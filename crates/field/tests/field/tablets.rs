@@ -3,6 +3,7 @@
 mod aftermath;
 mod clocks;
 mod confirmed;
+mod corrections;
 mod counts;
 mod keys;
 mod left;

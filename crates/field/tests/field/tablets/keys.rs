@@ -1,7 +1,7 @@
 //! Keys that are used again, when the tablet no longer has their first captures.
 
 use cellsync::{Capture, ErrorKind, Search};
-use cellsync_host::MemoryDisk;
+use cellsync_host::{Disk, MemoryDisk};
 use serde_json::{Value, json};
 
 use super::unreadable::{OUTAGES, Outage, files, sync_past};
@@ -251,4 +251,36 @@ async fn held_captures_go_with_their_region_though_the_tablet_never_leaves_it() 
         tablet.sync().await;
         assert_eq!((tablet.found(), site.feed("r").await), (set([100, 102]), vec![100, 102]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_is_told_to_try_again_while_its_first_try_cannot_be_read() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        outage.begin(&tablet.disk, &segment);
+        assert_eq!(tablet.try_add("100", 100).unwrap_err().kind(), ErrorKind::Storage);
+        outage.end(&tablet.disk, &segment);
+        tablet.add([100]);
+        assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, [100], "{mode}, {outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_whose_shared_record_has_yet_to_be_downloaded_again() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all("/tablet/index".as_ref()).unwrap());
+    assert_eq!(tablet.try_add("100", 100).unwrap_err().kind(), ErrorKind::Storage);
+    assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
+    tablet.sync().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    assert_eq!(site.feed("r").await, [100]);
 }

@@ -367,15 +367,33 @@ async fn a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is returned")]
 async fn a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it_is_absent() {
+    for (mode, end) in MODES.into_iter().flat_map(|mode| [(mode, 101), (mode, 140)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..end);
+        tablet.sync().await;
+        tablet.finish_upkeep();
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let paths = newest_files(&tablet);
+        let found = restart_without(tablet, &paths).found();
+        assert!(!found.contains(&100), "it is returned: {mode}, {end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is returned")]
+async fn so_does_one_that_follows_thousands_of_others() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
-    tablet.add([100]);
-    tablet.sync().await;
+    tablet.add(100..4300);
+    let scattered = Vec::from_iter((101..4300).step_by(2).map(|number| format!("t/{number}")));
+    tablet.engine.delete(&scattered).unwrap();
+    tablet.finish_upkeep();
     tablet.engine.delete(&["t/100"]).unwrap();
     let paths = newest_files(&tablet);
-    assert!(!restart_without(tablet, &paths).found().contains(&100), "it is returned");
+    let tablet = restart_without(tablet, &paths);
+    assert!(!matches!(tablet.engine.get("t/100"), Ok(Some(_))), "it is returned");
 }
 
 #[tokio::test(start_paused = true)]

@@ -379,7 +379,6 @@ async fn such_a_retry_arrives_if_the_first_has_gone_with_its_region_or_with_the_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
 async fn a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage() {
     let site = Site::new("hold").await;
     let mut tablet = site.tablet().await;

@@ -170,7 +170,7 @@ async fn a_capture_that_was_unreadable_while_its_index_was_built_is_searched_aga
         Outage::ReadError.begin(disk, &segment);
     });
     assert!(!tablet.found().contains(&100) && !tablet.engine.status().complete);
-    assert_eq!(tablet.try_add("100", 999).unwrap_err().kind(), ErrorKind::Conflict);
+    assert_eq!(tablet.try_add("100", 999).unwrap_err().kind(), ErrorKind::Storage);
     Outage::ReadError.end(&tablet.disk, &segment);
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain(100..140)));

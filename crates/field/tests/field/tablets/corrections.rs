@@ -1,0 +1,89 @@
+//! Corrections that the app retries while their first tries, or their deletes, are absent.
+
+use std::path::{Path, PathBuf};
+
+use cellsync_host::Disk;
+use serde_json::json;
+
+use super::unreadable::{files, sync_past};
+use crate::site::*;
+
+fn aside(path: &Path) -> PathBuf {
+    Path::new("/").join(path.file_name().unwrap())
+}
+
+/// Restarts without the newest segment, and adds its files to those that are `away`.
+fn hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
+    tablet.engine.flush().unwrap();
+    let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
+    tablet.restart(|disk, _| {
+        let paths = ["log", "del"].map(|extension| segment.with_extension(extension));
+        away.extend(paths.into_iter().filter(|path| disk.rename(path, &aside(path)).is_ok()));
+    })
+}
+
+fn bring_back(tablet: Tablet, away: &[PathBuf]) -> Tablet {
+    tablet.restart(|disk, _| away.iter().for_each(|path| disk.rename(&aside(path), path).unwrap()))
+}
+
+/// A tablet whose capture 100 is a record of the region, and has an unsent delete.
+async fn with_deleted_record(site: &Site) -> Tablet {
+    let tablet = site.tablet().await;
+    tablet.try_add("k", 100).unwrap();
+    tablet.sync().await;
+    site.call("POST", "regions/r/promote", json!({"ids": ["t/k"]})).await;
+    tablet.sync().await;
+    tablet.engine.delete(&["t/k"]).unwrap();
+    tablet
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_correction_arrives_once_and_so_does_its_delete() {
+    let mut wrong = Vec::new();
+    for (mode, case) in ["share", "hold"].into_iter().flat_map(|m| (0..8).map(move |c| (m, c))) {
+        let [delete_was_absent, was_sent, retry_goes_first] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (site, mut away) = (Site::new(mode).await, Vec::new());
+        let mut tablet = with_deleted_record(&site).await;
+        if delete_was_absent {
+            tablet = hide_newest(tablet, &mut away);
+        }
+        tablet.try_add("k", 101).unwrap();
+        if was_sent {
+            sync_past(&tablet).await;
+        }
+        let tablet = hide_newest(tablet, &mut away);
+        tablet.try_add("k", 101).unwrap();
+        if retry_goes_first {
+            sync_past(&tablet).await;
+        }
+        let tablet = bring_back(tablet, &away);
+        tablet.sync().await;
+
+        let fresh = Tablet::on(
+            cellsync_host::MemoryDisk::new(2),
+            tablet.link.clone(),
+            tablet.options.clone(),
+        );
+        fresh.sync().await;
+        let outcome = (site.feed("r").await, tablet.found(), fresh.found().contains(&100));
+        if outcome != (vec![100, 101], set((0..50).chain([101])), false) {
+            wrong.push((mode, case, outcome.0, outcome.2));
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_capture_after_a_delete_of_the_apps_is_no_retry() {
+    for mode in ["share", "hold"] {
+        let (site, mut away) = (Site::new(mode).await, Vec::new());
+        let tablet = with_deleted_record(&site).await;
+        tablet.try_add("k", 101).unwrap();
+        tablet.engine.delete(&["t/k"]).unwrap();
+        let tablet = hide_newest(tablet, &mut away);
+        tablet.try_add("k", 101).unwrap();
+        sync_past(&tablet).await;
+        bring_back(tablet, &away).sync().await;
+        assert_eq!(site.feed("r").await, [100, 101, 101], "{mode}");
+    }
+}

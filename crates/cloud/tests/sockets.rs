@@ -222,6 +222,21 @@ async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_makes_no_authority_on_a_backup_before_its_restore() {
+    let (site, copy, private) = (Site::new(), Site::new(), || Tls::Private { names: Vec::new() });
+    site.start("a", Tls::Auto).await.stop().await;
+    site.at().back_up(copy.at(), &|_| ()).await.unwrap();
+    site.start("a", private()).await.stop().await;
+
+    let early = cellsync_cloud::serve(copy.config("127.0.0.1:0", "a", private()), |_| (), async {});
+    assert!(early.await.unwrap_err().to_string().contains("cellsync restore"));
+    copy.at().restore_after(site.at(), Restore::default()).await.unwrap();
+    copy.start("a", private()).await.stop().await;
+    let ca = |site: &Site| std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
+    assert_eq!(ca(&copy), ca(&site));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
     let site = Site::new();
     let private = || Tls::Private { names: Vec::new() };

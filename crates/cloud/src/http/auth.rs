@@ -152,6 +152,12 @@ pub(super) async fn guard(
     };
     let caller = access.caller(&cloud, request.headers()).filter(|_| !matches!(need, Need::Peer));
     let may_write = matches!(need, Need::Role(Role::Admin)) && !request.method().is_safe();
+    if may_write
+        && !cloud.awaited_restore.is_over()
+        && let Err(error) = Box::pin(cloud.context.store.keep_unrestored()).await
+    {
+        return refuse(request, error.into()).await;
+    }
     request.extensions_mut().insert(access);
     let Some(caller) = caller else { return next.run(request).await };
     let response = caller.asks_for(next.run(request)).await;

@@ -81,7 +81,12 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
     let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
     let started = Instant::now();
     let answer = async {
-        match turned_away(&cloud, &request) {
+        let mut refusal = turned_away(&cloud, &request);
+        let is_sync = request.uri().path().starts_with("/sync/");
+        if refusal.is_none() && is_sync && !cloud.awaited_restore.is_over() {
+            refusal = Box::pin(check_restored(&cloud)).await.err();
+        }
+        match refusal {
             Some(error) => refuse(request, error).await,
             None => next.run(request).await,
         }
@@ -120,6 +125,15 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     // The other nodes have time, and the device asks one of them next.
     let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
     Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
+}
+
+/// It comes before the check of a token, as a backup would call a newer one wrong.
+async fn check_restored(cloud: &Cloud) -> Answer<()> {
+    let look = cloud.awaited_restore.check_mark(&cloud.context.store);
+    match auth::promptly(cloud, look).await? {
+        true => Err(Error::unrestored().into()),
+        false => Ok(()),
+    }
 }
 
 /// Starts `work` as a task, which ends with the future that is returned or with the node.

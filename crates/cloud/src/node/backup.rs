@@ -65,6 +65,7 @@ pub(crate) async fn back_up(
     }
     copier.folder(REQUESTS).await?;
     copier.object(&RESTORED_VERSION.into()).await?;
+    with_retries(|| to.store.mark_unrestored()).await?;
     let mark = Path::from(UNFINISHED);
     if with_retries(|| to.store.get(&mark)).await?.is_none() {
         with_retries(|| to.store.put_value(&mark, &None::<u64>)).await?;

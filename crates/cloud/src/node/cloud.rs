@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::Vectors;
 use super::health::HealthRecords;
+use super::restore::AwaitedRestore;
 use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
 use crate::api::RegionSettings;
 use crate::audit::AuditLog;
@@ -43,6 +44,7 @@ pub(crate) struct Cloud {
     pub device_rates: DeviceRateLimiter,
     pub shedder: LoadShedder,
     pub health: HealthRecords,
+    pub awaited_restore: AwaitedRestore,
     /// The hash of the admin key that the node was started with.
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
@@ -69,6 +71,7 @@ impl Cloud {
             shedder: LoadShedder::default(),
             device_rates: DeviceRateLimiter::default(),
             health: HealthRecords::new(context.clone()),
+            awaited_restore: AwaitedRestore::default(),
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),

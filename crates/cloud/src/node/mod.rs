@@ -29,7 +29,7 @@ use object_store::ObjectStore;
 use crate::api::{Restore, Restored};
 use crate::context::Context;
 use crate::store::probe;
-use crate::{Peers, Result, Tuning};
+use crate::{Error, Peers, Result, Tuning};
 pub(crate) use backup::{back_up, check_not_unfinished, with_retries};
 pub(crate) use cache::work_dir;
 pub(crate) use cloud::Cloud;
@@ -73,6 +73,9 @@ impl Node {
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
+        if cloud.awaited_restore.check(&cloud.context.store).await?.is_some() {
+            tracing::warn!("{}", Error::unrestored());
+        }
         cloud.read_clock().await?;
         cloud.count_outage(store_now_ms).await?;
         cloud.save_clock().await?;

@@ -16,6 +16,7 @@ use super::Cloud;
 use crate::Result;
 use crate::api::CaptureMode;
 use crate::control::Control;
+use crate::store::Unrestored;
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.
 pub(crate) const CLOUD_WIDE: &str = "/";
@@ -41,18 +42,30 @@ impl Cloud {
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
             self.every(tuning.clock_interval, "save the store's time", || self.save_clock()),
             self.every(publish, "publish", || self.publish_own()),
-            self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
+            self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || {
+                self.unless_untouched_copy(self.keep_up_epochs())
+            }),
             self.every(publish * ROUNDS_TO_AUDIT, "update the audit", || async {
                 match self.cluster.writer(CLOUD_WIDE) {
                     Some(_) => Ok(()),
                     None => self.update_audit().await,
                 }
             }),
-            self.every(tuning.collect_interval, "collect", || self.collect_own()),
+            self.every(tuning.collect_interval, "collect", || {
+                self.unless_untouched_copy(self.collect_own())
+            }),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "switch the store's format", || {
-                self.switch_format_when_due()
+                self.unless_untouched_copy(self.switch_format_when_due())
             }),
         );
+    }
+
+    /// For a duty that writes to the logs. A backup that is only read keeps them as they are.
+    async fn unless_untouched_copy(&self, duty: impl Future<Output = Result<()>>) -> Result<()> {
+        match self.awaited_restore.check(&self.context.store).await? {
+            Some(Unrestored::Untouched) => Ok(()),
+            _ => duty.await,
+        }
     }
 
     /// Publishes what this node has logged, so that a poll seldom has to wait for it.

@@ -74,7 +74,15 @@ impl Identity {
     /// It holds from 1970 on, since a tablet's clock can be reset or far ahead, and its key is
     /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
-        let authority = store.get_or_create(&AUTHORITY.into(), new_authority).await?;
+        let path = AUTHORITY.into();
+        if store.get(&path).await?.is_none() && store.unrestored().await?.is_some() {
+            return Err(Error::Conflict(
+                "this store is a backup with no certificate authority, and tablets may trust the \
+                 lost store's: run `cellsync restore --store` on it first"
+                    .into(),
+            ));
+        }
+        let authority = store.get_or_create(&path, new_authority).await?;
         let issue = || {
             let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&authority.key_pem)?);
             let (mut params, key) = (CertificateParams::new(names)?, KeyPair::generate()?);

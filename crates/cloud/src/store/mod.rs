@@ -11,6 +11,7 @@ mod probe;
 mod progress;
 pub(crate) mod stored;
 mod trouble;
+mod unrestored;
 mod versions;
 
 use std::future::pending;
@@ -40,6 +41,7 @@ pub(crate) use probe::probe;
 use progress::Progress;
 use trouble::Trouble;
 pub(crate) use trouble::{MOST_TRIAL_BYTES, usual_time};
+pub(crate) use unrestored::Unrestored;
 pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 
 /// The objects that S3 lists in one call.

@@ -10,6 +10,7 @@ mod early;
 mod model;
 mod random;
 mod settings;
+mod unrestored;
 mod versions;
 
 use std::time::Duration;

@@ -3,6 +3,7 @@
 //! A backup knows nothing of what was captured, revoked or deleted after it. That is carried over
 //! from the lost store, or else the operator has to accept that it is undone.
 
+mod awaited;
 mod backup_end;
 mod carrier;
 mod decide;
@@ -24,6 +25,7 @@ use crate::control::Control;
 use crate::region::Write;
 use crate::store::Format;
 use crate::{Error, Result};
+pub(super) use awaited::AwaitedRestore;
 
 /// A restore jumps to the time in milliseconds, times this. So it passes every version that an
 /// earlier restore led to, unless a region made a million a second since. It lasts until 2248.
@@ -56,6 +58,9 @@ impl Cloud {
                     .into(),
             ));
         }
+        let store = &self.context.store;
+        // That removes a mark which has lapsed, so that the rest can go by the mark alone.
+        store.unrestored().await?;
         let control = &self.control.refresh().await?.state;
         for region in &control.regions {
             self.check_publishable(control, region).await.map_err(|error| match error {
@@ -71,6 +76,8 @@ impl Cloud {
             if let Some(lost) = lost {
                 let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
                 (carried, above) = (Some(counts), above.max(issued));
+            } else {
+                store.keep_unrestored().await?;
             }
             if may_lack_tokens {
                 self.note_lacked_tokens(command.author).await?;
@@ -82,6 +89,7 @@ impl Cloud {
             for region in versions.keys().filter(|_| lost.is_none()) {
                 self.region(region).note_lost_reader().await?;
             }
+            store.mark_restored().await?;
             Ok(Restored { versions, carried })
         };
         self.begin_audit().await?;

@@ -124,7 +124,14 @@ impl Cluster {
         Cluster::new(Tuning::default()).start().await
     }
 
-    /// A cluster on a copy of this one's store.
+    /// A cluster on a copy that `cellsync backup` makes of this one's store.
+    pub async fn backup_by_command(&self, node: &Member) -> Cluster {
+        let copy = Cluster { objects: Arc::default(), ..self.backup() };
+        node.node.back_up(copy.objects.clone()).await.unwrap();
+        copy
+    }
+
+    /// A cluster on a snapshot of this one's store.
     pub fn backup(&self) -> Cluster {
         let started = Mutex::new(*self.started.lock() + 100);
         Cluster {

@@ -56,7 +56,7 @@ impl Cloud {
             Some(lost) => {
                 log.compare(&lost.audit.log).await.ok().and_then(|fork| fork.common).or(Some(0))
             }
-            None => Some(slot_at_start),
+            None => self.context.store.copied_audit_slot().await?.or(Some(slot_at_start)),
         };
         let round = |copied: &Copied| {
             Ok(Some(Round { control_slot: copied.control_slot, common_slot, ..Round::default() }))

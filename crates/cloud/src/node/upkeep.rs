@@ -132,11 +132,12 @@ impl Cloud {
         })
         .await;
         if self.cluster.writer(CLOUD_WIDE).is_none() {
-            let keep_from =
-                self.control.first_since(self.context.expired_before_ms(), tip.slot, |_| false);
-            self.control.collect(keep_from.await?).await?;
             self.health.collect().await?;
+            // Until then the oldest control slot must stay, as the collection's id will follow from it.
             if control.collection().is_some() {
+                let keep_from =
+                    self.control.first_since(self.context.expired_before_ms(), tip.slot, |_| false);
+                self.control.collect(keep_from.await?).await?;
                 self.vectors(control)?.publisher.collect_epochs().await?;
                 self.collect_uploads().await?;
             }

@@ -7,15 +7,25 @@
 //! the logs, and a cloud that has gone on under such a release is not stopped by its upgrade.
 
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use super::Store;
 use crate::{Error, Result};
 
-/// It has the number of slots that the copy's logs had reached, in all.
+/// It has the copy's [`Ends`].
 const MARK: &str = "unrestored-backup";
 /// Beside the mark, it says that later slots are by a release that heeds that. Alone it means nothing,
 /// so a write of it that lands late does no harm.
 const WRITTEN: &str = "unrestored-writes";
+
+/// How far a store's logs have come.
+#[derive(Serialize, Deserialize)]
+struct Ends {
+    /// The control log's last slot and the regions', added up.
+    slots: u64,
+    /// The audit's, which even a node that only reads moves on.
+    audit_slot: u64,
+}
 
 /// A copy that awaits its restore.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,18 +51,18 @@ impl Error {
 impl Store {
     /// Marks this store as a copy, once it has all its slots.
     pub async fn mark_unrestored(&self) -> Result<()> {
-        self.put_value(&MARK.into(), &self.slots_reached().await?).await
+        self.put_value(&MARK.into(), &self.ends().await?).await
     }
 
     /// There is none unless this is a copy that awaits its restore. A mark that has lapsed is removed.
     pub async fn unrestored(&self) -> Result<Option<Unrestored>> {
-        let copied: u64 = match self.get_value(&MARK.into()).await {
-            Ok(Some(slots)) => slots,
+        let copied: Ends = match self.get_value(&MARK.into()).await {
+            Ok(Some(ends)) => ends,
             Ok(None) => return Ok(None),
             Err(Error::Damaged(_)) => return Ok(Some(Unrestored::Written)),
             Err(error) => return Err(error),
         };
-        if !self.is_written().await? && self.slots_reached().await? <= copied {
+        if !self.is_written().await? && self.ends().await?.slots <= copied.slots {
             return Ok(Some(Unrestored::Untouched));
         }
         // Again, as the first write may have begun while the logs were listed.
@@ -68,8 +78,16 @@ impl Store {
     }
 
     /// Whether this is an untouched copy, for a caller that has just had a lapsed mark removed.
-    pub(super) async fn is_untouched_copy(&self) -> Result<bool> {
+    pub async fn is_untouched_copy(&self) -> Result<bool> {
         Ok(self.has_unrestored_mark().await? && !self.is_written().await?)
+    }
+
+    /// The last slot of the audit that a copy came with, while its mark says.
+    pub async fn copied_audit_slot(&self) -> Result<Option<u64>> {
+        match self.get_value::<Ends>(&MARK.into()).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            ends => Ok(ends?.map(|ends| ends.audit_slot)),
+        }
     }
 
     /// Keeps the writes that follow from ending a mark that still holds.
@@ -90,14 +108,15 @@ impl Store {
         Ok(self.get(&WRITTEN.into()).await?.is_some())
     }
 
-    async fn slots_reached(&self) -> Result<u64> {
-        let regions = self.list_folders(&"regions".into()).await?;
-        let logs = regions.into_iter().map(|region| format!("regions/{region}"));
-        let mut slots = 0u64;
-        for log in logs.chain(["control".into()]) {
-            let last = self.list_numbers(&Path::from(format!("{log}/slots"))).await?.pop();
-            slots = slots.saturating_add(last.unwrap_or(0));
+    async fn ends(&self) -> Result<Ends> {
+        let mut slots = self.last_slot("control".into()).await?;
+        for region in self.list_folders(&"regions".into()).await? {
+            slots = slots.saturating_add(self.last_slot(format!("regions/{region}")).await?);
         }
-        Ok(slots)
+        Ok(Ends { slots, audit_slot: self.last_slot("audit".into()).await? })
+    }
+
+    async fn last_slot(&self, log: String) -> Result<u64> {
+        Ok(self.list_numbers(&Path::from(format!("{log}/slots"))).await?.pop().unwrap_or(0))
     }
 }

@@ -148,6 +148,10 @@ impl Cloud {
 
     /// The same by the date of the `lost` control log's `last` slot, if the two logs no longer meet.
     async fn edited_after_end_of(&self, own: &Control, lost: &Cloud, last: u64) -> Result<Edited> {
+        let is_older = self.control.refresh().await?.slot < lost.control.floor().await?;
+        if is_older && self.context.store.is_untouched_copy().await? {
+            return Ok(Edited::default());
+        }
         let (floor, end_ms) =
             (self.control.floor().await?, lost.control.read(last, last).await?[0].unix_ms);
         if floor > 1 && self.control.read(floor, floor).await?[0].unix_ms >= end_ms {

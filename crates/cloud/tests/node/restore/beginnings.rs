@@ -36,6 +36,44 @@ async fn a_backup_from_before_the_first_write_issues_tokens_of_the_same_collecti
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_from_longer_before_it_than_the_logs_retention() {
+    let lost = Cluster::new(Tuning::tiny());
+    let node = lost.start().await;
+    let backup = lost.backup_by_command(&node).await;
+    for name in 0..20 {
+        node.ok("POST /v1/keys", json!({"role": "admin", "name": format!("key-{name}")})).await;
+    }
+    wait(600).await;
+    let known = collection_id(&Tablet::enroll(&node, "t", "north").await);
+
+    let restored = backup.start_idle().await;
+    restore_alone(&restored).await;
+    assert_eq!(collection_id(&Tablet::enroll(&restored, "t", "north").await), known);
+}
+
+/// A known bug: such a release drew the id at random, so nothing in the backup leads to it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the token is for another collection")]
+async fn so_does_one_from_before_a_first_write_that_an_earlier_release_took() {
+    let lost = Cluster::new(Tuning::default());
+    lost.start_idle().await;
+    let backup = lost.backup();
+    // A node that has no control slot to go by draws the id as that release did.
+    for name in lost.stored("control").await.into_keys() {
+        lost.objects.delete(&name.into()).await.unwrap();
+    }
+    crate::upgrade::start_old_node(&lost, 1, seconds(1)).await;
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let known = collection_id(&Tablet::enroll(&node, "t", "north").await);
+
+    let restored = backup.start_idle().await;
+    restore_alone(&restored).await;
+    let issued = collection_id(&Tablet::enroll(&restored, "t", "north").await);
+    assert_eq!(issued, known, "the token is for another collection");
+}
+
+#[tokio::test(start_paused = true)]
 async fn such_a_backup_may_take_writes_before_the_lost_store_is_carried_over() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;

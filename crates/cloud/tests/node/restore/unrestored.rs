@@ -143,3 +143,28 @@ async fn a_node_that_has_only_read_it_leaves_the_restore_no_need_of_dates() {
     restore(&third, &monday, false).await.unwrap();
     assert_eq!(present(&third, "a b").await, "b");
 }
+
+#[tokio::test(start_paused = true)]
+async fn its_misdated_wipe_spares_a_later_token_though_it_is_past_the_logs_retention() {
+    let lost = Cluster::new(Tuning::tiny());
+    let node = lost.start().await;
+    Tablet::enroll(&node, "t", "north").await;
+    node.calendar.set_error_days(400);
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    node.calendar.set_error_days(0);
+    let copy = lost.backup_by_command(&node).await;
+    let heir = Tablet::enroll(&node, "t", "north").await;
+    for name in ["u", "v", "w"] {
+        Tablet::enroll(&node, name, "north").await;
+    }
+    wait(600).await;
+    Tablet::enroll(&node, "x", "north").await;
+    lost.kill(&node);
+
+    let restored = copy.start_idle().await;
+    let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains("retention"), "{refusal}");
+    restore(&restored, &lost, true).await.unwrap();
+    assert!(!crate::devices::is_ordered_to_wipe(&heir, &restored).await, "the heir is wiped");
+    heir.poll(&restored, &Poll::default()).await.unwrap();
+}

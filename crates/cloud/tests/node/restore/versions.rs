@@ -104,28 +104,38 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too() {
-    audit_cursor_of_an_earlier_format(true, false).await;
+    audit_cursor_of_an_earlier_format(true, false, true).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format() {
-    audit_cursor_of_an_earlier_format(false, false).await;
+    audit_cursor_of_an_earlier_format(false, false, true).await;
 }
 
-/// A known bug: such a cursor names no history, and nothing says where the backup ended.
+#[tokio::test(start_paused = true)]
+async fn so_it_is_if_an_earlier_run_of_a_node_has_written_to_a_copy_that_backup_made() {
+    audit_cursor_of_an_earlier_format(false, true, false).await;
+}
+
+/// A known bug: such a cursor names no history, and nothing says where a snapshot ended.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the cursor should get 410")]
 async fn so_is_one_whose_place_an_earlier_run_of_a_node_has_taken() {
-    audit_cursor_of_an_earlier_format(false, true).await;
+    audit_cursor_of_an_earlier_format(false, true, true).await;
 }
 
-async fn audit_cursor_of_an_earlier_format(has_lost_store: bool, restarts: bool) {
+async fn audit_cursor_of_an_earlier_format(
+    has_lost_store: bool,
+    restarts: bool,
+    is_snapshot: bool,
+) {
     let lost = Cluster::new(Tuning::default());
     let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
     let node = lost.start_idle().await;
     old.abort();
     node.upsert("north", &["a"]).await;
-    let (common, backup) = (node.get("/v1/audit").await["next"].take(), lost.backup());
+    let common = node.get("/v1/audit").await["next"].take();
+    let backup = if is_snapshot { lost.backup() } else { lost.backup_by_command(&node).await };
     node.upsert("north", &["b"]).await;
     let later = node.get("/v1/audit").await["next"].take();
     assert_eq!(later.as_str().unwrap().split('-').count(), 2);

@@ -17,3 +17,5 @@ A restore now logs the last slot of the audit that both histories have, and ever
 **Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on, or after a restore. One more slot of the audit for each restore. With no lost store, in an earlier format, a cursor
 can still pass over entries that an earlier run of a node logged on the backup, though never over the restore or anything after it.
 Such a cursor has the bytes of one that this node gave, and without the lost store nothing says where the backup ended. `so_is_one_whose_place_an_earlier_run_of_a_node_has_taken` is expected to fail.
+
+**Since then** the [mark of a copy](tablets-met-an-unrestored-backup.md) says where its audit ended, so that is left only for a snapshot that is put back in place. `so_it_is_if_an_earlier_run_of_a_node_has_written_to_a_copy_that_backup_made` failed before.

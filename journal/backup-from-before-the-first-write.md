@@ -10,4 +10,9 @@ Letting a tablet take a token with any id would have removed its only guard agai
 **Tests.** The first three of `restore/beginnings.rs`. Each failed before.
 
 **Cost.** Three small reads before the first write, and one when the first region is made. Two clouds that start from copies of one empty store and get the same settings now share an id, as copies of any other store do.
-A cloud whose first write went to an earlier release keeps its random id, and so does one that erased control slots between the backup and that write. Restore a later backup of those, or rescue each tablet's captures with `export --device`.
+
+**A backup from over 30 days before that write** still drew another id, as reading the code showed: the live cloud had collected its oldest control slot by then. The control log is now kept whole until the collection is fixed. It has only keys and settings until then.
+`so_does_one_from_longer_before_it_than_the_logs_retention` failed before.
+
+**It stays open if the first write went to an earlier release,** which drew the id at random. Without the lost store, the id is then only in the tablets and their old tokens, and the restored cloud can check neither. A tablet that took a token with another id
+would take one of any other cloud, as the two have the same bytes. Restore a later backup, or rescue each tablet's captures with `export --device`. `so_does_one_from_before_a_first_write_that_an_earlier_release_took` is expected to fail.

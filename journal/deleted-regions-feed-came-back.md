@@ -15,3 +15,5 @@
 
 With this fix and [that of the backup's assignment](tablet-took-a-backups-assignment.md), both runs got past the restore that had failed. Each then failed in the same way at a later one, by its trail after an add to the new region was sent again early.
 `a_tablets_early_add_brings_no_capture_back_into_a_deleted_regions_feed` is expected to fail.
+
+**Since then** a copy that `backup` made [serves no tablet until its restore](tablets-met-an-unrestored-backup.md). So a tablet's add does this only on a snapshot that is put back in place. An early write of the back office still does on any copy.

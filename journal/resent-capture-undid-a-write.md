@@ -16,3 +16,9 @@ Only the tablet knows, and it can't say whether its receipt was for a delete or 
 
 A write counts as sent again only if the lost log's date for it is no later. Without that, two stores that had run side by side would have a capture deleted that came after the delete: `a_capture_that_the_restored_store_had_first_stays_as_it_is`.
 So a calendar on the backup that is behind by more than the time between the two sendings leaves the write undone, as another tester showed. That test and the one for an import, the last two in `restore/early.rs`, are expected to fail.
+
+**Since then** a copy that `backup` made [serves no tablet until its restore](tablets-met-an-unrestored-backup.md), so the import and the slow calendar are left only for a snapshot that is put back in place.
+
+The case without the lost store was looked at again, and stays open. By the argument above no change of the cloud alone can fix it, so none can for tablets of earlier releases. Today's tablet does know which of its writes were once confirmed.
+If uploads said so, the cloud could log such an add as overtaken wherever the back office has written its id since the restore. That needs a new field in the sync protocol, a search of the log in the path of an upload, and uploads that are split by their effect.
+It was not built, and no code was tried: it would have changed every upload's path just before a release.

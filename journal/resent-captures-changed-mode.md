@@ -15,3 +15,5 @@ Logging them as an ordinary upload would put them in the feed twice. A tablet ca
 **Test.** `captures_that_are_sent_again_before_the_restore_keep_the_mode_that_they_were_confirmed_in`, which goes on to restore three other backups after that store. Its twin `so_do_held_ones` is expected to fail.
 
 **Cost.** One more kind of entry in format 3. Until the restore, such captures are in the wrong mode. Those that the backup held put off the log's erasure until the feed is acknowledged past them, as any held capture does.
+
+**Since then** a copy that `backup` made [serves no tablet until its restore](tablets-met-an-unrestored-backup.md), so this is left only for a snapshot that is put back in place. `so_do_held_ones` stages that.

@@ -16,3 +16,5 @@
 The test is `verify_reads_the_salt_and_the_certificate_authority`.
 
 An authority that a node has made on the backup still stays. A fleet that has been given it since would be cut off by the lost one, and no store says which the tablets have. `so_is_it_if_a_node_has_made_another_on_the_backup` is expected to fail.
+
+**Since then** a node refuses to make an authority on a copy that `backup` made, [until its restore](tablets-met-an-unrestored-backup.md): `a_node_makes_no_authority_on_a_backup_before_its_restore`. The case above is left only for a snapshot that is put back in place.

@@ -26,6 +26,8 @@ For the third, two things need no date. If no node has run on the copy, all its 
 - A rollback to a lost version, if this backup took writes of the back office before an earlier restore that jumped over it. Those lie before that version here. An independent tester showed that one could even have its number, and the restore then succeeded with the wrong records.
 - A rewind across a write that the back office made on the restored store before the delete was carried over. One rollback undoes one span of versions, and that write lies within it. A new copy of the backup restores whole.
 
+A copy that `backup` made now has [a mark](tablets-met-an-unrestored-backup.md) that says whether it has been written to. So the first case no longer covers one that nodes have only read: `a_node_that_has_only_read_it_leaves_the_restore_no_need_of_dates`.
+
 Of 3,000 seeds of the model test, with five restores each, one still stopped: a recorded rollback named a version from before a deletion that both stores had carried over. None was wrong, and nor was any of 3,000 of the new test.
 
 ## A repeat of a call that an old node took

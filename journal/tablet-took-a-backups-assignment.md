@@ -14,3 +14,5 @@ A Forked reply would not do: it has to list the tablet's regions, which the back
 **It stays open where the poll shows nothing:** the region has not changed since the backup, or the backup lacks it, or the tablet hears the assignment from another region that both give it. The poll and the store then have the bytes of an ordinary move.
 A number on each assignment would tell them apart, if tablets saved it and a restore raised it. That changes the tablet's identity file and the sync messages, and was not built. Nor was a tablet that waits until the versions jump: two restores within 16 s would leave it waiting for good.
 `a_capture_goes_to_its_own_region_though_the_tablet_has_met_a_backup_before_its_restore` is expected to fail.
+
+**Since then** a copy that `backup` made [serves no tablet until its restore](tablets-met-an-unrestored-backup.md), so this is left only for a snapshot that is put back in place.

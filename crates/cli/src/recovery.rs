@@ -70,7 +70,10 @@ fn is_store(place: &str) -> bool {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "To put a backup back, copy it the other way, then run `cellsync restore`.")]
+#[command(
+    after_help = "To put a backup back, copy it the other way, then run `cellsync restore`. \
+                        Until then a copy serves no tablet."
+)]
 pub struct Backup {
     /// The store to copy
     #[arg(long, value_name = "DIR_OR_URL")]

@@ -31,3 +31,8 @@ The first change alone would have lost the delete where it is unsent and absent 
 and an add after it. The delete that is logged for those is a *precaution*: the two tries are compared across it, and the cloud is asked about it as about its add, in case only a reply was lost.
 
 The tests are `a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a_later_outage` and those of `tablets::corrections`. The cost is a byte more for each listed record, and eight for each precaution.
+
+Seven hundred random histories of one key, with retries and missing segments, then failed 15 times instead of 71. Shrinking those showed two more causes. A key stayed on the list after its delete had come back.
+And an add that the app had deleted was taken for the first try of its correction, and so went to the feed unasked, though it was itself a retry.
+
+That still happens if the correction is uploaded first, and `so_does_one_that_its_correction_has_overtaken` is expected to fail. The cloud holds only an id's newest capture, so by then it can't say that it had the first.

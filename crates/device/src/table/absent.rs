@@ -459,6 +459,7 @@ impl WriteTable {
                 // If its key has a later add, that may be the app's retry, which goes in its place.
                 let is_retried = !line.is_delete
                     && !run.is_confirmed
+                    && run.state != WriteState::Deleted
                     && self.capture(line.key).is_some_and(|it| it.number > line.number);
                 let is_passed = run.is_passed
                     || (!run.is_confirmed && line.number <= self.ledger.confirmed)
@@ -536,6 +537,10 @@ impl WriteTable {
                     .retain(|(age, it)| *age < missed_since || !Self::tells_of_absence(it));
             }
         }
+        // A delete that is no longer absent would be logged again in a later outage, though it has been sent.
+        let mut deleted = std::mem::take(&mut self.ledger.absence.deleted);
+        deleted.retain(|&key, _| self.may_lack_write_to(key));
+        self.ledger.absence.deleted = deleted;
         self.tidy_absence();
         has_any
     }

@@ -87,3 +87,45 @@ async fn the_same_capture_after_a_delete_of_the_apps_is_no_retry() {
         assert_eq!(site.feed("r").await, [100, 101, 101], "{mode}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_has_come_back_and_been_sent_is_not_logged_again_before_a_retry() {
+    let (site, [mut first, mut second]) = (Site::new("share").await, [vec![], vec![]]);
+    let tablet = hide_newest(with_deleted_record(&site).await, &mut first);
+    let tablet = bring_back(tablet, &first);
+    tablet.try_add("k", 101).unwrap();
+    tablet.sync().await;
+    let tablet = hide_newest(tablet, &mut second);
+    tablet.try_add("k", 101).unwrap();
+    bring_back(tablet, &second).sync().await;
+    assert_eq!(site.feed("r").await, [100, 101]);
+}
+
+/// The feed after a held capture is retried and deleted in one outage, and corrected in the next.
+async fn feed_after_a_corrected_retry(correction_goes_first: bool) -> Vec<u64> {
+    let (site, mut away) = (Site::new("hold").await, Vec::new());
+    let tablet = site.tablet().await;
+    tablet.try_add("k", 100).unwrap();
+    tablet.sync().await;
+    let tablet = hide_newest(tablet, &mut away);
+    tablet.try_add("k", 100).unwrap();
+    tablet.engine.delete(&["t/k"]).unwrap();
+    let tablet = hide_newest(tablet, &mut away);
+    tablet.try_add("k", 101).unwrap();
+    if correction_goes_first {
+        sync_past(&tablet).await;
+    }
+    bring_back(tablet, &away).sync().await;
+    site.feed("r").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_was_absent_in_its_turn_and_has_been_corrected_arrives_once() {
+    assert_eq!(feed_after_a_corrected_retry(false).await, [100, 101]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn so_does_one_that_its_correction_has_overtaken() {
+    assert_eq!(feed_after_a_corrected_retry(true).await, [100, 101], "it arrives twice");
+}

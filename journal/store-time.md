@@ -42,6 +42,19 @@ counts it as unproven, so that the window and the feed last that much longer. A 
 `a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days` failed before. A calendar that crept ahead in steps of under an hour, with a restart of the node at each, could still gain more than the slack.
 A node now believes no more than the time since the mark by its machine's boot clock, if the mark was left there: `nor_does_one_that_creeps_ahead_while_its_node_keeps_restarting`. With a reboot at each step no clock but the calendar has seen the gap, and that test's twin is expected to fail.
 
+## The upgrade of a quiet store
+
+An independent tester of the operator's tools upgraded a cloud that had taken no write for six days. A rollback then got 410 after two days, and a capture left the feed after 26. With 70 quiet days it left within one.
+The first new node began the store's time at the last write, and dated its own writes by that. The next write of an old node made the time jump to the calendar, which aged them.
+
+A starting node now counts the time up to an old node's last heartbeat too, before it writes anything. It makes up no lag that this release has already run with, and a running node follows an old node's dates only within the hour of slack.
+Starting at the node's own calendar would be simpler, but one wrong calendar at the upgrade would then erase the feed.
+
+So if every old node stops cleanly before the first new one starts, the quiet time doesn't count. Should an old node run again, this release erases its writes that much later.
+
+`such_a_write_ages_nothing_that_this_release_has_written_there` and `a_quiet_time_before_an_upgrade_counts_if_an_old_node_still_runs` test it. In the test before them a new node stands in for an old one, and its mark is now taken back, as no old node leaves one.
+Until the store has format 3, each start reads the end of every log.
+
 ## Cost
 
 Time in which no node runs counts only if it is under an hour, or [a second clock agrees](outage-put-erasure-off.md). So an outage of a cloud on a folder, or the age of a restored backup, puts erasure off by that long. One

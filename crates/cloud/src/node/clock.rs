@@ -7,7 +7,7 @@ use super::Cloud;
 use crate::context::{BootTime, Mark};
 use crate::log::Written;
 use crate::region::Region;
-use crate::store::numbered;
+use crate::store::{Format, numbered};
 use crate::{Error, Result};
 
 pub(super) const MARK: &str = "clock";
@@ -18,15 +18,30 @@ const PARALLEL_LOGS: usize = 16;
 impl Cloud {
     /// Sets this node's copy of the store's time. It writes nothing.
     pub async fn read_clock(&self) -> Result<()> {
-        let mark = match self.stored_mark().await? {
-            Some(mark) => mark,
-            None => self.mark_from_logs().await?,
-        };
-        let context = &self.context;
+        let (context, stored) = (&self.context, self.stored_mark().await?);
+        let is_shared = unless_damaged(self.control.refresh().await.map(Some))?.is_some()
+            && !self.has_format(Format::Third);
+        let writes = if stored.is_none() || is_shared { self.last_writes().await? } else { vec![] };
+        let mark = stored.unwrap_or_else(|| self.mark_from(&writes));
         // If the mark was left on this machine since its boot, no more than that time has passed.
         let boots = BootTime::now(&*context.host.clock).zip(mark.boot);
         let seen_ms = boots.and_then(|(now, then)| now.ms_since(then)).unwrap_or(u64::MAX);
         context.clock.set(mark, context.host.clock.unix_ms(), seen_ms);
+        if is_shared { self.catch_up_with_earlier_releases(mark, &writes).await } else { Ok(()) }
+    }
+
+    /// Counts the time that nodes of earlier releases have run since `mark`, by their last `writes`
+    /// and heartbeats, as far as this node's calendar agrees.
+    ///
+    /// The store's time stays as far behind the calendars as it was at the mark. Making that up
+    /// would age what this release has written.
+    async fn catch_up_with_earlier_releases(&self, mark: Mark, writes: &[Written]) -> Result<()> {
+        let theirs = writes.iter().filter(|written| written.store_ms.is_none());
+        let beat_ms = self.cluster.last_beat_lacking(Format::Third).await?;
+        let date_ms = theirs.map(|written| written.unix_ms).max().max(beat_ms).unwrap_or(0);
+        let agreed_ms = date_ms.min(self.context.host.clock.unix_ms());
+        let lag_ms = mark.unix_ms.saturating_sub(mark.store_ms);
+        self.context.clock.reach(agreed_ms.saturating_sub(lag_ms));
         Ok(())
     }
 
@@ -83,8 +98,8 @@ impl Cloud {
         }
     }
 
-    /// The last write's mark, for a store that is new, a backup, or from an earlier release.
-    async fn mark_from_logs(&self) -> Result<Mark> {
+    /// When the control log and each region's were last written.
+    async fn last_writes(&self) -> Result<Vec<Written>> {
         let mut newest = Vec::from_iter(unless_damaged(self.control.last_written().await)?);
         let control = self.control.seen();
         let regions = Vec::from_iter(control.iter().flat_map(|tip| &tip.state.regions).cloned());
@@ -95,11 +110,16 @@ impl Cloud {
         while let Some(written) = reads.next().await {
             newest.extend(written?);
         }
+        Ok(newest)
+    }
+
+    /// The last write's mark, for a store that is new, a backup, or from an earlier release.
+    fn mark_from(&self, newest: &[Written]) -> Mark {
         let unix_ms = self.context.host.clock.unix_ms();
         let latest = |time: fn(&Written) -> Option<u64>| newest.iter().filter_map(time).max();
         let latest_unix_ms = latest(|written| Some(written.unix_ms)).unwrap_or(unix_ms);
         let store_ms = latest(|written| written.store_ms).unwrap_or(latest_unix_ms.min(unix_ms));
-        Ok(Mark { store_ms, latest_unix_ms, unix_ms: latest_unix_ms, unproven_ms: 0, boot: None })
+        Mark { store_ms, latest_unix_ms, unix_ms: latest_unix_ms, unproven_ms: 0, boot: None }
     }
 }
 

@@ -32,6 +32,12 @@ pub struct Dates {
     pub(super) written_ms: Mutex<BTreeMap<Path, u64>>,
 }
 
+impl Dates {
+    pub fn note_written(&self, path: impl Into<Path>) {
+        self.written_ms.lock().insert(path.into(), self.calendar.unix_ms());
+    }
+}
+
 fn dated(dates: &Option<Arc<Dates>>, mut object: ObjectMeta) -> ObjectMeta {
     if let Some(dates) = dates {
         let written = Duration::from_millis(dates.written_ms.lock()[&object.location]);
@@ -167,7 +173,7 @@ impl ObjectStore for Link {
         }
         let done = self.objects.put_opts(path, bytes, options).await?;
         if let Some(dates) = &self.dates {
-            dates.written_ms.lock().insert(path.clone(), dates.calendar.unix_ms());
+            dates.note_written(path.clone());
         }
         match mishap {
             Some((_, Mishap::LostReply)) => {

@@ -92,11 +92,13 @@ async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_ti
     cluster.kill(&node);
     tokio::time::sleep(25 * DAY).await;
 
-    // The idle weeks haven't counted, and the old node dates a write by its calendar alone.
+    // The idle weeks haven't counted. The old node dates a write by its calendar, and leaves no mark.
+    let mark = cluster.stored("").await["clock"].clone();
     let writer = cluster.start_idle().await;
     writer.upsert("north", &["the deleted one"]).await;
     cluster.kill(&writer);
     backdate_last_slot(&cluster).await;
+    cluster.objects.put(&"clock".into(), mark.into()).await.unwrap();
 
     let node = cluster.start().await;
     assert_eq!(node.region("north").await.1, 2);
@@ -104,6 +106,55 @@ async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_ti
     old.abort();
     tokio::time::sleep(46 * DAY).await;
     assert!(!cluster.has_stored("the deleted one").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_write_ages_nothing_that_this_release_has_written_there() {
+    let cluster = cluster();
+    let old = start_old_node(&cluster, 2, seconds(3600)).await;
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["first"]).await;
+    cluster.kill(&node);
+    // As on a store that only an earlier release has had.
+    cluster.objects.delete(&"clock".into()).await.unwrap();
+    tokio::time::sleep(25 * DAY).await;
+
+    let node = cluster.start_idle().await;
+    let first = node.upsert("south", &["a"]).await;
+    Tablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
+    node.region("south").await;
+    node.upsert("north", &["by the old node"]).await;
+    cluster.kill(&node);
+    backdate_last_slot(&cluster).await;
+
+    let node = cluster.start().await;
+    assert_eq!(node.region("north").await.1, 2);
+    old.abort();
+    tokio::time::sleep(6 * DAY).await;
+    node.ok("POST /v1/regions/south/rollback", json!({"version": first})).await;
+    tokio::time::sleep(23 * DAY).await;
+    assert_eq!(node.captured("south").await, ["t/1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_time_before_an_upgrade_counts_if_an_old_node_still_runs() {
+    let mut cluster = cluster();
+    let dates = cluster.give_store_a_clock();
+    let old = start_old_node(&cluster, 2, seconds(3600)).await;
+    dates.note_written("nodes/old-2");
+    let node = cluster.start_idle().await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    cluster.kill(&node);
+    cluster.objects.delete(&"clock".into()).await.unwrap();
+    tokio::time::sleep(25 * DAY).await;
+    dates.note_written("nodes/old-2");
+
+    let node = cluster.start().await;
+    old.abort();
+    tokio::time::sleep(4 * DAY).await;
+    assert_eq!(node.captured("north").await, ["t/1"]);
+    tokio::time::sleep(2 * DAY).await;
+    assert_eq!(node.captured("north").await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

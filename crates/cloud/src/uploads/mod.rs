@@ -53,7 +53,11 @@ pub(crate) async fn expired(context: &Context) -> Result<BTreeMap<u64, Vec<Path>
     let periods = context.store.list_folders(&folder).await?;
     let periods = periods.into_iter().filter_map(|name| name.parse::<u64>().ok());
     for period in periods.filter(|&period| period < context.expired_before_ms()) {
-        let objects = context.store.list(&numbered(&folder, period)).await?;
+        let is_own = |path: &Path| {
+            let id = path.filename().and_then(|name| u64::from_str_radix(name, 16).ok());
+            id.is_some_and(|id| ObjectName { period, id: id.to_le_bytes() }.path() == *path)
+        };
+        let objects = context.store.list_where(&numbered(&folder, period), is_own).await?;
         if !objects.is_empty() {
             expired.insert(period, objects.into_iter().map(|object| object.location).collect());
         }

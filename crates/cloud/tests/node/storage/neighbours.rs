@@ -15,7 +15,9 @@ async fn put_text(cluster: &Cluster, name: &str) {
 async fn no_sweep_erases_the_operators_files() {
     let cluster = cluster();
     let folders = ["audit/notes", "health", "jobs", "nodes", "requests/2024/01", "uploads/2024"];
-    let names = folders.map(|folder| format!("{folder}/notes.txt"));
+    let mut names = Vec::from(folders.map(|folder| format!("{folder}/notes.txt")));
+    let in_period = ["notes.txt", "2024", "kept/00ff00ff00ff00ff"];
+    names.extend(in_period.map(|name| format!("uploads/0000000000002024/{name}")));
     for name in &names {
         put_text(&cluster, name).await;
     }

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::{Cloud, Served};
 use crate::control::Control;
+use crate::log::ATTEMPTS;
 use crate::publisher::Goal;
 use crate::region::{Batch, Ticket, Write, fault};
 use crate::store::Format;
@@ -51,22 +52,45 @@ impl Cloud {
         region: &str,
         draft: Option<&Collection>,
         ticket: Ticket,
-        batch: Batch,
+        mut batch: Batch,
     ) -> Result<u64> {
+        // The collection's mode has to be logged before anything makes the region again.
+        batch.may_revive &= control.default_captures.is_none();
+        for _ in 0..ATTEMPTS {
+            if let Some(version) = self.try_change(control, region, draft, ticket, &batch).await? {
+                return Ok(version);
+            }
+        }
+        Err(Error::Unavailable(format!("{region} keeps being deleted")))
+    }
+
+    /// It logs nothing, and has no version, if the region has been deleted since it looked.
+    async fn try_change(
+        &self,
+        control: &Control,
+        region: &str,
+        draft: Option<&Collection>,
+        ticket: Ticket,
+        batch: &Batch,
+    ) -> Result<Option<u64>> {
         // Only an upsert makes a region. A delete in a misspelt one must not seem to succeed.
         if draft.is_none() || !batch.patched.is_empty() {
             self.existing_region(control, region).await?;
         }
         // Before anything is prepared, as a refusal must not fix the collection.
         if !batch.patched.is_empty() {
-            self.check_patched(control, region, &batch).await?;
+            self.check_patched(control, region, batch).await?;
             self.require_format(Format::Second).await?;
         }
-        let control = &self.prepare(control, region, draft).await?;
+        let control = match draft {
+            Some(_) => &self.prepare(control, region, draft).await?,
+            None => control,
+        };
         if control.collection().is_none() {
-            return self.region(region).write(Write::Change(ticket, batch)).await;
+            let write = Write::Change(ticket, batch.clone());
+            return Ok(self.region(region).submit(write).await?.version);
         }
-        self.served(control, region)?.log_in_turn(ticket, batch).await
+        self.served(control, region)?.log_in_turn(ticket, batch.clone()).await
     }
 
     /// Publishes the rollback to version `to` that an earlier copy of a request logged as `version`.
@@ -99,7 +123,7 @@ impl Cloud {
 }
 
 impl Served {
-    async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<u64> {
+    async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<Option<u64>> {
         let backlog = &self.backlog;
         let records = backlog.half.min(batch.count as u32);
         let turn = async {
@@ -109,8 +133,10 @@ impl Served {
         let busy =
             |_| Error::Overloaded("the region's earlier writes are still being published".into());
         let (room, _open) = timeout(PATIENCE, turn).await.map_err(busy)?;
-        let version = self.log().write(Write::Change(ticket, batch)).await?;
-        self.context.spawn(self.clone().free_once_published(version, room));
+        let version = self.log().submit(Write::Change(ticket, batch)).await?.version;
+        if let Some(version) = version {
+            self.context.spawn(self.clone().free_once_published(version, room));
+        }
         Ok(version)
     }
 

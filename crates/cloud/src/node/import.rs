@@ -1,15 +1,54 @@
 //! Importing staged parts, which may need a new epoch first.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use cellsync_protocol::Digest;
+use futures::FutureExt;
 
 use super::Cloud;
 use crate::api::Imported;
 use crate::control::Control;
-use crate::region::{Ticket, Write};
+use crate::error::overtaken;
+use crate::publisher::ImportIds;
+use crate::region::history::{Change, History};
+use crate::region::{Head, Replay, Ticket, Write};
 use crate::{Error, Result};
 
 /// How often an import is checked again because the region changed meanwhile.
 const IMPORT_CHECKS: usize = 3;
+
+/// Looks for an import's ids among the captures that are shared after its check. Checking it anew
+/// for each, as for an upsert, would never end in a region whose tablets upload steadily.
+struct ShareWatch {
+    replay: Replay,
+    request: Digest,
+    /// There are none if it may overwrite.
+    ids: Option<ImportIds>,
+    checked_slot: AtomicU64,
+}
+
+impl ShareWatch {
+    async fn check(self: Arc<Self>, head: Head) -> Result<()> {
+        // Once a copy of the request has taken effect, later captures replace its records.
+        let is_done = head.state.answer_to(self.request).is_some();
+        let Some(ids) = self.ids.as_ref().filter(|_| !is_done) else { return Ok(()) };
+        while let slot = self.checked_slot.load(Relaxed)
+            && slot < head.slot
+        {
+            let mut commits = self.replay.after(slot).await.map_err(overtaken)?;
+            commits.retain(|commit| commit.slot <= head.slot);
+            for (_, change) in commits.iter().flat_map(|commit| &commit.changes) {
+                if matches!(change, Change::Share(_) | Change::PackedShare(_)) {
+                    change.id().map_or(Ok(()), |id| ids.check_lacks(id))?;
+                }
+            }
+            let lost = || Error::Unavailable("the store has lost the end of a log".into());
+            self.checked_slot.store(commits.last().ok_or_else(lost)?.slot, Relaxed);
+        }
+        Ok(())
+    }
+}
 
 impl Cloud {
     /// Makes staged `parts` one version of `region`, and publishes it.
@@ -62,17 +101,33 @@ impl Cloud {
             // In a region that is written steadily, no check would ever stay true for long enough.
             let _pause = if attempt > 0 { Some(served.backlog.pause().await) } else { None };
             let (head, _) = served.catch_up().await?;
-            if let Err(error) = served.publication.check_import(parts, overwrite).await {
+            let ids = match served.publication.check_import(parts, overwrite).await {
+                Ok(ids) => ids,
                 // What it collides with may be an earlier copy of this very request.
-                return served.log().head().await?.state.answer_to(ticket.request).ok_or(error);
-            }
+                Err(error) => {
+                    return served.log().head().await?.state.answer_to(ticket.request).ok_or(error);
+                }
+            };
+            let watch = Arc::new(ShareWatch {
+                replay: served.replay.clone(),
+                request: ticket.request,
+                ids: (!overwrite).then_some(ids),
+                checked_slot: head.slot.into(),
+            });
             let control = self.prepare(control, region, None).await?;
             let regions: Vec<String> = control.regions.iter().cloned().collect();
             let epoch = vectors.publisher.epoch_for_import(&regions, region, parts).await?;
             self.follow_epoch(region, epoch).await?;
 
-            let checked_at = (!overwrite).then_some(head.state.version);
-            let write = Write::Import { ticket, parts: parts.into(), checked_at };
+            // Now, so that little is left to read while the region's other writes wait.
+            watch.clone().check(served.log().seen().await?).await?;
+            let write = Write::Import {
+                ticket,
+                parts: parts.into(),
+                checked_at: (!overwrite).then_some(head.state.version),
+                may_revive: control.default_captures.is_none(),
+                precondition: Box::new(move |head| watch.clone().check(head).boxed()),
+            };
             if let Some(version) = served.log().submit(write).await?.version {
                 return Ok(version);
             }

@@ -196,6 +196,23 @@ impl Snapshot {
     }
 }
 
+/// The [`IdHash`]es of an import's records, rising.
+#[derive(Debug)]
+pub(crate) struct ImportIds(pub(super) Vec<u128>);
+
+impl ImportIds {
+    /// Refuses the import if it has the `taken` id.
+    pub fn check_lacks(&self, taken: &str) -> Result<()> {
+        self.0.binary_search(&IdHash::of(taken).0).map_or(Ok(()), |_| Err(would_overwrite(taken)))
+    }
+}
+
+fn would_overwrite(id: &str) -> Error {
+    Error::Conflict(format!(
+        "the import would overwrite the record {id:?}: give other ids, or ask for that with --overwrite"
+    ))
+}
+
 impl Publication {
     /// Checks and stores one [`ImportPart`].
     pub async fn stage(&self, body: Bytes) -> Result<Digest> {
@@ -231,9 +248,9 @@ impl Publication {
         Ok(self.refresh().await?.accepts(parts))
     }
 
-    /// Checks that `parts` can be imported, and counts their records. No id may occur twice, nor
+    /// Checks that `parts` can be imported, and returns their ids. No id may occur twice, nor
     /// be published already unless `overwrite`.
-    pub async fn check_import(&self, parts: &[Digest], overwrite: bool) -> Result<u64> {
+    pub async fn check_import(&self, parts: &[Digest], overwrite: bool) -> Result<ImportIds> {
         let snapshot = self.refresh().await?;
         let staged = self.staged(&snapshot, parts).await?;
         let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
@@ -255,13 +272,10 @@ impl Publication {
         let catalog = &snapshot.trees.catalog;
         for ids in if overwrite { Vec::new() } else { catalog.batches(&self.blobs, &ids).await? } {
             if let Some(&(taken, _)) = catalog.get_many(&self.blobs, ids).await?.first() {
-                let id = self.staged_id(&staged, taken).await?;
-                return Err(Error::Conflict(format!(
-                    "the import would overwrite the record {id:?}: give other ids, or ask for that with --overwrite"
-                )));
+                return Err(would_overwrite(&self.staged_id(&staged, taken).await?));
             }
         }
-        Ok(ids.len() as u64)
+        Ok(ImportIds(ids))
     }
 
     /// What importing `parts` would do to the newest version.

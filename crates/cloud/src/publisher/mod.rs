@@ -49,6 +49,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use self::epochs::{Epoch, Training};
+pub(crate) use self::import::ImportIds;
 pub use self::import::ImportPart;
 use self::import::Parts;
 pub(crate) use self::publish::{Goal, Published};

@@ -14,10 +14,12 @@ use crate::store::stored::appended;
 use crate::{Error, Result};
 
 /// Checked [`Changes`], encoded.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Batch {
     pub(super) bytes: Bytes,
     pub(super) has_upserts: bool,
+    /// Whether it may make a deleted region exist again. Otherwise it is stale there.
+    pub may_revive: bool,
     /// How many changes it has.
     pub count: usize,
     /// The ids that it patches, in order.
@@ -42,6 +44,7 @@ impl From<Stored> for Batch {
         Batch {
             bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
+            may_revive: !stored.upserts.is_empty(),
             count: stored.upserts.len() + stored.deletes.len() + stored.patches.len(),
             patched: stored.patches.into_iter().map(|(id, _)| id).collect(),
         }

@@ -73,7 +73,7 @@ impl Region {
 
     /// Logs a write that depends on nothing that can change, and returns its version.
     pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
-        Ok(self.submit(write).await?.version.expect("only uploads and imports go stale"))
+        Ok(self.submit(write).await?.version.expect("it can't go stale"))
     }
 
     /// Logs that a request is refused, and says so, unless it has taken effect.
@@ -154,6 +154,9 @@ impl Region {
                 None => self.head().await?,
             };
             *group = Reply::refuse_revoked(std::mem::take(group)).await;
+            if let [(Write::Import { precondition, .. }, _)] = &group[..] {
+                precondition(head.clone()).await?;
+            }
             let change;
             let writes = match &group[..] {
                 [(Write::Promote(promotion), _)] => {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use cellsync_protocol::{Digest, StreamId};
+use futures::future::BoxFuture;
 
 use super::marks::Archive;
 use super::promote::PendingPromotion;
 use super::state::{Op, RegionState};
-use super::{Batch, Cursor, Upload};
+use super::{Batch, Cursor, Head, Upload};
 use crate::api::RegionSettings;
 use crate::audit::Author;
 use crate::log::Body;
@@ -28,6 +29,9 @@ pub(crate) struct Ticket {
     pub author: Author,
 }
 
+/// What a commit checks of the head that it is about to follow, where that takes reading the log.
+pub(crate) type Precondition = Box<dyn Fn(Head) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 /// A write that waits for its commit.
 pub(crate) enum Write {
     Upload(Arc<Upload>, Archive),
@@ -37,6 +41,9 @@ pub(crate) enum Write {
         ticket: Ticket,
         parts: Vec<Digest>,
         checked_at: Option<u64>,
+        /// As in a [`Batch`].
+        may_revive: bool,
+        precondition: Precondition,
     },
     Rollback {
         ticket: Ticket,
@@ -151,6 +158,12 @@ impl Write {
         let nothing = Decision::Done(state.version);
         Ok(Decision::Log(match self {
             Write::Upload(upload, archive) => return upload.decide(state, archive, body),
+            Write::Change(_, Batch { may_revive: false, .. })
+            | Write::Import { may_revive: false, .. }
+                if state.is_deleted() =>
+            {
+                return Ok(Decision::Stale);
+            }
             Write::Change(ticket, batch) => Op::Change {
                 request: ticket.request,
                 body: body.push([batch.bytes.clone()]),

@@ -12,6 +12,7 @@ mod keys;
 mod openapi;
 mod overload;
 mod promotions;
+mod races;
 mod regions;
 mod restore;
 mod rig;

@@ -428,7 +428,7 @@ async fn a_bad_import_is_refused_by_name() {
     let parts = [region.stage(part_of(&world.records(49..52))).await.unwrap()];
     let refusal = region.check_import(&parts, false).await;
     assert!(matches!(refusal, Err(Error::Conflict(message)) if message.contains("\"49\"")));
-    assert_eq!(region.check_import(&parts, true).await.unwrap(), 3);
+    assert_eq!(region.check_import(&parts, true).await.unwrap().0.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]

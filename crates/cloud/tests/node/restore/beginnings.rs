@@ -135,3 +135,33 @@ async fn a_restore_with_no_lost_store_makes_no_region_that_a_tablet_awaits() {
     restore_alone(&node).await;
     assert!(!exists(&node, "north").await, "the region exists");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_awaits_its_region_follows_a_second_restore() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let copy = lost.backup_by_command(&node).await;
+    restore_alone(&node).await;
+    let first = tablet.poll(&node, &Poll::default()).await.unwrap().head;
+
+    let restored = copy.start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert!(tablet.poll(&restored, &Poll::default()).await.unwrap().head > first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_awaited_region_gets_its_mode_from_a_lost_store_that_is_found_later() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.ok("PUT /v1/collection", json!({"captures": "share"})).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let copy = lost.backup_by_command(&node).await;
+    node.hold("north").await;
+
+    let restored = copy.start_idle().await;
+    restore_alone(&restored).await;
+    tablet.capture(&restored, 1).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(restored.get("/v1/regions/north").await["captures"], "hold");
+}

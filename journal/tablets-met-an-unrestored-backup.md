@@ -27,6 +27,8 @@ Tablets of all three releases were run against such a copy, and so were upgrades
 **Cost.** A node reads one more object as it starts. A backup lists each log once more. A tablet that is ahead of such a copy reports the 503, where it reported the fork. A store that is moved with `backup` needs a restore, so its tablets compare cells once.
 
 **What stays open.** A snapshot that is put back in place has the very bytes that the live store once had, so nothing in it can say that it is a copy. All of the above is left there, and on a copy that an earlier release has written to.
+An early write of the back office still leaves a deleted region only emptied, and can [stop a later restore](restores-that-stop.md). Refusing those writes was the attempt at both.
+If this release writes to a copy and an earlier one then restores it, this release's nodes go on refusing tablets, and say why, until its own `restore` has run.
 
 ## A misdated wipe in a very old copy
 

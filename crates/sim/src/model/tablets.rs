@@ -67,10 +67,14 @@ impl Model {
         self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
     }
 
+    /// All that has been written under `id`.
+    pub fn tags_of(&self, id: &str) -> Vec<Tag> {
+        self.writes.get(id).into_iter().flatten().filter_map(|write| write.1).collect()
+    }
+
     /// A known issue may put those captures under `id` in the feed twice that are `at_risk`.
     pub fn may_send_again(&mut self, id: &str, is_at_risk: impl Fn(Tag) -> bool) {
-        let tags = self.writes.get(id).into_iter().flatten().filter_map(|write| write.1);
-        self.may_be_doubled.extend(tags.filter(|&tag| is_at_risk(tag)));
+        self.may_be_doubled.extend(self.tags_of(id).into_iter().filter(|&tag| is_at_risk(tag)));
     }
 
     /// A disk has gone back to before uploads stepped over its writes to `id`, and the cloud kept no
@@ -86,9 +90,11 @@ impl Model {
     }
 
     /// The cloud has told a tablet that `id` was deleted or overwritten, before the version that says so.
-    pub fn may_take_for_deleted(&mut self, id: &str) {
+    /// A known issue then lets its earlier captures go that are `at_risk`.
+    pub fn may_take_for_deleted(&mut self, id: &str, at_risk: &BTreeSet<Tag>) {
         let earlier = self.writes.get(id).and_then(|writes| writes.split_last());
-        for (batch, _) in earlier.iter().flat_map(|it| it.1).filter(|write| write.1.is_some()) {
+        let is_at_risk = |write: &&Write| write.1.is_some_and(|tag| at_risk.contains(&tag));
+        for (batch, _) in earlier.iter().flat_map(|it| it.1).filter(is_at_risk) {
             self.outcomes[batch.0].release();
         }
     }
@@ -150,10 +156,11 @@ impl Model {
         let mut uncovered = seen.clone();
         uncovered.retain(|id, tag| {
             let writes = self.writes.get(id).into_iter().flatten();
-            // A delete that failed may not have been saved.
+            // A delete that failed may not have been saved, unless it has been seen to take effect.
             let is_own = |(batch, tag): &&Write| {
-                let author = self.outcomes[batch.0].author.as_ref();
-                author.is_some_and(|(_, saved)| tag.is_some() || *saved != Saved::Maybe)
+                let outcome = &self.outcomes[batch.0];
+                let counts = |saved| tag.is_some() || saved != Saved::Maybe || outcome.is_settled();
+                outcome.author.as_ref().is_some_and(|(_, saved)| counts(*saved))
             };
             let own = Vec::from_iter(writes.filter(is_own));
             matches!(own[..], [&(_, Some(own))] if own != *tag && captures.contains(&own))

@@ -119,11 +119,11 @@ impl Tablet {
             Err(error) if error.kind() == ErrorKind::Storage && self.may_be_unreadable(&id) => {
                 return Ok(());
             }
-            // The keys of absent captures are unknown.
             Err(error)
                 if error.kind() == ErrorKind::Storage
-                    && self.may_miss_log
-                    && id.starts_with(&self.name)
+                    && self.may_lack_capture(&id)
+                    && (contents.values().all(|all| !all.contains_key(&id))
+                        || self.has_met_damage(engine))
                     && !engine.status().complete =>
             {
                 return Ok(());
@@ -142,6 +142,14 @@ impl Tablet {
             !contents[&*record.region].contains_key(&id) && self.has_met_damage(engine);
         ensure!((is_searched || may_be_missed) && is_as_given, "get gives {record:?}");
         Ok(())
+    }
+
+    /// Whether a capture that it hasn't read since an outage may have this id, for all that it knows.
+    fn may_lack_capture(&self, id: &str) -> bool {
+        let mut tags = REGIONS.iter().flat_map(|region| self.world.model(region).tags_of(id));
+        self.may_miss_log
+            && id.starts_with(&format!("{}/", self.name))
+            && (self.has_opened_in_outage || tags.any(|tag| self.may_have_missed(tag)))
     }
 
     /// A call may come upon damage to an index, and from then on the tablet has fewer records.

@@ -113,6 +113,9 @@ impl Tablet {
                 for id in &backup.stepped_over {
                     // It may have been sent under another name.
                     world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
+                    let tags = world.model(region).tags_of(id).into_iter();
+                    let passed = tags.filter(|&tag| self.may_have_missed(tag));
+                    self.observer.passed_before_going_back.lock().extend(passed);
                     if *self.observer.last_unfenced.lock() >= Some(backup.time) {
                         world.model(region).forgot_stepping_over(&self.name, id);
                     }

@@ -52,6 +52,8 @@ pub(crate) struct Tablet {
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
     may_miss_log: bool,
+    /// That outage was under way when it opened, so it may not know the keys that it lacks.
+    has_opened_in_outage: bool,
     /// The last time before that at which the cloud had shown that it keeps generations.
     fenced_before_outage: Option<Duration>,
     /// The captures that have been out of reach.
@@ -125,6 +127,7 @@ impl Tablet {
             log_damage: None,
             outage: None,
             may_miss_log: false,
+            has_opened_in_outage: false,
             fenced_before_outage: None,
             missed: BTreeSet::new(),
             stepped_over: BTreeSet::new(),
@@ -215,6 +218,7 @@ impl Tablet {
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         self.may_miss_log = self.has_unreadable_log();
+        self.has_opened_in_outage = self.may_miss_log;
         self.seed(&engine).unwrap_or_else(|error| sim.fail(error));
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();

@@ -1,6 +1,6 @@
 //! What a tablet does between two checks of its view, as far as an app could see it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -32,6 +32,8 @@ pub(crate) struct LinkObserver {
     pub last_unfenced: Mutex<Option<Duration>>,
     /// When it last answered with one.
     pub last_fenced: Mutex<Option<Duration>>,
+    /// The captures that uploads may have stepped over in a history that its disk has gone back from.
+    pub passed_before_going_back: Mutex<BTreeSet<Tag>>,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -53,6 +55,7 @@ impl LinkObserver {
             largest_step,
             last_unfenced,
             last_fenced,
+            passed_before_going_back: Mutex::default(),
         })
     }
 
@@ -87,10 +90,11 @@ impl LinkObserver {
         let last = if reply.generation.is_some() { &self.last_fenced } else { &self.last_unfenced };
         *last.lock() = Some(now);
         for ((_, key, _), &answer) in inquiry.iter().flat_map(|it| &it.adds).zip(&reply.marks) {
-            if Facts::from_answer(answer).is_some_and(|facts| facts.is_touched || facts.is_replaced)
-            {
-                let id = capture_id(&self.name, key);
-                REGIONS.iter().for_each(|region| world.model(region).may_take_for_deleted(&id));
+            let is_ended = |facts: Facts| facts.is_touched || facts.is_replaced || facts.is_logged;
+            if Facts::from_answer(answer).is_some_and(is_ended) {
+                let (id, passed) =
+                    (capture_id(&self.name, key), self.passed_before_going_back.lock());
+                REGIONS.iter().for_each(|it| world.model(it).may_take_for_deleted(&id, &passed));
             }
         }
     }

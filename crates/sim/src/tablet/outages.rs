@@ -10,6 +10,7 @@ use cellsync_host::files::if_found;
 use super::faults::LOG_FOLDER;
 use super::{SYNC_TIME, Tablet};
 use crate::faults::Fault;
+use crate::model::Tag;
 use crate::payload::Payload;
 use crate::world::REGIONS;
 
@@ -157,6 +158,11 @@ impl Tablet {
     /// Whether the disk may refuse some of the log just now.
     pub(super) fn has_unreadable_log(&self) -> bool {
         self.outage.is_some() || self.bad_sector().is_some()
+    }
+
+    /// Whether a capture may have been out of reach. A loose contact fails the reads of any.
+    pub(super) fn may_have_missed(&self, tag: Tag) -> bool {
+        self.missed.contains(&tag) || self.world.sim.has_injected(Fault::ReadsFail)
     }
 
     /// Whether the disk may refuse a write to `id` just now.

@@ -247,6 +247,7 @@ impl Tablet {
         self.was_complete &= !self.may_have_index_damage && !self.may_miss_log;
         self.may_have_index_damage = matches!(self.outage, Some(Outage::LooseContact));
         self.may_miss_log = self.has_unreadable_log();
+        self.has_opened_in_outage &= self.may_miss_log;
         Ok(())
     }
 

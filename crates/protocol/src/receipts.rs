@@ -33,6 +33,12 @@ impl Receipt {
     pub fn whole_region() -> Key {
         Key::of("")
     }
+
+    /// What it names when a rollback brings back the record with this key. That ends no capture: it
+    /// only tells that the record is an old one. Earlier releases ignore it too.
+    pub fn revived(key: Key) -> Key {
+        Key(!key.0)
+    }
 }
 
 /// A device's receipts for a span of versions, in order.

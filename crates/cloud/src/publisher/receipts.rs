@@ -98,10 +98,19 @@ impl NewReceipts {
 
     /// Notes that `id` was deleted or overwritten, in case it is a device's.
     pub fn touched(&mut self, id: &str, version: u64) {
+        self.tell_owner(id, Key::of(id), version);
+    }
+
+    /// The same for an id whose record a rollback brings back.
+    pub fn revived(&mut self, id: &str, version: u64) {
+        self.tell_owner(id, Receipt::revived(Key::of(id)), version);
+    }
+
+    fn tell_owner(&mut self, id: &str, key: Key, version: u64) {
         let Some(device) = split_capture_id(id).map(|(device, _)| Key::of(device)) else { return };
         let is_unknown = self.known.as_ref().is_some_and(|known| !known.contains(&device));
         if !is_unknown || self.writers.contains(&device) {
-            self.receipts.entry((device, version)).or_default().push(Receipt::Touched(Key::of(id)));
+            self.receipts.entry((device, version)).or_default().push(Receipt::Touched(key));
         }
     }
 

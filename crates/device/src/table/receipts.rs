@@ -134,8 +134,8 @@ impl WriteTable {
         let mut held = Vec::from_iter([0..=covered]);
         for (at, receipt) in receipts.iter().enumerate() {
             match *receipt {
-                // The record may be the back office's, and older than the capture.
-                Receipt::Touched(key) => _ = new.remove(&key),
+                // The record may be the back office's or a rollback's, and older than the capture.
+                Receipt::Touched(key) => _ = [key, Receipt::revived(key)].map(|it| new.remove(&it)),
                 Receipt::Logged { upto, shared } if at < first => {
                     let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
                     let end = stream.map_or(0, |stream| self.number_in(stream, upto.seq));

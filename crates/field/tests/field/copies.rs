@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_host::{Disk, Fault, MemoryDisk, files};
 use cellsync_protocol::{Resource, open};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::histories::upload_unheard;
 use crate::link::Delivery;
@@ -108,6 +108,27 @@ async fn a_held_capture_gives_way_to_one_that_another_copy_shares() {
             was_killed
         } {}
         assert_eq!(has_compared.load(Relaxed), compares);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_capture_outlasts_a_revived_record_when_another_copy_shares() {
+    for overwrites in [false, true] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        let copy = tablet.copy(1);
+        site.upsert("r", [("t/100".into(), 200), ("t/101".into(), 201)]).await;
+        let version = site.call("GET", "regions/r", Value::Null).await["version"].clone();
+        site.delete(&["t/100", "t/101"]).await;
+        tablet.add([100, 101]);
+        tablet.sync().await;
+        site.call("PUT", "regions/r", json!({"captures": "share"})).await;
+        copy.try_add(if overwrites { "101" } else { "102" }, 102).unwrap();
+        copy.sync().await;
+        site.call("POST", "regions/r/rollback", json!({"version": version})).await;
+        tablet.sync().await;
+        let expected = (0..50).chain([100, 102]).chain((!overwrites).then_some(101));
+        assert_eq!(tablet.found(), set(expected), "{overwrites}");
     }
 }
 

@@ -107,6 +107,7 @@ impl Draft<'_> {
             base => base?.0,
         };
         let since = self.read_since(&base, to, until, history).await?;
+        self.receipts.look_up_devices(&self.blobs, &self.snapshot.trees.receipts).await?;
         self.restore(&base, &since).await?;
 
         let mut net = NetChanges::default();
@@ -287,6 +288,7 @@ impl Draft<'_> {
     fn note_revived(&mut self, id: &str) {
         if split_capture_id(id).is_some() {
             self.snapshot.revived_at = self.version;
+            self.receipts.revived(id, self.version);
         }
     }
 

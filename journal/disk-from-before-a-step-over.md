@@ -20,18 +20,23 @@ device's next write count. It also showed a backup that owed an add already, in 
 
 The simulator showed two more mistakes in that. Writes that were made after the disk had gone back, in an open with no link, were asked about with the old ones. If the back office had written
 their id meanwhile, a delete was left out, and the add after it went only to the feed. Nothing tells a new stream from an old one that the cloud lacks. So there no receipt counts against a write.
-The cost is that a capture of such a stream which was sent late and deleted is live again: `one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream` is expected to fail. And a tablet's own delete that had expired passed for another's, which ended the absent add after it. So receipts count only from a write after which none has been forgotten.
+The cost was that a capture of such a stream which was sent late and deleted was live again. And a tablet's own delete that had expired passed for another's, which ended the absent add after it. So receipts count only from a write after which none has been forgotten.
 
 **What lost.** Holding downloads back until an upload is answered stalls a tablet whose uploads are blocked. A list of passed writes beside the ledger is only one more copy of the ledger.
 Asking about every kept add after a lost ledger would double all the held captures that the cloud has erased.
 
-**What is left.** A capture that was sent late and has been deleted since reaches the feed again from an old disk: `nor_is_that_capture_in_the_feed_twice` is expected to fail. Once the log has
-expired, the store and that disk are the same whether it had been sent or was deleted while it was still owed, and in the second case the feed lacks it.
+**Later.** The simulator and an independent tester of these fixes showed that a capture which was sent late and deleted since reached the feed again from an old disk. If the cloud had never seen its stream, it was also
+live again, or replaced its correction. All had one cause: a write that was logged again lost its name, so the cloud couldn't say that it had it, and the tablet had to guess from receipts. Counting those against adds alone
+was tried, but a key that the app made anew after the disk went back then went only to the feed.
 
-By reading the code, an old delete of such a stream that had been sent late is made again too. Counting receipts against adds alone was tried, but a key that the app made anew after the disk went back
-then went only to the feed.
+Now a frame ends with the first name of each write that was logged again, and an inquiry looks for that name in the log. It also looks at the mark of the name under which the add would have been overtaken.
+The tests are `nor_is_that_capture_in_the_feed_twice`, `one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream`, `an_old_disk_brings_back_no_capture_that_was_deleted_or_corrected_while_it_was_absent` and
+`an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_unknown`. A [delete that a backup owed](owed-delete-ended-a-later-capture.md) needed one more fact.
 
-A delete that a backup already owes is logged again unasked, and may end a later capture: `a_delete_that_a_backup_owes_ends_no_later_capture` is expected to fail. An independent tester found it, and no fix has been tried.
+A stand-in for each first name, in a stream of its own, was weighed. Its receipt would outlast the log, but it would add streams, gaps and versions to every late upload, where a field at a frame's end changes nothing else.
 
-**Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. A few requests for the questions, and a version for each stand-in in a region that holds.
+**What is left.** First names go with the log. After that, the store and the old disk are the same whether the capture had been sent or was deleted while it was still owed, and in the second case the feed lacks it. So it is sent:
+`it_is_once_the_log_has_expired` is expected to fail.
+
+**Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. Each write that is logged again takes about 15 bytes more in its frame. A few requests for the questions, and a version for each stand-in in a region that holds.
 A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.

@@ -33,7 +33,7 @@ pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, appended, open, seal, sealed_len, unseal,
 };
 pub use export::{exported_payload, may_be_object_as_text};
-pub use facts::{Facts, Since};
+pub use facts::{AddsSince, Facts, LateFrame, Question, Since};
 pub use features::Features;
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{appended, message};
-use crate::{Briefing, Collection, Kind, Message, PackedVectors, Since, WireError};
+use crate::{Briefing, Collection, Kind, Message, PackedVectors, Question, WireError};
 
 /// The longest body of an upload.
 pub const MAX_UPLOAD_BYTES: usize = 4 << 20;
@@ -81,7 +81,7 @@ pub struct Inquiry {
     /// The number and key of each, and the [hash](Inquiry::hash) of its content.
     pub adds: Vec<(u64, String, u64)>,
     /// With one for each, the answers are [`Facts`](crate::Facts) instead.
-    pub since: Vec<Option<Since>>,
+    pub questions: Vec<Question>,
 }
 
 impl Inquiry {

@@ -1,7 +1,7 @@
 //! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
 
 use cellsync_protocol::{
-    Inquiry, OvertakenHead, Position, Since, StreamId, UploadHead, UploadReply, seal,
+    Inquiry, OvertakenHead, Position, Question, StreamId, UploadHead, UploadReply, seal,
 };
 
 /// The most writes that a frame should have. A cut wastes half a frame on average.
@@ -82,15 +82,15 @@ impl BatchPlan {
     pub fn inquiry(
         self,
         adds: Vec<(Position, String, u64)>,
-        since: Vec<Option<Since>>,
+        questions: Vec<Question>,
         confirmed: u64,
     ) -> Batch {
         let inquired = Vec::from_iter(adds.iter().map(|(name, ..)| *name));
         let (streams, adds) =
             adds.into_iter().map(|(name, key, hash)| (name.stream, (name.seq, key, hash))).unzip();
         let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
-        let asks_for_facts = !since.is_empty();
-        let body = seal(&Inquiry { head: batch.head.clone(), adds, since });
+        let asks_for_facts = !questions.is_empty();
+        let body = seal(&Inquiry { head: batch.head.clone(), adds, questions });
         Batch { body, inquired, asks_for_facts, ..batch }
     }
 }

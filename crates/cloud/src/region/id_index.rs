@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use cellsync_protocol::{Position, split_capture_id};
+use cellsync_protocol::split_capture_id;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -28,8 +28,6 @@ const MAX_SEGMENT_IDS: usize = 1 << 20;
 /// It is in each name. Earlier releases' segments leave out imports and rollbacks.
 const EDITION: u8 = 2;
 const PARALLEL_SEGMENTS: usize = 4;
-/// The most slots that are read to find some of a device's writes.
-const MAX_SOUGHT_SLOTS: usize = 4096;
 
 /// Stands for an id. Two ids may have the same, which costs a needless read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -110,36 +108,6 @@ impl Replay {
             }
         }
         Ok(slots)
-    }
-
-    /// Those of a device's `writes`, each with its id, that the kept slots up to `last` have. There is no
-    /// answer if their ids are in too many slots.
-    pub async fn find_writes(
-        &self,
-        device: &str,
-        writes: &[(Position, String)],
-        last: u64,
-    ) -> Result<Option<BTreeSet<Position>>> {
-        let wanted = writes.iter().map(|(_, id)| Fingerprint::of(id)).collect();
-        let (floor, mut numbers) = (self.region.log.floor().await?, Vec::new());
-        for span in spans(floor..=last) {
-            numbers.extend(self.slots_mentioning(span, floor, &wanted).await?);
-            if numbers.len() > MAX_SOUGHT_SLOTS {
-                return Ok(None);
-            }
-        }
-        let reads = Vec::from_iter(numbers.into_iter().map(|number| self.slot(number)));
-        let (mut slots, mut found) =
-            (stream::iter(reads).buffered(WINDOW as usize), BTreeSet::new());
-        while let Some(slot) = slots.try_next().await? {
-            for (_, run) in slot.entry.runs().filter(|(author, _)| *author == device) {
-                let has = |it: &Position| {
-                    it.stream == run.stream && (run.first..=run.last).contains(&it.seq)
-                };
-                found.extend(writes.iter().map(|(write, _)| *write).filter(has));
-            }
-        }
-        Ok(Some(found))
     }
 
     /// The live held captures among `ids`, as of `head`.

@@ -202,7 +202,7 @@ async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passe
     let head = UploadHead { streams: vec![StreamId([1; 12]); seqs.len()], ..head(1, 0) };
     let inquiry = seal(&Inquiry {
         head,
-        since: Vec::new(),
+        questions: Vec::new(),
         adds: seqs
             .map(|seq| (seq, seq.to_string(), Inquiry::hash(&vector("t/4"), r#"{"of":"t/4"}"#)))
             .into(),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use cellsync_protocol::{
-    Action, Frame, Inquiry, MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS, PackedVectors, Position, Refusal,
-    UploadReply, Write, capture_id, seal,
+    Action, Frame, Inquiry, LateFrame, MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS, PackedVectors,
+    Position, Refusal, UploadReply, Write, capture_id, seal,
 };
 use cellsync_sync::{Batch, BatchPlan};
 
@@ -121,7 +121,7 @@ impl Region {
                 });
             let writes = Vec::from_iter(writes);
             drop(state);
-            let frame = self.seal_frame(first, after, &writes);
+            let frame = self.seal_frame(first, after, &numbers, &writes);
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
             let in_flight = &mut self.state().in_flight;
             if originals.iter().any(|write| write.is_delete) {
@@ -143,6 +143,7 @@ impl Region {
         &self,
         first: Position,
         after: Option<Position>,
+        numbers: &[u64],
         originals: &[Original],
     ) -> Vec<u8> {
         let values: Vec<f32> = originals.iter().flat_map(|read| &read.vector).copied().collect();
@@ -155,7 +156,11 @@ impl Region {
             },
         });
         let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
-        seal(&Frame { first, after, writes: writes.collect(), vectors })
+        let frame = Frame { first, after, writes: writes.collect(), vectors };
+        let first_name = |(seq, &number)| Some((seq, self.state().table.first_name(number)?));
+        let named = (first.seq..).zip(&numbers[..originals.len()]);
+        let first_names = Vec::from_iter(named.filter_map(first_name));
+        if first_names.is_empty() { seal(&frame) } else { seal(&LateFrame { frame, first_names }) }
     }
 
     /// An inquiry about adds that an older release dropped, if there are any.
@@ -183,11 +188,12 @@ impl Region {
     /// An inquiry about writes that the cloud may have under other names, if any is due.
     fn read_comparison(&self, plan: BatchPlan, room: usize) -> Result<Option<Batch>> {
         let limit = (room / INQUIRY_BYTES).clamp(1, MAX_UPLOAD_STREAMS);
-        let (slots, mut writes, mut since) = (self.state().table.to_compare(limit), vec![], vec![]);
+        let slots = self.state().table.to_compare(limit);
+        let (mut writes, mut questions) = (Vec::new(), Vec::new());
         for slot in slots {
             let state = self.state();
             let (name, add) = (state.table.name(&slot), state.table.add_of(&slot));
-            let unknown_since = state.table.unknown_since(&slot);
+            let question = state.table.question(&slot);
             drop(state);
             let Some((name, write)) = name.zip(self.read_one(slot.number)?) else {
                 self.state().table.send_unasked(slot.number);
@@ -199,10 +205,10 @@ impl Region {
                 number => number.map(|_| write),
             };
             writes.push((name, key, add.map_or(0, |add| self.hash_as_uploaded(add))));
-            since.push(unknown_since);
+            questions.push(question);
         }
         let confirmed = self.state().table.ledger().confirmed;
-        Ok((!writes.is_empty()).then(|| plan.inquiry(writes, since, confirmed)))
+        Ok((!writes.is_empty()).then(|| plan.inquiry(writes, questions, confirmed)))
     }
 
     /// An upload of overtaken adds, if any can be sent.
@@ -233,7 +239,7 @@ impl Region {
                 self.state().table.note_repeated(number);
                 continue;
             }
-            let frame = self.seal_frame(name, None, &[add]);
+            let frame = self.seal_frame(name, None, &[number], &[add]);
             if !frames.is_empty() && frames.len() + frame.len() > room {
                 break;
             }
@@ -287,6 +293,7 @@ impl Region {
         let is_known = batch.inquired().is_empty()
             && state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         state.table.check_generation();
+        state.table.forget_firsts();
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
         if is_known && (!batch.has_writes() || reply.moved_to().is_some()) {

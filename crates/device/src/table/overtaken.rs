@@ -107,11 +107,27 @@ impl WriteTable {
     /// Takes in a call that logs owed writes again, before its `lines` are pushed.
     pub fn note_logged_again(&mut self, lines: &[Line]) {
         let owed = self.owed_adds();
+        for (at, line) in lines.iter().enumerate() {
+            let earlier = match line.is_delete {
+                false => owed.get(&line.key).copied(),
+                // It must end the add that is logged again with it, whatever came before.
+                true if at > 0 && lines[at - 1].key == line.key => None,
+                true => {
+                    self.last_delete(line.key).filter(|it| self.ledger.skipped.contains_key(it))
+                }
+            };
+            earlier.into_iter().for_each(|earlier| self.note_first(line.number, earlier));
+        }
         for line in lines.iter().filter(|line| !line.is_delete) {
             let ledger = self.edit_ledger();
             ledger.skipped.extend(owed.get(&line.key).map(|&first| (first, Skip::Repeated)));
             ledger.out_of_turn.insert(line.number);
         }
+    }
+
+    fn last_delete(&self, key: cellsync_codec::Key) -> Option<u64> {
+        let newest = self.newest(key).filter(|slot| slot.state == WriteState::Delete);
+        newest.map(|slot| slot.number).or(self.replaced_deletes.get(&key).copied())
     }
 
     /// Notes that an add's successor is the same capture.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use cellsync_protocol::{Facts, Gap, Position, Since};
+use cellsync_protocol::{AddsSince, Facts, Gap, Position, Question, Since};
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Skip, Slot, WriteState, WriteTable};
@@ -23,6 +23,8 @@ pub(super) struct Suspects {
     has_gaps: bool,
     /// The last write that was confirmed before the cloud went back. A restore may carry it over.
     pub once_confirmed: u64,
+    /// The number and name that each unconfirmed write had at first, if it has been logged again.
+    pub firsts: BTreeMap<u64, (u64, Position)>,
 }
 
 /// What this open has been told.
@@ -87,7 +89,10 @@ impl WriteTable {
     pub fn awaits_verdict(&self, slot: &Slot) -> bool {
         let Suspects { retries, of_old_disk, .. } = &self.ledger.suspects;
         let may_be_retry = retries.contains(&slot.number) && self.as_add(slot).is_some();
-        (may_be_retry || of_old_disk.contains(&slot.number))
+        // A backup may owe a delete whose key has been added since.
+        let is_late_delete =
+            slot.state == WriteState::Delete && self.first_name(slot.number).is_some();
+        (may_be_retry || is_late_delete || of_old_disk.contains(&slot.number))
             && !self.repeats.verdicts.contains_key(&slot.number)
     }
 
@@ -110,8 +115,52 @@ impl WriteTable {
         self.as_add(slot).or_else(deleted)
     }
 
+    /// Notes that the write `number` is an `earlier` one, logged again.
+    pub(super) fn note_first(&mut self, number: u64, earlier: u64) {
+        let own = self.slot(earlier).and_then(|it| Some((earlier, self.name(it)?)));
+        let firsts = &mut self.edit_ledger().suspects.firsts;
+        let first = firsts.get(&earlier).copied().or(own);
+        firsts.extend(first.map(|first| (number, first)));
+    }
+
+    /// Drops those notes once the cloud has the writes.
+    pub fn forget_firsts(&mut self) {
+        let Ledger { suspects, skipped, confirmed, .. } = &mut self.ledger;
+        suspects.firsts.retain(|it, _| *it > *confirmed || skipped.contains_key(it));
+    }
+
+    /// The name that a write had at first, if it has been logged again.
+    pub fn first_name(&self, number: u64) -> Option<Position> {
+        self.ledger.suspects.firsts.get(&number).map(|&(_, name)| name)
+    }
+
+    /// What the cloud needs to know, to answer for a write.
+    pub fn question(&self, slot: &Slot) -> Question {
+        let (first_name, since) = (self.first_name(slot.number), self.unknown_since(slot));
+        Question { first_name, since, adds_since: self.adds_since(slot) }
+    }
+
+    /// From where on the device's adds are sure to be later than a delete, whichever disk made them.
+    fn adds_since(&self, slot: &Slot) -> Option<AddsSince> {
+        let Suspects { firsts, of_old_disk, .. } = &self.ledger.suspects;
+        let own_name = self.name(slot).filter(|_| slot.state == WriteState::Delete)?;
+        let (first, name) = firsts.get(&slot.number).copied().unwrap_or((slot.number, own_name));
+        let is_old = of_old_disk.contains(&first) && !self.is_passed(slot);
+        let is_logged = |it: &&Slot| it.number <= self.ledger.confirmed && !self.is_withheld(it);
+        // The disk may have gone back between two streams, and a write that isn't kept may be the add.
+        let earlier = self.within(0..if is_old { of_old_disk.start } else { first });
+        let before = earlier.iter().rfind(is_logged).filter(|it| {
+            self.stream_of(it).is_some_and(|stream| stream.id == name.stream)
+                && self.within(it.number..first).len() as u64 == first - it.number
+        });
+        let write = self.name(before.or_else(|| self.after(first).iter().find(is_logged))?)?;
+        let deleted =
+            self.add_of(slot).and_then(|add| self.first_name(add).or(self.name(self.slot(add)?)));
+        Some(AddsSince { write, deleted })
+    }
+
     /// From where on the history of a write's id is unknown to this ledger, if any is.
-    pub fn unknown_since(&self, slot: &Slot) -> Option<Since> {
+    fn unknown_since(&self, slot: &Slot) -> Option<Since> {
         let (Ledger { suspects, out_of_turn, confirmed, .. }, number) = (&self.ledger, slot.number);
         let end = if self.is_passed(slot) {
             number
@@ -163,7 +212,9 @@ impl WriteTable {
             && self.unknown_since(slot).is_some_and(|it| it.own_deletes == 0);
         // Sending it could undo a later write to its id.
         let is_late = match slot.state {
-            WriteState::Delete => facts.is_logged || (facts.is_touched && !facts.is_there),
+            WriteState::Delete => {
+                facts.is_logged || facts.is_added || (facts.is_touched && !facts.is_there)
+            }
             _ => !facts.is_repeat && (facts.is_touched || facts.is_logged || is_replaced),
         };
         let is_add = slot.state != WriteState::Delete;

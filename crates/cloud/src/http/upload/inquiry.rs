@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{
-    Facts, Inquiry, Position, Receipt, Receipts, Resource, Since, capture_id, open,
+    AddsSince, Facts, Inquiry, Position, Question, Receipt, Receipts, Resource, Since, capture_id,
+    open,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use crate::api::CaptureMode;
 use crate::node::Served;
+use crate::region::LoggedWrite;
 use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
@@ -24,24 +26,26 @@ const PARALLEL_RECORDS: usize = 16;
 pub(super) async fn answer(
     served: &Arc<Served>,
     device: &str,
-    Inquiry { head, adds, since }: Inquiry,
+    Inquiry { head, adds, questions }: Inquiry,
     marks: &mut [u64],
 ) -> Result<()> {
     let name = |(stream, (seq, key, hash)): (_, (u64, String, u64))| {
         ((Position { stream, seq }, capture_id(device, &key)), hash)
     };
     let (adds, hashes): (Vec<_>, Vec<_>) = head.streams.into_iter().zip(adds).map(name).unzip();
-    if !since.is_empty() {
-        let facts = facts(served, device, &adds, &hashes, &since);
+    if !questions.is_empty() {
+        let facts = facts(served, device, &adds, &hashes, &questions);
         if let Ok(Ok(facts)) = timeout(FACTS_PATIENCE, facts).await {
             marks.iter_mut().zip(facts).for_each(|(mark, facts)| *mark = facts.to_answer());
         }
         return Ok(());
     }
     let (head, _) = served.catch_up().await?;
-    let Some(logged) = served.replay.find_writes(device, &adds, head.slot).await? else {
+    let ids = adds.iter().map(|(_, id)| id.clone()).collect();
+    let Some(logged) = served.replay.find_writes(device, &ids, head.slot).await? else {
         return Ok(());
     };
+    let logged = BTreeSet::from_iter(logged.iter().flat_map(|it| [it.name, it.first_name]));
     let key = |receipt| if let Receipt::Touched(key) = receipt { Some(key) } else { None };
     let receipts = receipts(served, device, head.state.version).await?;
     let touched = BTreeSet::from_iter(receipts.into_iter().filter_map(key));
@@ -75,32 +79,69 @@ async fn facts(
     device: &str,
     writes: &[(Position, String)],
     hashes: &[u64],
-    since: &[Option<Since>],
+    questions: &[Question],
 ) -> Result<Vec<Facts>> {
     let (head, _) = served.catch_up().await?;
-    let ids = writes.iter().map(|(_, id)| id);
-    let held = served.replay.find_held(&ids.clone().cloned().collect(), &head).await?;
-    let reads = Vec::from_iter(ids.map(|id| served.publication.record(id)));
+    let ids = BTreeSet::from_iter(writes.iter().map(|(_, id)| id.clone()));
+    let held = served.replay.find_held(&ids, &head).await?;
+    let logged = served.replay.find_writes(device, &ids, head.slot).await?.unwrap_or_default();
+    let reads = Vec::from_iter(writes.iter().map(|(_, id)| served.publication.record(id)));
     let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
-    let (mut receipts, mut logged) = (Vec::new(), BTreeSet::new());
-    if since.iter().any(Option::is_some) {
+    let mut receipts = Vec::new();
+    if questions.iter().any(|it| it.since.is_some() || it.adds_since.is_some()) {
         receipts = self::receipts(served, device, head.state.version).await?;
-        logged = served.replay.find_writes(device, writes, head.slot).await?.unwrap_or_default();
     }
+    // Held captures' receipts wait for the next version, so the marks give the order of the newest.
+    let recent = head.state.devices.get(device).into_iter().flat_map(|marks| &marks.recent);
+    let upto =
+        |it: &Receipt| if let Receipt::Logged { upto, .. } = it { Some(*upto) } else { None };
+    let recent = recent.map(|&(stream, seq)| Position { stream, seq });
+    let order = Vec::from_iter(receipts.iter().filter_map(upto).chain(recent));
+    let first_names =
+        writes.iter().zip(questions).map(|(it, asked)| asked.first_name.unwrap_or(it.0));
+    let overtaken = Vec::from_iter(first_names.map(|name| name.overtaken().stream));
     let shares = head.state.mode == CaptureMode::Share;
-    let asked = writes.iter().zip(hashes).zip(since).zip(records);
-    let facts = asked.map(|((((write, id), hash), since), record)| {
+    let overtaken = served.replay.region.marks(head, device, &overtaken).await?;
+
+    let asked = writes.iter().zip(hashes).zip(questions).zip(records).zip(overtaken);
+    let facts = asked.map(|(((((write, id), hash), question), record), overtaken_mark)| {
+        let Question { first_name, since, adds_since } = *question;
         let is_held = held.iter().any(|capture| is_same(capture, id, *hash));
         let is_record = record.as_ref().is_some_and(|record| is_same(record, id, *hash));
+        let own = || logged.iter().filter(|it| it.id == *id);
+        // Only by sending it again can a tablet go on searching a held capture, once its region shares.
+        let is_sent_late = |it: &LoggedWrite| {
+            it.name != it.first_name
+                && it.first_name == first_name.unwrap_or(*write)
+                && !(shares && is_held)
+        };
+        let last_capture = own().find(|it| it.is_capture);
         Facts {
             is_repeat: if shares { is_record } else { is_held },
             is_there: is_held || is_record,
             is_replaced: shares && record.is_some() && !is_record,
-            is_touched: since.is_some_and(|since| is_touched(&receipts, Key::of(id), since)),
-            is_logged: logged.contains(write),
+            is_touched: overtaken_mark > 0
+                || since.is_some_and(|since| is_touched(&receipts, Key::of(id), since)),
+            is_logged: own().any(|it| (since.is_some() && it.name == *write) || is_sent_late(it)),
+            is_added: last_capture
+                .zip(adds_since)
+                .is_some_and(|(add, it)| is_later(add, it, &order)),
         }
     });
     Ok(facts.collect())
+}
+
+/// Whether an add is among these, given the marks that the device's streams have had, in `order`.
+fn is_later(
+    add: &LoggedWrite,
+    AddsSince { write, deleted }: AddsSince,
+    order: &[Position],
+) -> bool {
+    let place = |Position { stream, seq }| {
+        Some((order.iter().position(|mark| mark.stream == stream && mark.seq >= seq)?, seq))
+    };
+    deleted.is_none_or(|deleted| deleted != add.name && deleted != add.first_name)
+        && place(add.name).zip(place(write)).is_some_and(|(add, write)| add > write)
 }
 
 fn is_touched(receipts: &[Receipt], key: Key, Since { write, own_deletes }: Since) -> bool {

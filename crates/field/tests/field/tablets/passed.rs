@@ -93,22 +93,36 @@ async fn an_old_disk_brings_back_no_capture_that_was_sent_late_and_then_deleted(
         let tablet = Tablet::on(backup, tablet.link, tablet.options);
         tablet.sync().await;
         assert_eq!(tablet.found(), set((0..50).chain([99]).chain(101..end)), "{mode}, {end}");
-        let others = Vec::from_iter(sorted_feed(&site).await.into_iter().filter(|&it| it != 100));
-        assert_eq!(others, Vec::from_iter([99].into_iter().chain(101..end)), "{mode}, {end}");
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(99..end), "{mode}, {end}");
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn nor_is_that_capture_in_the_feed_twice() {
-    let site = Site::new("hold").await;
+async fn check_feed_after_going_back(mode: &str, is_expired: bool) {
+    let site = Site::new(mode).await;
     let tablet = site.tablet().await;
     let (backup, segment) = step_over(&tablet, 100..140).await;
     Outage::Away.end(&tablet.disk, &segment);
     tablet.sync().await;
     site.delete(&["t/100"]).await;
+    if is_expired {
+        site.keep_up_for(50 * DAY).await;
+    }
+    let before = site.feed("r").await;
+    assert!(is_expired || sorted_feed(&site).await == Vec::from_iter(100..140));
     Tablet::on(backup, tablet.link, tablet.options).sync().await;
-    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "it arrives twice");
+    assert_eq!(site.feed("r").await, before, "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_that_capture_in_the_feed_twice() {
+    check_feed_after_going_back("hold", false).await;
+    check_feed_after_going_back("share", false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn it_is_once_the_log_has_expired() {
+    check_feed_after_going_back("share", true).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -219,8 +233,7 @@ async fn an_old_disk_that_owes_captures_brings_back_none_that_was_sent_and_then_
         let tablet = Tablet::on(backup, tablet.link, tablet.options);
         tablet.sync().await;
         assert_eq!(tablet.found(), set((0..50).chain(101..140)), "{mode}");
-        let others = sorted_feed(&site).await.into_iter().filter(|&it| it != 100);
-        assert_eq!(Vec::from_iter(others), Vec::from_iter(101..140), "{mode}");
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "{mode}");
     }
 }
 
@@ -320,7 +333,6 @@ async fn an_add_that_is_made_after_the_disk_went_back_is_a_new_capture() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is back")]
 async fn one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream() {
     assert!(!found_with_a_stream_of_its_own(false).await, "it is back");
 }
@@ -434,7 +446,6 @@ async fn a_correction_that_is_retried_while_it_is_absent_arrives_once() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is ended")]
 async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
@@ -446,6 +457,148 @@ async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
     let backup = tablet.disk.copy(7);
     tablet.add([100]);
     sync_past(&tablet).await;
+
+    let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+    tablet.sync().await;
+    assert!(tablet.found().contains(&100), "the later capture is ended");
+}
+
+/// Whether the cloud has this capture as the record or the held capture of `t/100`.
+async fn has_capture(site: &Site, number: u64) -> bool {
+    site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+    site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"] == number
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_delete_ends_the_capture_that_it_was_meant_for_and_no_later_one() {
+    for (mode, case) in MODES.into_iter().flat_map(|mode| (0..24).map(move |case| (mode, case))) {
+        let [is_owed, goes_on, is_sent_late] = [1, 2, 4].map(|bit| case & bit > 0);
+        let later = [None, Some(200), Some(100)][case / 8];
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let (mut backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
+        let mut tablet = restart_without(tablet, &paths);
+        if goes_on {
+            tablet.add([101]);
+        }
+        sync_past(&tablet).await;
+        if is_owed {
+            backup = tablet.disk.copy(7);
+            for path in &paths {
+                backup.rename(&path.with_added_extension("away"), path).unwrap();
+            }
+        }
+        if is_sent_late {
+            tablet = restart_with(tablet, &paths);
+            tablet.sync().await;
+        }
+        // A retry of the absent capture adds nothing.
+        let later = later.filter(|&later| later != 100 || is_sent_late);
+        if let Some(later) = later {
+            tablet.try_add("100", later).unwrap();
+            sync_past(&tablet).await;
+        }
+
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        assert_eq!(tablet.sync().await.pending, 0);
+        match later {
+            Some(later) => assert!(has_capture(&site, later).await, "{mode}, {case}"),
+            None => {
+                site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+                tablet.sync().await;
+                assert!(!tablet.found().contains(&100), "{mode}, {case}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_is_sent_late_ends_a_capture_from_before_an_imaging() {
+    for (mode, goes_on) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let tablet = Tablet::on(MemoryDisk::new(3), tablet.link, tablet.options);
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let paths = newest_files(&tablet);
+        let tablet = restart_without(tablet, &paths);
+        if goes_on {
+            tablet.add([101]);
+        }
+        sync_past(&tablet).await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+        let tablet = restart_with(tablet, &paths);
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain(goes_on.then_some(101))), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_brings_back_no_capture_that_was_deleted_or_corrected_while_it_was_absent() {
+    for (mode, corrects) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        let (backup, segment) = (tablet.disk.copy(7), [files(&tablet.disk, "log").remove(0).0]);
+        let tablet = restart_without(tablet, &segment);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        if corrects {
+            tablet.try_add("100", 200).unwrap();
+        }
+        sync_past(&tablet).await;
+        let tablet = restart_with(tablet, &segment);
+        tablet.sync().await;
+
+        let tablet = Tablet::on(backup, tablet.link, tablet.options);
+        tablet.sync().await;
+        assert!(!tablet.found().contains(&100), "{mode}, {corrects}");
+        assert!(!corrects || has_capture(&site, 200).await, "{mode}");
+        let feed = Vec::from_iter([100].into_iter().chain(corrects.then_some(200)));
+        assert_eq!(sorted_feed(&site).await, feed, "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_unknown() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let tablet = tablet.restart(|_, _| {});
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let (backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
+    let tablet = restart_without(tablet, &paths);
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    let tablet = restart_with(tablet, &paths);
+    tablet.sync().await;
+    tablet.try_add("100", 200).unwrap();
+    tablet.sync().await;
+
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([101, 200])));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is ended")]
+async fn nor_does_one_that_it_owes_once_the_log_has_expired() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let paths = newest_files(&tablet);
+    let tablet = restart_without(tablet, &paths);
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    let backup = tablet.disk.copy(7);
+    tablet.add([100]);
+    sync_past(&tablet).await;
+    site.keep_up_for(50 * DAY).await;
 
     let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
     tablet.sync().await;

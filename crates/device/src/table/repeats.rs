@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Skip, Slot, WriteState, WriteTable};
 
+/// A cloud that keeps generations leaves a question unanswered only if it fails to read something. So
+/// writes go unasked once it has done that this many times in a row.
+const MAX_UNANSWERED: u32 = 4;
+
 /// The writes to ask about in their turn.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Suspects {
@@ -34,6 +38,8 @@ pub(super) struct Repeats {
     pub verdicts: BTreeMap<u64, bool>,
     /// Whether the cloud has left a question about a passed write unanswered.
     pub is_unanswered: bool,
+    /// How many inquiries in a row it has left so.
+    unanswered: u32,
 }
 
 impl WriteTable {
@@ -188,6 +194,12 @@ impl WriteTable {
     /// Takes the cloud's answers about those writes.
     pub fn take_facts(&mut self, writes: &[Position], answers: &[u64]) {
         self.repeats.verdicts = self.repeats.verdicts.split_off(&(self.ledger.confirmed + 1));
+        let is_answered = answers.iter().any(|&answer| Facts::from_answer(answer).is_some());
+        let unanswered = if is_answered { 0 } else { self.repeats.unanswered.saturating_add(1) };
+        self.repeats.unanswered = unanswered;
+        if self.may_send_overtaken() && (1..MAX_UNANSWERED).contains(&unanswered) {
+            return;
+        }
         for (&name, &answer) in writes.iter().zip(answers) {
             let Some(&slot) = self.named(name) else { continue };
             match Facts::from_answer(answer) {

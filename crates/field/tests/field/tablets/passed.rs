@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use cellsync_host::{Disk, MemoryDisk};
+use cellsync_protocol::{Inquiry, open, seal};
 use serde_json::{Value, json};
 
 use super::rest;
 use super::unreadable::{Outage, files, sorted_feed, sync_past};
 use crate::handover::only_polls;
+use crate::link::Delivery;
 use crate::site::*;
 
 const MODES: [&str; 2] = ["share", "hold"];
@@ -445,9 +448,8 @@ async fn a_correction_that_is_retried_while_it_is_absent_arrives_once() {
     assert_eq!(site.feed("r").await, [100, 101]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
-    let site = Site::new("share").await;
+/// A backup that owes a delete of `t/100`, which the tablet has gone on to add.
+async fn owing_a_delete(site: &Site) -> Tablet {
     let tablet = site.tablet().await;
     tablet.engine.delete(&["t/100"]).unwrap();
     let paths = newest_files(&tablet);
@@ -457,10 +459,41 @@ async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
     let backup = tablet.disk.copy(7);
     tablet.add([100]);
     sync_past(&tablet).await;
+    restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths)
+}
 
-    let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+async fn check_later_capture(tablet: Tablet) {
     tablet.sync().await;
     assert!(tablet.found().contains(&100), "the later capture is ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
+    check_later_capture(owing_a_delete(&Site::new("share").await).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_if_the_cloud_fails_to_answer_for_it_at_first() {
+    let site = Site::new("share").await;
+    let (tablet, inquiries) = (owing_a_delete(&site).await, AtomicU32::new(0));
+    tablet.link.intercept(move |request| {
+        if let Ok(Inquiry { head, .. }) = open(request.body())
+            && inquiries.fetch_add(1, Relaxed) < 2
+        {
+            *request.body_mut() = seal(&head).into();
+        }
+        Delivery::Passes
+    });
+    check_later_capture(tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is ended")]
+async fn nor_does_one_that_it_owes_once_the_log_has_expired() {
+    let site = Site::new("share").await;
+    let tablet = owing_a_delete(&site).await;
+    site.keep_up_for(50 * DAY).await;
+    check_later_capture(tablet).await;
 }
 
 /// Whether the cloud has this capture as the record or the held capture of `t/100`.
@@ -586,21 +619,22 @@ async fn an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_u
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is ended")]
-async fn nor_does_one_that_it_owes_once_the_log_has_expired() {
+async fn a_delete_that_is_made_after_the_disk_went_back_ends_what_the_lost_one_had_added() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let (backup, tablet) = (tablet.disk.copy(7), tablet.restart(|_, _| {}));
     tablet.engine.delete(&["t/100"]).unwrap();
     let paths = newest_files(&tablet);
     let tablet = restart_without(tablet, &paths);
-    tablet.add([101]);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 200).unwrap();
     sync_past(&tablet).await;
-    let backup = tablet.disk.copy(7);
-    tablet.add([100]);
-    sync_past(&tablet).await;
-    site.keep_up_for(50 * DAY).await;
 
-    let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = tablet.restart(|_, _| {});
     tablet.sync().await;
-    assert!(tablet.found().contains(&100), "the later capture is ended");
+    assert_eq!(tablet.found(), set(0..50));
 }

@@ -166,7 +166,8 @@ impl Download {
         let (pack, is_last) = match self.step.route {
             Route::Stay => (None, true),
             Route::Pack { digest, .. } => {
-                (Some(self.staging.fetch(source, &Resource::Pack(digest)).await?), true)
+                let pack = Resource::Pack(digest);
+                (Some(self.staging.fetch_named(source, &pack, Some(digest)).await?), true)
             }
             Route::Compare => (None, self.fetch_batches(source).await?),
         };

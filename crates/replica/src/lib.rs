@@ -11,6 +11,7 @@ mod apply;
 mod batches;
 mod bundle;
 mod compare;
+mod detour;
 mod download;
 mod error;
 mod provenance;

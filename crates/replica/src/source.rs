@@ -14,7 +14,7 @@ pub trait Source: Send + Sync {
     /// Passes a resource's bytes from `offset` on to `sink`.
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()>;
 
-    /// The same for records that other tablets are likely to want too, by their
+    /// The same for what other tablets are likely to want too: a pack by its digest, or records by their
     /// [`records_name`](cellsync_protocol::records_name). A cache on the way may serve them.
     async fn read_cacheable(
         &self,
@@ -36,6 +36,11 @@ pub trait Source: Send + Sync {
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         self.read(resource, offset, sink).await
+    }
+
+    /// Whether the `cause` of a failed read is that bytes stopped coming, and not a refusal.
+    fn is_cut(&self, _cause: &(dyn std::error::Error + 'static)) -> bool {
+        true
     }
 
     /// Checked envelopes that together hold just the records asked for, if it has them on the disk

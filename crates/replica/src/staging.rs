@@ -11,7 +11,9 @@ use cellsync_host::{Disk, File};
 use cellsync_protocol::{
     Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
 };
+use parking_lot::Mutex;
 
+use crate::detour::Detour;
 use crate::spare::{SPARE_DIR, Spares};
 use crate::{Error, Result, Source};
 
@@ -25,6 +27,7 @@ pub(crate) struct Staging {
     /// The length of the step's pack, or 0.
     pack_bytes: u64,
     pub spares: Spares,
+    detour: Arc<Mutex<Detour>>,
 }
 
 impl Staging {
@@ -35,7 +38,8 @@ impl Staging {
         let (own, compares) = (target.to_string(), step.route == Route::Compare);
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let spares = Spares::new(disk.clone(), &parent);
-        let staging = Staging { disk, dir: parent.join(&own), target, pack_bytes, spares };
+        let (dir, detour) = (parent.join(&own), Arc::default());
+        let staging = Staging { disk, dir, target, pack_bytes, spares, detour };
         staging.disk.create_dir_all(&staging.dir)?;
         let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
         let names = if_usable(staging.disk.list(&parent))?.unwrap_or_default();
@@ -64,13 +68,20 @@ impl Staging {
         &self,
         source: &dyn Source,
         resource: &Resource,
-        mut name: Option<Digest>,
+        name: Option<Digest>,
     ) -> Result<Bytes> {
         let path = self.path(resource);
         loop {
             let file = open_or_replace(&*self.disk, &path)?;
-            let resumed = file.size()? > 0;
-            match complete(&*file, source, resource, name, self.target).await {
+            let start = file.size()?;
+            let cached = name.filter(|&name| !self.detour.lock().is_needed(name));
+            let outcome = complete(&*file, source, resource, cached, self.target).await;
+            let resumed = start > 0;
+            match outcome {
+                // The cache's copy may be short.
+                Err(Error::Gone) if resumed && let Some(name) = cached => {
+                    self.detour.lock().note_damage(name);
+                }
                 // A poll may have the cloud make the same pack again.
                 Err(Error::Gone)
                     if matches!(resource, Resource::Pack(_)) && file.size()? < self.pack_bytes =>
@@ -84,9 +95,18 @@ impl Staging {
                     }
                     // The fault may lie in what was here before, such as a length that reaches past
                     // the end, or in a cache's copy. So the source gets a fresh try.
-                    if !resumed && name.take().is_none() {
-                        return Err(error);
+                    match cached {
+                        Some(name) => self.detour.lock().note_damage(name),
+                        None if resumed => {}
+                        None => return Err(error),
                     }
+                }
+                Err(Error::Source(cause))
+                    if source.is_cut(&*cause)
+                        && let Some(name) = name =>
+                {
+                    self.detour.lock().note_cut(name, file.size()? > start);
+                    return Err(Error::Source(cause));
                 }
                 outcome => return outcome,
             }

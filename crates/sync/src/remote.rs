@@ -58,11 +58,11 @@ fn source_error(failure: Failure) -> Error {
 #[async_trait::async_trait]
 impl<R: Region> Source for Remote<'_, R> {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
-        let request = match resource {
-            Resource::Pack(digest) => self.get(routes::pack(self.region.name(), *digest), offset),
-            _ => self.fetch(resource, offset),
-        };
-        self.download(request, sink).await.map_err(source_error)?
+        self.download(self.fetch(resource, offset), sink).await.map_err(source_error)?
+    }
+
+    fn is_cut(&self, cause: &(dyn std::error::Error + 'static)) -> bool {
+        matches!(cause.downcast_ref(), None | Some(Failure::Cut(_) | Failure::Stalled))
     }
 
     async fn read_receipts(
@@ -84,6 +84,10 @@ impl<R: Region> Source for Remote<'_, R> {
         offset: u64,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
+        if let Resource::Pack(digest) = resource {
+            let request = self.get(routes::pack(self.region.name(), *digest), offset);
+            return self.download(request, sink).await.map_err(source_error)?;
+        }
         if self.link.features().cache {
             let request = Request {
                 headers: vec![(routes::RESOURCE_HEADER, resource.to_header())],

@@ -3,6 +3,7 @@
 mod leaves;
 mod mending;
 mod origin;
+mod proxy;
 
 use std::path::Path;
 use std::sync::Arc;

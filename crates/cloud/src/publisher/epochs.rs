@@ -300,7 +300,8 @@ fn worsening(old: &Centroids, new: &Centroids, trials: [&[f32]; 2]) -> f32 {
         return 1.0;
     }
     let factors = trials.map(|points| distortion(new, points) / distortion(old, points));
-    factors[0].min(factors[1])
+    // Most records may have lain on a centroid, and JSON has no infinity.
+    factors[0].min(factors[1]).min(1e6)
 }
 
 /// The median squared distance of `points` to their nearest centres, which is never zero. A mean
@@ -329,5 +330,7 @@ mod tests {
         let (canary, newcomers) = (points_at(&[0.5, 3.5, 4.5]), points_at(&[49.0, 51.0]));
         assert!(worsening(&old, &new, [&canary, &canary]) > WORSE);
         assert!(worsening(&old, &new, [&canary, &newcomers]) < 1.0);
+        let copies = points_at(&[0.0; 3]);
+        assert!((WORSE..f32::INFINITY).contains(&worsening(&old, &new, [&copies, &copies])));
     }
 }

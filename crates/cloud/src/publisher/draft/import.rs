@@ -45,6 +45,11 @@ impl Draft<'_> {
         self.delete(&replaced, &BTreeMap::new()).await?;
         drop(replaced);
 
+        // An earlier release may have coded these, and importing them again is how that is mended.
+        let kept = rows.iter().filter(|row| matches!(row, Difference::Same | Difference::Payload));
+        let measured_at = &mut self.snapshot.codes.measured_at;
+        *measured_at = measured_at.saturating_sub(kept.count() as u64);
+
         let adopts = rows.iter().all(|row| matches!(row, Difference::Added | Difference::Vector));
         let (run, patches) = match adopts {
             true => (self.adopt(&staged).await?, Vec::new()),

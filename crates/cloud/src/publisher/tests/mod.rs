@@ -2,6 +2,7 @@
 
 mod histories;
 mod memory;
+mod mending;
 mod scenarios;
 mod trees;
 mod undo;

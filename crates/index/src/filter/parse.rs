@@ -1,8 +1,12 @@
 //! Turns a filter's JSON into an expression, within limits that bound what a search can cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::iter::once;
 use std::ops::Range;
+
+use serde::Deserializer;
+use serde::de::{MapAccess, Visitor};
 
 use super::Expression;
 use super::condition::{Condition, Test};
@@ -31,6 +35,9 @@ pub enum FilterError {
     /// An object has over [`MAX_FILTER_FIELDS`] fields.
     #[error("the filter has {0} fields, and the limit is {MAX_FILTER_FIELDS}")]
     TooManyFields(usize),
+    /// An object has two fields of one name.
+    #[error("the filter has {0:?} twice in one object: join the tests with $and")]
+    RepeatedField(String),
     /// A list has over [`MAX_FILTER_VALUES`] values.
     #[error("filter field {0:?} lists over {MAX_FILTER_VALUES} values")]
     TooManyValues(String),
@@ -74,8 +81,30 @@ type Result<T> = std::result::Result<T, FilterError>;
 /// One level of the JSON. Its values stay text, so that numbers keep all their digits.
 type Object<'a> = BTreeMap<String, RawJson<'a>>;
 
-fn as_object(json: &str) -> Option<Object<'_>> {
-    serde_json::from_str(json).ok()
+/// None if the JSON is something else.
+fn as_object(json: &str) -> Result<Option<Object<'_>>> {
+    serde_json::Deserializer::from_str(json).deserialize_map(DistinctFields).ok().transpose()
+}
+
+/// A map would keep only the last of two fields with one name, and so drop a test.
+struct DistinctFields;
+
+impl<'a> Visitor<'a> for DistinctFields {
+    type Value = Result<Object<'a>>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> std::result::Result<Self::Value, M::Error> {
+        let (mut object, mut repeated) = (Object::new(), None);
+        while let Some((name, json)) = map.next_entry::<String, _>()? {
+            if object.insert(name.clone(), json).is_some() {
+                repeated = Some(FilterError::RepeatedField(name));
+            }
+        }
+        Ok(repeated.map_or(Ok(object), Err))
+    }
 }
 
 fn as_list(json: &str) -> Option<Vec<RawJson<'_>>> {
@@ -83,7 +112,7 @@ fn as_list(json: &str) -> Option<Vec<RawJson<'_>>> {
 }
 
 pub(super) fn parse(json: &str) -> Result<Expression> {
-    Parser { conditions: 0 }.object(&as_object(json).ok_or(FilterError::NotAnObject)?, 0)
+    Parser { conditions: 0 }.object(&as_object(json)?.ok_or(FilterError::NotAnObject)?, 0)
 }
 
 /// Whether there may be an integer of over 64 bits.
@@ -126,7 +155,7 @@ impl Parser {
     }
 
     fn operand(&mut self, json: &str, depth: usize) -> Result<Expression> {
-        self.object(&as_object(json).ok_or(FilterError::BadOperand)?, depth + 1)
+        self.object(&as_object(json)?.ok_or(FilterError::BadOperand)?, depth + 1)
     }
 
     fn operands(&mut self, json: &str, depth: usize) -> Result<Vec<Expression>> {
@@ -146,7 +175,7 @@ impl Parser {
 }
 
 fn parse_test(field: &str, json: &str) -> Result<Test> {
-    let values = match as_object(json) {
+    let values = match as_object(json)? {
         Some(object) if object.contains_key("near") || object.contains_key("km") => {
             return parse_circle(&object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
         }
@@ -231,7 +260,7 @@ fn intersect(these: &[Range<Vec<u8>>], those: &[Range<Vec<u8>>]) -> Vec<Range<Ve
 
 fn parse_circle(object: &Object<'_>) -> Option<Test> {
     let number = |object: &Object<'_>, name| serde_json::from_str(&object.get(name)?.0).ok();
-    let (near, km) = (as_object(&object.get("near")?.0)?, number(object, "km")?);
+    let (near, km) = (as_object(&object.get("near")?.0).ok()??, number(object, "km")?);
     let (lat, lon): (f64, f64) = (number(&near, "lat")?, number(&near, "lon")?);
     let has_no_more = object.len() == 2 && near.len() == 2;
     let is_valid = has_no_more && lat.abs() <= 90.0 && lon.abs() <= 180.0 && km >= 0.0;

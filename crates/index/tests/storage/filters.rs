@@ -420,3 +420,16 @@ fn rows_with_no_readable_shard_are_filtered_rightly_until_upkeep_indexes_them() 
     check(&index, model, 30, rng);
     assert_eq!(faults(&disk), Vec::<String>::new());
 }
+
+#[test]
+fn a_field_that_is_given_twice_is_refused() {
+    let texts = [
+        r#"{"year": {"gte": 2000}, "year": {"lt": 2010}}"#,
+        r#"{"$not": {"$or": [{"a": 1, "b": 2, "a": 3}]}}"#,
+        r#"{"year": {"lt": 2000, "lt": 2010}}"#,
+    ];
+    for text in texts {
+        let error = serde_json::from_str::<Filter>(text).unwrap_err().to_string();
+        assert!(error.contains("twice in one object"), "{error}");
+    }
+}

@@ -149,6 +149,10 @@ paths:
           in: query
           schema: {enum: [float, base64], default: float}
           description: With `base64`, each `vector` is one string of little-endian float32.
+        - name: cellsync-distinct-ids
+          in: header
+          schema: {type: string}
+          description: With any value, the page ends before an id's second capture.
       responses:
         "200":
           description: At the end, an empty list and the same cursor.

@@ -28,6 +28,7 @@ _RUNNING = 202
 _ECHOED = {"metric", "captures", "regions", "wipe"}
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
 _CHECKED_END = "cellsync-checked-end"
+_DISTINCT_IDS = "cellsync-distinct-ids"
 _END_MARK = b"cellsync-end"
 _STREAM_TYPES = ("application/jsonl", "application/octet-stream")
 # A bundle's bytes differ between releases. A request with this header promises to check for that.
@@ -123,7 +124,7 @@ class Connection:
     ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
         headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
-        headers |= {_CHECKED_END: "1", LAYOUT: "1"}
+        headers |= {_CHECKED_END: "1", LAYOUT: "1", _DISTINCT_IDS: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn

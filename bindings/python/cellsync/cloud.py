@@ -95,7 +95,6 @@ class Cloud:
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
         self._http = Connection(url, key, ca, timeout_s)
-        # By region: the page that a loop over `captures` is dealing with.
 
     @property
     def url(self) -> str:
@@ -160,6 +159,8 @@ class Cloud:
 
     def patch(self, region: str, ids: Iterable[str], payloads: Iterable[Any]) -> int:
         """Replace the payloads of up to 10,000 records, all or none. Return the new version."""
+        if isinstance(ids, set | frozenset) and len(ids) > 1:
+            raise InvalidError("ids must be in the payloads' order, and a set has none")
         names = as_names(ids)
         pairs = zip(names, as_column(payloads, "payloads", len(names)), strict=True)
         patch = [{"id": name, "payload": payload} for name, payload in pairs]
@@ -200,6 +201,7 @@ class Cloud:
             if not page["captures"]:
                 return
             size = _count_until_repeat(capture["id"] for capture in page["captures"])
+            # Only a node of an earlier release gives such a page.
             if size < len(page["captures"]):
                 continue
             # Pages grow back slowly, or a feed full of corrections would be read many times over.

@@ -73,6 +73,23 @@ def test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose(
     assert cloud.promote("north", "t/late", cursor=page.next).promoted == ["t/late"]
 
 
+def test_a_replacement_beyond_the_only_page_that_was_read_is_not_promoted(
+    cloud: Cloud, tmp_path: Path, vectors: Floats
+) -> None:
+    cloud.set_collection(16)
+    cloud.set_default_captures("hold")
+    token = cloud.enroll("t", "north")
+    with cellsync.Device.open(tmp_path / "t", cloud=cloud.url, token=token) as device:
+        device.add(vectors[:2], keys=["stands", "replaced"])
+        device.sync()
+        device.delete(["t/replaced"])
+        device.add(vectors[2:3], keys=["replaced"])
+        device.sync()
+    ids = [capture.id for capture in next(cloud.captures("north")).captures]
+    assert cloud.promote("north", ids)[1:] == (["t/stands"], ["t/replaced"])
+    assert [len(page.captures) for page in cloud.captures("north")] == [2, 1]
+
+
 def test_the_promote_job_skips_a_deleted_capture(
     cloud: Cloud, tmp_path: Path, vectors: Floats
 ) -> None:
@@ -104,6 +121,8 @@ def test_the_promote_job_skips_a_deleted_capture(
 def test_a_patch_is_rolled_back_and_the_audit_names_the_key(cloud: Cloud, vectors: Floats) -> None:
     version = cloud.upsert("north", ["a"], vectors[:1], [{"n": 1}])
     job = Cloud(key=cloud.create_key("job"))
+    with pytest.raises(cellsync.InvalidError, match="a set has none"):
+        job.patch("north", {"a", "b"}, [1, 2])
     job.patch("north", ["a"], [{"n": np.int64(2)}])
     assert cloud.record("north", "a").payload == {"n": 2}
     job.rollback("north", version)

@@ -3,6 +3,7 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::check_id;
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, check_count, parse, read_body};
@@ -21,6 +22,8 @@ use crate::requests::{Attempt, Scope};
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.
 const VALUE_BYTES: usize = 16;
 const OTHER_BYTES: usize = 5 << 10;
+/// Asks for a page with no id twice. Nodes of earlier releases would refuse a query parameter.
+const DISTINCT_HEADER: &str = "cellsync-distinct-ids";
 
 #[derive(Deserialize)]
 pub(super) struct Page {
@@ -47,7 +50,9 @@ pub(super) async fn captures(
     Extension(room): Extension<ReplyRoom>,
     RegionName(region): RegionName,
     Query(Page { after, skip, limit, encoding }): Query<Page>,
+    headers: HeaderMap,
 ) -> Answer<Response> {
+    let distinct_ids = headers.contains_key(DISTINCT_HEADER);
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
@@ -66,10 +71,12 @@ pub(super) async fn captures(
                 limit = limit.min(SMALL_BYTES / capture_bytes).max(1);
             }
             if skip == 0 {
-                replay.feed_entries(after, limit).await?
+                replay.feed_entries(after, limit, distinct_ids).await?
             } else {
                 match replay.skip(after, skip).await? {
-                    (cursor, true) => replay.feed_entries(Some(cursor), limit).await?,
+                    (cursor, true) => {
+                        replay.feed_entries(Some(cursor), limit, distinct_ids).await?
+                    }
                     (end, false) => (Vec::new(), end),
                 }
             }

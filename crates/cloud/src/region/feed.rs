@@ -1,5 +1,6 @@
 //! The captures feed: every confirmed add once, in order, read straight from the log.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -83,15 +84,17 @@ impl FromStr for Cursor {
 
 impl Replay {
     /// Up to `limit` captures, from the oldest that is kept or after a cursor, and the next cursor.
-    /// There are none only at the end.
+    /// There are none only at the end. With `distinct_ids` they end before an id's second capture, since
+    /// a reader that cut the page there itself would count as having read the rest.
     pub async fn feed_entries(
         &self,
         after: Option<Cursor>,
         limit: usize,
+        distinct_ids: bool,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
-        match self.page(after, limit).await {
+        match self.page(after, limit, distinct_ids).await {
             // A collection may have overtaken the read, and taken nothing that it needs.
-            Err(Error::Unavailable(_)) => self.page(after, limit).await,
+            Err(Error::Unavailable(_)) => self.page(after, limit, distinct_ids).await,
             page => page,
         }
     }
@@ -112,13 +115,27 @@ impl Replay {
         Ok((Cursor::new(passed, slot.number, slot.digest), passed - cursor.passed == count))
     }
 
-    async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<FeedEntry>, Cursor)> {
+    async fn page(
+        &self,
+        after: Option<Cursor>,
+        limit: usize,
+        distinct_ids: bool,
+    ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let head = self.region.head().await?;
         let (cursor, slots) = self.resume(&head, after).await?;
         let limit = self.page_len(limit) as u64;
-        let end = head.state.captures.min(cursor.passed + limit);
-        let noted = self.region.note_page(cursor.passed, end);
-        Ok(tokio::try_join!(biased; self.read_on(&head, cursor, slots, end), noted)?.0)
+        let mut end = head.state.captures.min(cursor.passed + limit);
+        let read = |end| self.read_on(&head, cursor, slots.clone(), end);
+        let note = |end| self.region.note_page(cursor.passed, end);
+        if distinct_ids {
+            let (page, next) = read(end).await?;
+            let mut seen = BTreeSet::new();
+            match page.iter().position(|entry| !seen.insert(&entry.record.id)) {
+                Some(repeat) => end = cursor.passed + repeat as u64,
+                None => return note(end).await.map(|()| (page, next)),
+            }
+        }
+        Ok(tokio::try_join!(biased; read(end), note(end))?.0)
     }
 
     /// The captures from `cursor`, whose first `slots` have been read, up to the `end`th.

@@ -370,6 +370,30 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "recall is only")]
+    fn a_filter_that_hides_the_best_hits_keeps_recall() {
+        let vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(20));
+        let region = Region::of(Metric::Cosine, &vectors[100..]);
+        assert!(region.recall(&vectors[..100]) >= 0.95);
+        let recall = region.recall_without_best(&vectors[..100], 500);
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
+
+    #[test]
+    #[should_panic(expected = "recall is only")]
+    fn a_query_that_weights_a_category_heavily_ranks_within_it() {
+        let mut vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(21));
+        let length = vectors[0].iter().map(|value| value * value).sum::<f32>().sqrt();
+        for (row, vector) in vectors.iter_mut().enumerate() {
+            let weight = if row < 100 { 20.0 } else { 1.0 };
+            vector[..8].fill(0.0);
+            vector[row % 8] = weight * length;
+        }
+        let recall = Region::of(Metric::Dot, &vectors[100..]).recall(&vectors[..100]);
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
+
+    #[test]
+    #[should_panic(expected = "recall is only")]
     fn lone_near_duplicates_are_told_from_those_of_other_regions() {
         let recall = recall_over_regions(16, 1, 0.02);
         assert!(recall >= 0.95, "recall is only {recall}");

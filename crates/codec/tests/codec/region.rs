@@ -85,18 +85,28 @@ impl Region {
 
     /// Recall@10 when every code is scored. A hit that ties with the tenth counts.
     pub fn recall(&self, queries: &[Vec<f32>]) -> f64 {
+        self.recall_without_best(queries, 0)
+    }
+
+    /// The same under a filter that leaves out each query's `hidden` best hits.
+    pub fn recall_without_best(&self, queries: &[Vec<f32>], hidden: usize) -> f64 {
         let top = self.points.len().min(10);
-        let best = |distances: &[f32]| {
+        let best = |distances: &[f32], count: usize| {
             let mut rows = Vec::from_iter(0..distances.len());
-            rows.select_nth_unstable_by(top - 1, |&a, &b| distances[a].total_cmp(&distances[b]));
-            rows[..top].to_vec()
+            let last = count.saturating_sub(1);
+            rows.select_nth_unstable_by(last, |&a, &b| distances[a].total_cmp(&distances[b]));
+            rows[..count].to_vec()
         };
         let found = queries.iter().map(|query| {
             let query = self.project(query);
-            let exact =
+            let mut exact =
                 Vec::from_iter(self.points.iter().map(|point| self.space.distance(&query, point)));
-            let tenth = exact[best(&exact)[top - 1]];
-            let hits = best(&self.estimates(&query));
+            let mut estimates = self.estimates(&query);
+            for row in best(&estimates, hidden) {
+                (exact[row], estimates[row]) = (f32::INFINITY, f32::INFINITY);
+            }
+            let tenth = exact[best(&exact, top)[top - 1]];
+            let hits = best(&estimates, top);
             hits.into_iter().filter(|&row| exact[row] <= tenth + tenth.abs() * f32::EPSILON).count()
         });
         found.sum::<usize>() as f64 / (top * queries.len()) as f64

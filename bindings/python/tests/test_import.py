@@ -373,6 +373,8 @@ def test_numbers_and_json_in_other_spellings(tmp_path: Path) -> None:
     assert column(".25", "-.5", "+3.5", "3.", "+.5E+2", "+7") == [0.25, -0.5, 3.5, 3, 50, 7]
     assert column('{"a": NaN}', "[1, -Infinity]") == [{"a": None}, [1, None]]
     assert column("[1.5]", "[nan, None]") == [[1.5], [None, None]]
+    assert column("[1 2]", "[3]", "[ 1.  -2.5  nan]") == [[1, 2], [3], [1, -2.5, None]]
+    assert column("[2024 05]", "[a b]") == ["[2024 05]", "[a b]"]
     assert column("+0.123456789", "-1") == [0.123456789, -1]
     phones = ["+49", "+44", "+1-684"], ["+4915112345678", "112"], ["+1.2125550100"]
     for codes in (*phones, ["+49", "+1"], ["01.5", "."], ["1.2.3", "-."]):
@@ -391,6 +393,71 @@ def test_a_json_column_that_has_only_the_older_mark(tmp_path: Path) -> None:
     path.write_bytes(start + b"\x25\x26" + end[:-8] + footer_bytes.to_bytes(4, "little") + b"PAR1")
     payloads = [{"tags": ["a"]}, {"tags": {"b": None}}]
     assert imported(path) == labelled(np.eye(2, dtype="f4"), [0, 1], payloads)
+
+
+def test_durations_and_folders_as_fastparquet_saves_them(tmp_path: Path) -> None:
+    def described(name: str, pandas_type: str, numpy_type: str) -> dict[str, str]:
+        return {"field_name": name, "pandas_type": pandas_type, "numpy_type": numpy_type}
+
+    frame = {
+        "index_columns": [],
+        "columns": [described("took", "timedelta64", "timedelta64[us]")],
+        "partition_columns": [
+            described("asset", "unicode", "object"),
+            described("at", "datetime", "datetime64[us]"),
+        ],
+    }
+    took = pa.array([25 * 3600 * 10**6]).cast(pa.time64("us"))
+    table = pa.table({"took": took, "vector": [[1, 0]]}, metadata={"pandas": json.dumps(frame)})
+    (part := tmp_path / "parts" / "asset=12" / "at=2024-01-01T10:00:00").mkdir(parents=True)
+    pq.write_table(table, part / "part.0.parquet")
+    payload = {"took": 25 * 3600, "asset": "12", "at": "2024-01-01T10:00:00Z"}
+    assert imported(tmp_path / "parts") == labelled(np.eye(1, 2, dtype="f4"), [0], [payload])
+
+
+def test_a_first_column_of_vectors_beside_lines_of_numbers(tmp_path: Path, vectors: Floats) -> None:
+    whole, path = np.round(vectors * 1000), tmp_path / "a.csv"
+    note = "Call\n030 1234 567\n030 1234 568\nThanks"
+    # NumPy wraps each of its rows over several lines.
+    wide = np.tile(whole, 4)
+    for rows, cells in [(wide, list(wide)), (whole, whole.tolist())]:
+        pd.DataFrame({"embedding": cells, "note": note}).to_csv(path, index=False)
+        assert imported(path) == labelled(rows, range(200), [{"note": note}] * 200)
+
+
+def test_npz_embeddings_of_three_axes_lose_to_no_matrix(tmp_path: Path, vectors: Floats) -> None:
+    for name, cause in [("embeddings", "shape"), ("token_emb", "--vector-field")]:
+        np.savez(path := tmp_path / "a.npz", boxes=vectors[:, :4], **{name: vectors[:, None]})
+        with pytest.raises(ValueError, match=cause):
+            imported(path, "--payload-fields")
+
+
+def test_a_row_of_blank_cells_shifts_no_ids(tmp_path: Path, vectors: Floats) -> None:
+    path, gapped = tmp_path / "a.csv", vectors[:4].copy()
+    for row, header, delimiter in [(1, True, ","), (0, True, "\t"), (0, False, ";")]:
+        gapped[:], gapped[row] = vectors[:4], np.nan
+        pd.DataFrame(gapped).to_csv(path, index=False, header=header, sep=delimiter)
+        with pytest.raises(ValueError, match=f"line {row + 1 + header}: the vector is missing"):
+            imported(path)
+    path.write_text('embedding\n"[1, 0]"\n""\n"[0, 1]"\n')
+    with pytest.raises(ValueError, match="line 3: the vector is missing"):
+        imported(path)
+
+    # A spreadsheet's empty rows do no harm at the ends, or between rows that have ids.
+    for text in (",\nv0,v1\n1,0\n\n \n0,1\n,\n,\n", "id,v0,v1\n0,1,0\n,,\n1,0,1\n"):
+        path.write_text(text)
+        assert imported(path) == numbered(np.eye(2))
+
+
+def test_an_embedding_that_numpy_shortened_is_a_rival_of_numbered_columns(tmp_path: Path) -> None:
+    rows = np.random.default_rng(0).normal(size=(2, 1536))
+    for shorten in (str, lambda row: np.array2string(row, separator=", ")):
+        frame = pd.DataFrame({"ada": map(shorten, rows), "umap_1": [1, 0], "umap_2": [0, 1]})
+        frame.to_csv(path := tmp_path / "a.csv", index=False)
+        with pytest.raises(ValueError, match='the lists in the column "ada"'):
+            imported(path)
+    frame.assign(ada=["[see above...]", "[1...]"]).to_csv(path, index=False)
+    assert len(imported(path, "--text-fields", "ada")) == 2
 
 
 def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:

@@ -208,7 +208,14 @@ fn from_python(text: &str) -> Option<RawJson<'static>> {
         true => text.replace('\'', "\""),
         false => text.replace("nan", "null").replace("None", "null"),
     };
-    is_plain.then(|| RawJson::parse(&json).ok())?
+    is_plain.then(|| RawJson::parse(&json).ok().or_else(|| from_numpy(text)))?
+}
+
+/// NumPy prints numbers with only spaces between them, such as `[1.  2.5]`.
+fn from_numpy(text: &str) -> Option<RawJson<'static>> {
+    let items = text.strip_prefix('[')?.strip_suffix(']')?.split_whitespace();
+    let number = |item| if item == "nan" { Some("null".to_owned()) } else { respelled(item) };
+    RawJson::parse(&format!("[{}]", items.map(number).collect::<Option<Vec<_>>>()?.join(","))).ok()
 }
 
 /// The digits of a whole number that was written as a float, such as `101.0` or `1.01e+02`. One
@@ -306,9 +313,23 @@ pub fn parse_list(text: &str) -> Result<Vec<f32>> {
     parsed.context("the vector must be a list of numbers")
 }
 
-/// How many numbers a cell lists, or 0 if it has anything else.
+pub fn has_brackets(cell: &str) -> bool {
+    cell.trim_start().starts_with(['[', '{', '('])
+}
+
+/// How many numbers a cell lists or stands for, or 0 if it has anything else.
 pub fn list_len(cell: &str) -> usize {
-    let has_brackets = cell.trim_start().starts_with(['[', '{', '(']);
+    /// NumPy prints up to 1,000 in full.
+    const FEWEST_SHORTENED: usize = 1001;
+    let has_brackets = has_brackets(cell);
+    if has_brackets && cell.contains("...") {
+        let ends = cell.replacen("...,", "", 1).replacen("...", "", 1);
+        return if parse_list(&ends).is_ok_and(|ends| ends.len() > 1) {
+            FEWEST_SHORTENED
+        } else {
+            0
+        };
+    }
     // Without them, `12,5` is likelier to be one number.
     parse_list(cell).map(|list| list.len()).ok().filter(|&len| has_brackets || len > 2).unwrap_or(0)
 }

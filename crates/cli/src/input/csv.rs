@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
 use csv::StringRecord;
 
-use super::cells::{CellType, IdTally, Tally, list_len, parse_float, parse_list};
+use super::cells::{CellType, IdTally, Tally, has_brackets, list_len, parse_float, parse_list};
 use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::quotes::{SEVERAL_ROWS, lines_of};
@@ -111,7 +111,11 @@ impl Csv {
             (csv.vector, csv.columns) =
                 ((0..values).collect(), (values..width).map(unnamed).collect());
         }
+        let has_ids = csv.index.is_some() || has_header && fields.id(names.into_iter()).is_some();
         csv.survey(&first)?;
+        if !has_ids && delimiter != b' ' {
+            csv.check_gaps()?;
+        }
         Ok(csv)
     }
 
@@ -205,6 +209,17 @@ impl Csv {
         Ok(())
     }
 
+    /// Where ids go by the rows' order, a row that was passed over would shift all that follow.
+    fn check_gaps(&self) -> Result<()> {
+        match self.text.first_gap(self.delimiter, self.has_header)? {
+            Some(origin) => bail!(
+                "{origin}: the vector is missing, and the later rows' ids depend on whether this \
+                 is a row: remove it, or give the rows a column `id`"
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Whether a row's vector counts from 0 or 1, as a header would.
     fn numbers_columns(&self, row: &StringRecord) -> bool {
         let counts_from = |start: u32| {
@@ -219,8 +234,11 @@ impl Csv {
         let cells = row.iter().map(|cell| cell.trim_start_matches('\u{feff}'));
         ensure!(!(self.has_header && cells.eq(first)), "it repeats the header: remove it");
         let last = self.vector.iter().max();
+        // Beside a list in brackets, a line of bare numbers is a part of that list or of a text.
+        let is_alike =
+            |line: &StringRecord, last| has_brackets(&line[last]) || !has_brackets(&row[last]);
         let has_vector = |line: &&StringRecord| {
-            last.is_some_and(|&last| last < line.len())
+            last.is_some_and(|&last| last < line.len() && is_alike(line, last))
                 && self.vector_of(line).is_ok_and(|vector| vector.len() > 1)
         };
         ensure!(

@@ -6,7 +6,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use zip::{CompressionMethod, ZipArchive};
 
-use super::fields::LEAVE_OUT;
+use super::fields::{LEAVE_OUT, is_named_like_a_vector};
 use super::format::temporary_copy;
 use super::npy::{Array, Npy};
 use super::{Entry, Fields, Source, Stream};
@@ -20,8 +20,13 @@ impl Npz {
     pub fn open(file: File, fields: &Fields) -> Result<Npz> {
         let mut arrays = arrays(&file)?;
         let matrices = arrays.iter().filter(|(_, array)| matches!(array.shape(), [_, (2..)]));
+        // Such as a model's output for each token, which must not lose to a matrix of something else.
+        let is_rival = |(name, array): &(String, Array)| {
+            array.shape().len() > 2 && is_named_like_a_vector(name)
+        };
+        let has_rival = arrays.iter().any(is_rival);
         let name = match &matrices.collect::<Vec<_>>()[..] {
-            [(name, _)] if fields.required_vector().is_none() => name,
+            [(name, _)] if fields.required_vector().is_none() && !has_rival => name,
             _ => fields.vector(arrays.iter().map(|(name, _)| &name[..]))?,
         };
         let position = arrays.iter().position(|(other, _)| other == name);

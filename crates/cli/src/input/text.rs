@@ -64,42 +64,59 @@ impl Text {
 
     /// Its rows as CSV, but for those whose cells are all blank.
     pub(super) fn records(&self, delimiter: u8) -> Result<Stream<'static, (Origin, StringRecord)>> {
+        let rows = self.all_records(delimiter)?;
+        Ok(Box::new(rows.filter(|row| !row.as_ref().is_ok_and(|(_, row)| is_blank(row)))))
+    }
+
+    /// The first row of blank cells that stands between others, or before them if there is no header.
+    pub(super) fn first_gap(&self, delimiter: u8, has_header: bool) -> Result<Option<Origin>> {
+        let (mut has_begun, mut gap) = (!has_header, None);
+        for row in self.all_records(delimiter)? {
+            let (origin, row) = row?;
+            // One cell of spaces is a blank line. An empty one was quoted, or the parser had skipped it.
+            let is_row = row.len() > 1 || row.as_slice().is_empty();
+            match is_blank(&row) {
+                true => gap = gap.or((has_begun && is_row).then_some(origin)),
+                false if gap.is_some() => return Ok(gap),
+                false => has_begun = true,
+            }
+        }
+        Ok(None)
+    }
+
+    fn all_records(&self, delimiter: u8) -> Result<Stream<'static, (Origin, StringRecord)>> {
         let text = CheckedQuotes::new(self.read()?, delimiter).take(0);
         let mut builder = ReaderBuilder::new();
         let mut reader =
             builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
         let (mut record, mut number) = (StringRecord::new(), 1);
         let mut next = move || {
-            loop {
-                reader.get_mut().set_limit(MAX_LINE_BYTES);
-                let read = reader.read_record(&mut record);
-                // The parser's own count lags by a line where lines end in CRLF or CR.
-                let origin = Origin::Line(number);
-                number +=
-                    1 + record.as_slice().bytes().filter(|&byte| byte == b'\n').count() as u64;
-                let has_read = match read {
-                    Err(error) if error.is_io_error() => return Err(error).context(origin),
-                    Err(_) => bail!("{origin} is not UTF-8: save the file as UTF-8"),
-                    Ok(has_read) => has_read,
-                };
-                ensure!(
-                    reader.get_ref().limit() > 0,
-                    "{origin} has a quote that is not closed, or is over {MAX_LINE_BYTES} bytes"
-                );
-                if !has_read {
-                    return Ok(None);
-                }
-                ensure!(
-                    !may_be_several_rows(&record, delimiter.into()),
-                    "{origin}: {SEVERAL_ROWS}"
-                );
-                if !record.as_slice().trim().is_empty() {
-                    return Ok(Some((origin, record.clone())));
-                }
+            reader.get_mut().set_limit(MAX_LINE_BYTES);
+            let read = reader.read_record(&mut record);
+            // The parser's own count lags by a line where lines end in CRLF or CR.
+            let origin = Origin::Line(number);
+            number += 1 + record.as_slice().bytes().filter(|&byte| byte == b'\n').count() as u64;
+            let has_read = match read {
+                Err(error) if error.is_io_error() => return Err(error).context(origin),
+                Err(_) => bail!("{origin} is not UTF-8: save the file as UTF-8"),
+                Ok(has_read) => has_read,
+            };
+            ensure!(
+                reader.get_ref().limit() > 0,
+                "{origin} has a quote that is not closed, or is over {MAX_LINE_BYTES} bytes"
+            );
+            if !has_read {
+                return Ok(None);
             }
+            ensure!(!may_be_several_rows(&record, delimiter.into()), "{origin}: {SEVERAL_ROWS}");
+            Ok(Some((origin, record.clone())))
         };
         Ok(Box::new(iter::from_fn(move || next().transpose())))
     }
+}
+
+fn is_blank(row: &StringRecord) -> bool {
+    row.as_slice().trim().is_empty()
 }
 
 /// An error from a parser that was given one line, and so would call it line 1.

@@ -64,7 +64,7 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
     let kind = match saved {
         Some(SavedType::Duration) => bail!("durations lose their unit there: save them as numbers"),
         Some(SavedType::Text) => return names().map(|text| Ok(RawJson::of(&text)?)).collect(),
-        None => match instants::in_names(cells())? {
+        Some(SavedType::Timestamp) | None => match instants::in_names(cells(), saved.is_some())? {
             Some(instants) => return Ok(instants),
             None => cells().fold(CellType::Missing, CellType::widened),
         },

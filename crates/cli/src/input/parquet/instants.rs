@@ -64,12 +64,18 @@ pub fn json<T: ArrowTimestampType>(
 }
 
 /// The timestamps that folders are named by, if all the `names` are such, or empty for a null.
-/// Arrow, Spark and DuckDB put a space between the date and the time.
-pub fn in_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Option<Vec<RawJson<'static>>>> {
+/// Arrow, Spark and DuckDB put a space between the date and the time. Any other mark counts only
+/// if the field `is_known` to hold timestamps.
+pub fn in_names<'a>(
+    names: impl Iterator<Item = &'a str>,
+    is_known: bool,
+) -> Result<Option<Vec<RawJson<'static>>>> {
     let utc: Tz = "+00:00".parse()?;
     let parse = |name: &str| match name.as_bytes().get(10) {
         None if name.is_empty() => Some(None),
-        Some(b' ') => string_to_datetime(&utc, name).ok().map(|time| Some(time.naive_utc())),
+        Some(&mark) if mark == b' ' || is_known => {
+            string_to_datetime(&utc, name).ok().map(|time| Some(time.naive_utc()))
+        }
         _ => None,
     };
     let Some(all) = names.map(parse).collect::<Option<Vec<_>>>() else { return Ok(None) };

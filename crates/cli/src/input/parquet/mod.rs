@@ -31,7 +31,7 @@ use super::fields::{
 use super::parallel::{flatten, map_ahead};
 use super::{Entry, Fields, Object, Origin, Source, Stream};
 use folder::FolderPart;
-use pandas::Index;
+use pandas::{Index, SavedType};
 
 const BATCH_ROWS: usize = 1024;
 
@@ -185,7 +185,7 @@ impl Table {
         };
         let saved = metadata.parquet_schema().root_schema().get_fields();
         let columns = schema.fields().iter().zip(saved).filter(|(field, _)| is_field(field));
-        let columns = Vec::from_iter(columns.map(|(field, saved)| marked_if_json(field, saved)));
+        let columns = Vec::from_iter(columns.map(|(field, saved)| marked(field, saved, &schema)));
         for column in saved {
             if has_variant(column) && columns.iter().any(|read| read.name() == column.name()) {
                 bail!(
@@ -338,13 +338,17 @@ fn load_metadata(file: &File) -> Result<ArrowReaderMetadata> {
     Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
 }
 
-/// fastparquet marks a JSON column only in the older way, which Arrow's reader passes over.
-fn marked_if_json(field: &FieldRef, saved: &Type) -> FieldRef {
-    if saved.get_basic_info().converted_type() != ConvertedType::JSON {
-        return field.clone();
-    }
+/// fastparquet marks a JSON column only in the older way, which Arrow's reader passes over. It saves
+/// a duration as a time of day.
+fn marked(field: &FieldRef, saved: &Type, schema: &Schema) -> FieldRef {
+    let is_duration = || matches!(SavedType::of(schema, field.name()), Some(SavedType::Duration));
+    let extension = match field.data_type() {
+        _ if saved.get_basic_info().converted_type() == ConvertedType::JSON => "arrow.json",
+        DataType::Time64(_) if is_duration() => values::DURATION,
+        _ => return field.clone(),
+    };
     let mut field = Field::clone(field);
-    field.metadata_mut().insert(EXTENSION_TYPE_NAME_KEY.to_owned(), "arrow.json".to_owned());
+    field.metadata_mut().insert(EXTENSION_TYPE_NAME_KEY.to_owned(), extension.to_owned());
     Arc::new(field)
 }
 

@@ -100,15 +100,19 @@ impl Index {
 pub enum SavedType {
     Text,
     Duration,
+    Timestamp,
 }
 
 impl SavedType {
     /// The metadata has the columns that became folders too.
     pub fn of(schema: &Schema, name: &str) -> Option<SavedType> {
         let frame: Value = serde_json::from_str(schema.metadata().get("pandas")?).ok()?;
-        let column = frame["columns"].as_array()?.iter().find(|it| it["field_name"] == name)?;
+        // fastparquet lists those apart.
+        let lists = ["columns", "partition_columns"].map(|list| frame[list].as_array());
+        let column = lists.into_iter().flatten().flatten().find(|it| it["field_name"] == name)?;
         match (column["pandas_type"].as_str()?, column["numpy_type"].as_str()?) {
             ("unicode", _) | (_, "str" | "string") => Some(SavedType::Text),
+            (_, numpy) if numpy.starts_with("datetime") => Some(SavedType::Timestamp),
             (_, numpy) => numpy.starts_with("timedelta").then_some(SavedType::Duration),
         }
     }

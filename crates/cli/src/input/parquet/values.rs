@@ -23,6 +23,8 @@ use super::instants::{self, decimals_of};
 use crate::input::cells::{float32_json, list_len, parse_json, parse_list};
 use crate::input::fields::LEAVE_OUT;
 
+/// Marks a column of times that are durations.
+pub const DURATION: &str = "cellsync.duration";
 const MISSING: &str = "the vector is null or empty, or has a null in it";
 
 /// Each row's vector, from one column of lists or a column for each value.
@@ -119,6 +121,10 @@ pub fn json(
         let text = text.with_context(|| format!("it is not text: {LEAVE_OUT}"))?;
         anyhow::Ok(RawJson::of(text)?)
     };
+    let seconds = |unit: &TimeUnit| {
+        let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
+        anyhow::Ok(RawJson::of(&(ticks as f64 / 10f64.powi(decimals_of(*unit) as i32)))?)
+    };
     Ok(match array.data_type() {
         Null => RawJson::NULL,
         Float16 => {
@@ -131,6 +137,7 @@ pub fn json(
         other if other.is_string() && extension == "arrow.json" => parse_json(&text(array, row)?)?,
         Utf8 => RawJson::of(array.as_string::<i32>().value(row))?,
         LargeUtf8 => RawJson::of(array.as_string::<i64>().value(row))?,
+        Time64(unit) if extension == DURATION => seconds(unit)?,
         Utf8View | Date32 | Time32(_) | Time64(_) => RawJson::of(&text(array, row)?)?,
         Date64 => json(field, &cast(&array.slice(row, 1), &Date32)?, 0)?,
         Timestamp(TimeUnit::Second, _) => {
@@ -145,10 +152,7 @@ pub fn json(
         Timestamp(TimeUnit::Nanosecond, _) => {
             instants::json::<TimestampNanosecondType>(array, row, decimals)?
         }
-        Duration(unit) => {
-            let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
-            RawJson::of(&(ticks as f64 / 10f64.powi(decimals_of(*unit) as i32)))?
-        }
+        Duration(unit) => seconds(unit)?,
         FixedSizeBinary(_) if extension == "arrow.uuid" => {
             let uuid = Uuid::from_slice(array.as_fixed_size_binary().value(row));
             RawJson::of(&uuid.ok().context("a UUID has 16 bytes")?.to_string())?

@@ -163,7 +163,7 @@ impl Root {
                 let age = entry.metadata().ok()?.modified().ok()?.elapsed();
                 Some(age.unwrap_or_else(|ahead| ahead.duration()))
             };
-            if is_draft(&entry.file_name()) && age().is_some_and(|age| age > ABANDONED_AFTER) {
+            if is_own_draft(&entry.file_name()) && age().is_some_and(|age| age > ABANDONED_AFTER) {
                 match self.remove_if_abandoned(&entry.path()) {
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     removed => removed?,
@@ -185,8 +185,21 @@ impl Root {
 }
 
 pub(super) fn is_draft(name: &OsStr) -> bool {
-    let number = name.to_str().and_then(|name| name.rsplit_once('#'));
-    number.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
+    split_draft(name).is_some()
+}
+
+/// Earlier releases numbered their drafts from 1, as a person might. Those that can hold records
+/// are of objects whose names start with a number or a digest.
+fn is_own_draft(name: &OsStr) -> bool {
+    split_draft(name).is_some_and(|(object, number)| {
+        let start = object.split('-').next().unwrap_or_default();
+        number > u32::MAX.into() || u128::from_str_radix(start, 16).is_ok()
+    })
+}
+
+fn split_draft(name: &OsStr) -> Option<(&str, u64)> {
+    let (object, number) = name.to_str()?.rsplit_once('#')?;
+    Some((object, number.parse().ok()?))
 }
 
 fn inode_of(folder: &Path) -> Option<(u64, u64)> {
@@ -215,6 +228,20 @@ mod tests {
         assert!(root.put(&path.join("1"), &"".into(), true).is_err());
         fs::rename(&volume, &path).unwrap();
         root.check_present().unwrap();
+    }
+
+    #[test]
+    fn a_sweep_takes_the_old_drafts_of_any_release_and_no_other_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = Root::new(dir.path().into());
+        let own = root.create_draft(&dir.path().join("acknowledged")).unwrap().1;
+        let [old, foreign] = ["08081eaba52e9a92-3#1", "ticket#12"].map(|it| dir.path().join(it));
+        for path in [&own, &old, &foreign] {
+            let file = File::create(path).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_hours(48)).unwrap();
+        }
+        root.sweep(dir.path()).unwrap();
+        assert_eq!([own, old, foreign].map(|path| path.exists()), [false, false, true]);
     }
 
     #[test]

@@ -22,6 +22,9 @@ The same holds for a bucket when an outage and a wrong clock come together, as n
 and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart. Dropping that snapshot early helps only an idle region: after the first
 upload, its version is one that a rollback may ask for during seven days, and it shares its blobs with the deleted record. Holding every region's sync until it is rewritten would turn a late erasure into a longer outage.
 
+Dropping the snapshot early was later built: a collection kept only the last snapshot of the oldest version. After an outage of 60 days, an idle region's record went in 0.5 days, and the test passed. With one write after the restart it took 8.2 days, as before.
+It would also take an idle region's snapshots from an export or a backup that is under way, so it was not kept.
+
 **Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write doesn't count. Nor does a time in which every node's machine was suspended.
 
 **Tests.** `storage::outages` in `cellsync-cloud`, on a mock with a clock of its own: no real bucket was tried. `an_outage_of_the_whole_cloud_puts_no_erasure_off` failed without the fix, and

@@ -42,6 +42,16 @@ counts it as unproven, so that the window and the feed last that much longer. A 
 `a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days` failed before. A calendar that crept ahead in steps of under an hour, with a restart of the node at each, could still gain more than the slack.
 A node now believes no more than the time since the mark by its machine's boot clock, if the mark was left there: `nor_does_one_that_creeps_ahead_while_its_node_keeps_restarting`. With a reboot at each step no clock but the calendar has seen the gap, and that test's twin is expected to fail.
 
+No rule can be right for both. Many reboots of half an hour each, and as many instant ones with a calendar that is stepped by that much, show a node the same bytes and dates. Enough of the first must erase what the second must keep.
+Two changes were built, and each made that test pass.
+
+| Attempt | Result |
+| --- | --- |
+| Believe no gap that only the calendar has seen | Right calendars then lose time at each reboot. One record's erasure went from 37 to 38 days with a reboot each day, and from 36.5 to 41.5 with four. The 46 days have no such slack for a record that is deleted at the worst time. |
+| Let the unproven time grow past an hour | That erasure stayed at 37 days in a new store. But the slack never shrinks, so each reboot in a store's life would lengthen its retention for good. And a version is kept for only a day past its window. |
+
+Both harm clouds whose clocks are right, so neither was kept.
+
 ## The upgrade of a quiet store
 
 An independent tester of the operator's tools upgraded a cloud that had taken no write for six days. A rollback then got 410 after two days, and a capture left the feed after 26. With 70 quiet days it left within one.

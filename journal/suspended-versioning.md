@@ -17,6 +17,9 @@ versioning is suspended, and passed a dirty bucket, so the node then asks for th
 **Still open.** The documented policy doesn't give that permission, so refusing a bucket without it would stop clean clouds at their upgrade. Each delete also leaves a marker in the listing, so it is given up after 30 s.
 In both cases the node warns, and looks at current objects only.
 
+No fix is possible without that listing. Take a bucket whose only versions are of deleted objects, and one that never had any, both suspended. A read of a version needs its id, which only the listing gives, so every other call gets the same answer from both.
+The node must refuse the first and accept the second.
+
 **Under a running node.** Versioning that is turned on later went unnoticed until a restart. Each collection now looks at one object that is written often, and fails if that has a version, which the log and `cellsync_upkeep_failures_total` show.
 The node serves on, as stopping would erase nothing. The test is `collection_fails_once_versioning_is_turned_on_under_a_node`.
 

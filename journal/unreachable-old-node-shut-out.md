@@ -10,7 +10,10 @@
 Neither fix mended the tester's script, since there the old node had never heard of the new one, and sent no pings at all. So a node whose certificate is refused now counts as running.
 
 **Still open.** A tester of the fix closed the old node's address instead. Until its next heartbeat, up to two minutes later, it can't be told from one that was killed. Waiting that long would also hold up
-every restore of a snapshot that has an old heartbeat, so that was not built. `so_does_one_whose_address_is_closed_to_the_others` is expected to fail.
+every restore of a snapshot that has an old heartbeat.
+
+That was later built: a node that has never been seen to beat or to answer counted as running for 130 s. The test passed, and two of the 50 others that were run then failed, as each restores a store soon after an old node was killed.
+Any upgrade that kills its old node and moves to another address would be refused those calls for two minutes, so it was not kept. No rule does better, as a killed node and a resting one leave the same bytes and refuse the same connections. `so_does_one_whose_address_is_closed_to_the_others` is expected to fail.
 
 **Tests.** `a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat` and `a_resting_node_whose_certificate_is_refused_holds_a_switch_back`.
 

@@ -127,8 +127,10 @@ impl Cloud {
         // Before the region exists, so that no capture reaches it in the wrong mode.
         if let Some(mode) = control.default_captures {
             let log = self.region(region);
+            let settings = RegionSettings { captures: Some(mode), keep_captures: None };
+            // This node may not have seen a deletion yet.
+            log.set_first_settings(settings);
             if !control.regions.contains(region) || log.seen().await?.state.is_deleted() {
-                let settings = RegionSettings { captures: Some(mode), keep_captures: None };
                 log.write(Write::FirstSettings(settings)).await?;
             }
         }

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::state::Entry;
+use super::state::{Entry, Op};
 use super::write::Decision;
 use super::{Head, Region, Ticket, Write};
 use crate::Result;
 use crate::admission::Reply;
+use crate::api::RegionSettings;
 use crate::context::stopped;
 use crate::log::{ATTEMPTS, Body, State};
 use crate::requests::{Verdict, last_unsearched};
@@ -41,6 +42,8 @@ pub(super) struct Queue {
     waiting: VecDeque<Waiting>,
     committing: bool,
     last_commit: Option<Instant>,
+    /// What is logged ahead of an upload that turns out to make a deleted region again.
+    first_settings: Option<RegionSettings>,
 }
 
 impl Queue {
@@ -74,6 +77,11 @@ impl Region {
     /// Logs a write that depends on nothing that can change, and returns its version.
     pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
         Ok(self.submit(write).await?.version.expect("it can't go stale"))
+    }
+
+    /// Has later uploads give the region these `settings`, should they find it deleted.
+    pub fn set_first_settings(&self, settings: RegionSettings) {
+        self.queue.lock().first_settings = Some(settings);
     }
 
     /// Logs that a request is refused, and says so, unless it has taken effect.
@@ -197,10 +205,14 @@ impl Region {
             verdicts: Vec::new(),
             acknowledged: None,
         };
-        let slot = head.slot + 1;
+        let (slot, first_settings) = (head.slot + 1, self.queue.lock().first_settings);
         let decide = |write: &Write| {
             if let Some(outcome) = write.settled(&state, unsearched_slot) {
                 return outcome;
+            }
+            if let Some(first) = first_settings.filter(|_| write.is_upload_that_revives(&state)) {
+                state.apply_op(slot, &Op::Settings(first));
+                entry.ops.push(Op::Settings(first));
             }
             let mut unnamed = write.ticket();
             let version = match write.decide(&state, &mut body)? {

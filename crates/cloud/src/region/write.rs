@@ -120,6 +120,13 @@ impl Write {
         )
     }
 
+    /// Whether it is an upload whose frames make the region exist again after `state`.
+    pub(super) fn is_upload_that_revives(&self, state: &RegionState) -> bool {
+        let Write::Upload(upload, _) = self else { return false };
+        let leaves_deleted = matches!(&**upload, Upload::Inline(checked) if checked.leaves_deleted);
+        state.is_deleted() && upload.bytes() > 0 && !leaves_deleted
+    }
+
     /// A back-office write's ticket.
     pub(super) fn ticket(&self) -> Option<&Ticket> {
         match self {

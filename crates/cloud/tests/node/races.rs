@@ -99,11 +99,22 @@ async fn a_write_that_is_under_way_makes_a_deleted_region_in_the_collections_mod
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_on_a_node_that_has_not_heard_of_the_deletion() {
-    let (unaware, other) = with_shared_region(Some("hold")).await;
-    other.ok(DELETE, Value::Null).await;
-    unaware.upsert("north", &["b"]).await;
-    assert_eq!(other.get("/v1/regions/north").await["captures"], "hold");
+async fn so_does_a_late_upload_to_a_node_that_has_not_heard_of_the_deletion() {
+    // The second stores its frames apart from the log.
+    for shared_upload_bytes in [usize::MAX, 1] {
+        let cluster = Cluster::new(Tuning { shared_upload_bytes, ..Tuning::default() });
+        let (unaware, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        let tablet = Tablet::enroll(&other, "t", "north").await;
+        tablet.capture(&unaware, 1).await;
+        other.ok("PUT /v1/collection", json!({"captures": "hold"})).await;
+        other.hold("south").await;
+        other.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+        other.ok(DELETE, Value::Null).await;
+        tablet.capture(&unaware, 2).await;
+        let region = other.get("/v1/regions/north").await;
+        assert_eq!((&region["captures"], &region["count"]), (&json!("hold"), &json!(0)));
+        assert_eq!(other.captured("north").await, ["t/2"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

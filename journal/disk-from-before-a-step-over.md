@@ -38,5 +38,17 @@ A stand-in for each first name, in a stream of its own, was weighed. Its receipt
 **What is left.** First names go with the log. After that, the store and the old disk are the same whether the capture had been sent or was deleted while it was still owed, and in the second case the feed lacks it. So it is sent:
 `it_is_once_the_log_has_expired` is expected to fail.
 
+An old disk's delete that opens a stream which the cloud has never seen, and that was never sent late, still ends a later capture: `an_old_disks_delete_ends_no_later_capture_though_the_cloud_has_never_seen_its_stream`
+is expected to fail. Counting the device's adds from the write before it, in whatever stream, was tried. That passed the test, and failed `a_delete_that_is_made_after_the_disk_went_back_ends_what_the_lost_one_had_added`:
+a delete that had returned was dropped. In those two histories the disk and the store differ only in a stream's random name, so no rule serves both. The lost disk would have to keep the name of each absent stream and tell the
+cloud, which takes a new entry in the store. That was not built.
+
+A capture that the cloud says has ended leaves searches at once, though the tablet may lack the version that ended it: `an_old_disk_searches_a_passed_capture_until_the_version_that_deletes_it` is expected to fail.
+Leaving it to the receipts was tried. That passed the test, but three others then found a deleted capture for good, or none in the feed: the receipt that ends it may have come before the answer, or before its stand-in's.
+The simulator has shown the other order too, in one of 4,000 seeds with old disks and outages made frequent. The version comes first, and the deleted capture is searched until an upload is answered.
+Holding downloads back for that lost, as above.
+
+Before format 3 the store keeps no gaps: `an_old_disk_sends_a_capture_that_was_passed_before_the_store_had_format_3` is expected to fail. [Stepping over nothing](late-upload-doubled.md#before-format-3) on such a store was tried.
+
 **Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. Each write that is logged again takes about 15 bytes more in its frame. A few requests for the questions, and a version for each stand-in in a region that holds.
 A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.

@@ -35,3 +35,11 @@ loses the capture. Sending a dummy delete under the write's name needs receipts,
 
 The heap holds the writes of up to two requests once more. An open that steps over a write makes up to two more requests and
 one commit. A store before format 3 has no fence.
+
+## Before format 3
+
+`a_late_upload_replaces_no_later_capture_in_a_cloud_with_no_fence` and `nor_does_it_double_a_capture_there` are expected to fail. A node of an earlier release logs any frame that lies above its stream's mark, whenever it
+arrives. The tablet can't move that mark, since the stream's name is in the missing file, and no time bounds a request. So all that it can do is not go on.
+
+That was tried: the fence never stood while replies had no generation. In both tests, and in that of an old disk on such a store, the sync then timed out for as long as the file was away. One bad sector would hold up
+every later capture until the upgrade's end, which does more harm than a rare double.

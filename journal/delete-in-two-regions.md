@@ -17,7 +17,7 @@ whose list is damaged or was never kept.
 ## What lost
 
 Sending every delete to every region with forgotten writes was tried first. It failed the test which asks that a region
-gets no delete of an id that it never had.
+gets no delete of an id that it never had. With store format 3, [every former region gets every delete](delete-missed-a-former-region.md) all the same.
 
 ## Test
 

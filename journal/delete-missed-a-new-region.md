@@ -21,25 +21,18 @@ and one whose tablet was moved again before it could send it. Another independen
 An independent tester of the tablet showed that a delete was left behind if it couldn't be read at the move. The handover now stays unfinished while such a one is awaited.
 
 **What lost.** The cloud knows every region that a device has written to, and could repeat a delete in all of them. But regions have no common order, so a delete that
-was uploaded late could end a newer capture in another region. A folder that leaves its token's region before it has downloaded that sends every delete there too.
-That was rejected at first, since such an upload [made a deleted region exist again](delete-revived-a-region.md). A new folder now asks the cloud for the device's other former regions, and sends them every delete from that open on.
-One that it made in an earlier open, before it had ever synced, stays behind: `so_does_one_from_an_earlier_open` is expected to fail. A backup of such a folder is the same, and its delete could end a later capture there.
+was uploaded late could end a newer capture in another region. The tablet [now repeats it](delete-missed-a-former-region.md), since it knows the order of its own writes.
 
-A tester of the third fix found that a delete made while an earlier handover waited didn't follow the next move. It now does, unless the tablet restarts again before that news.
-The same tester showed that a correction's delete stops following once its add is in another region than the one that is left: the two tests of `a_corrections_delete_follows...` are expected to fail.
-Handing it on regardless was the second fix, which destroyed corrections. An add that is unconfirmed may have been logged and copied, and in the new region the delete would come after it.
+A tester of the third fix found that a delete made while an earlier handover waited didn't follow the next move. Such a delete is now logged in the region that waits too.
+The same tester showed that a correction's delete stopped following once its add was in another region than the one that is left. Handing it on regardless was the second fix, which destroyed corrections.
+Now only an add that the cloud may have stops a delete, and an add has any unsent delete of its key follow first: the two tests of `a_corrections_delete_follows...`.
 
 An independent tester showed that former regions which were learned before a waiting handover made it drop every delete, as they may have had any key. They are now learned after it, and such a log
 stops no delete: `a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_first`.
 
-A folder from a backup doesn't know of captures that were made since in a region that it has left: `a_backups_delete_reaches_a_capture_that_was_made_and_left_since` is expected to fail. An independent tester
-found it, and no fix has been tried. Nor has one for a restart while deletes have no room to follow: `a_delete_that_had_no_room_to_follow_does_so_after_a_restart`.
+After a restart the copy showed until an upload was answered, since the folder can't tell an unsent delete from a backup's. It is now hidden meanwhile, which can be undone:
+`a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` and `a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked`.
 
-After a restart the copy shows until an upload is answered. The folder can't tell an unsent delete from a backup's, which the cloud took long ago, and hiding the record on a guess could hide a later capture.
-`a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` is expected to fail.
+A restart while deletes have no room to follow leaves them behind: `a_delete_that_had_no_room_to_follow_does_so_after_a_restart` is expected to fail.
 
-**Cost.** A tablet that was moved before its first download logs each delete twice from then on, and a re-imaged one once for each former region.
-The saved state has a new field at its end, which earlier releases ignore.
-
-The last promise check found two more forms on a re-imaged tablet, for which no fix has been tried. `a_tablet_that_was_imaged_again_and_then_moved_deletes_an_earlier_held_capture` and
-`a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_region` are expected to fail.
+**Cost.** A tablet that was moved before its first download logs each delete twice from then on. The saved state has a new field at its end, which earlier releases ignore.

@@ -39,10 +39,9 @@ pub struct SavedState {
 pub struct FirstRegion {
     /// Empty if that is not known.
     pub name: String,
-    /// The regions that were the first before it. The cloud takes the device's writes there too.
+    /// The regions that have been the first since the folder was made, and those of its own that
+    /// were before. The cloud takes the device's writes there too.
     pub earlier: BTreeSet<String>,
-    /// Whether those include the ones from before this folder was made.
-    pub knows_all: bool,
 }
 
 /// What the cloud last said of the token.

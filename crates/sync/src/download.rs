@@ -241,7 +241,7 @@ impl<T: Tablet> Syncer<T> {
         reply: PollReply,
     ) -> Attempt<Outcome> {
         let settings = reply.settings_tag();
-        let PollReply { assigned, head, keep_captures, lost_writes, next, briefing, .. } = reply;
+        let PollReply { assigned, head, keep_captures, lost_writes, next, .. } = reply;
         let decision = cursor.decide(head, next)?;
         if lost_writes {
             self.recheck_marks(region);
@@ -254,10 +254,6 @@ impl<T: Tablet> Syncer<T> {
         }
         if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
-        }
-        if let Some(names) = briefing.and_then(|briefing| briefing.former_regions) {
-            self.offload_in(turn, region, move |tablet, _| tablet.take_former_regions(&names))
-                .await;
         }
         let is_in_step = match decision {
             Decision::Step(step) => {
@@ -306,6 +302,8 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<()> {
         turn.lane().work.retain(|name, _| names.iter().any(|kept| **kept == **name));
         self.offload_in(turn, region, move |tablet, _| tablet.assign(&names)).await?;
+        // Any of them may have been the first meanwhile.
+        self.briefed.lock().clear();
         for former in self.tablet.regions().former() {
             self.report(Activity::Download, former, None);
         }
@@ -364,9 +362,9 @@ impl<T: Tablet> Syncer<T> {
                 (None, goal.into_iter().chain([pending]).collect())
             }
         };
-        let wants_regions = self.tablet.wants_former_regions();
-        if wants_regions || !self.briefed.lock().contains(region.name()) {
-            let wanted = if wants_regions { Briefing::WITH_REGIONS } else { "gaps" };
+        if !self.briefed.lock().contains(region.name()) {
+            let is_alone = self.tablet.regions().all.len() == 1;
+            let wanted = if is_alone { "gaps" } else { Briefing::WITH_REGIONS };
             headers.push((Briefing::HEADER, wanted.into()));
         }
         let request = Request {
@@ -382,6 +380,11 @@ impl<T: Tablet> Syncer<T> {
             Ok(Answer::Reply(reply)) => {
                 self.tablet.note(Contact::Accepted);
                 reply.briefing.iter().flat_map(|it| &it.gaps).for_each(|it| region.take_gaps(it));
+                if let Some(names) =
+                    reply.briefing.as_ref().and_then(|it| it.write_regions.as_ref())
+                {
+                    self.tablet.take_write_regions(names);
+                }
                 self.briefed.lock().insert(region.name().clone());
             }
             Err(failure) if !failure.refuses_token() => {}

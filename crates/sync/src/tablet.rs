@@ -38,13 +38,14 @@ pub trait Tablet: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether its folder has yet to hear which regions the device wrote to before. Quick.
-    fn wants_former_regions(&self) -> bool {
-        false
-    }
+    /// Learns which regions have been the device's first, and so take its deletes. Quick.
+    fn take_write_regions(&self, _names: &[String]) {}
 
-    /// Takes those, so that its deletes reach them.
-    fn take_former_regions(&self, _names: &[String]) {}
+    /// Logs the unsent deletes of `region` in the other write regions that its uploads have heard of.
+    /// Returns the [tag](cellsync_protocol::Briefing::tag) of those, also if a disk has refused.
+    fn repeat_deletes(&self, _region: &Self::Region) -> Option<String> {
+        None
+    }
 
     /// Lets go of former regions' records, if the assigned ones are complete.
     fn leave_former_regions(&self) -> Result<(), LocalError> {
@@ -115,11 +116,21 @@ pub trait Region: Send + Sync + 'static {
     /// Its name. Quick.
     fn name(&self) -> &Arc<str>;
 
+    /// The region that its writes go to. Two that are not both assigned may share one. Quick.
+    fn destination(&self) -> &str {
+        self.name()
+    }
+
     /// How far its writes have got. Quick.
     fn backlog(&self) -> Backlog;
 
     /// The number of its last delete that is still to be uploaded. Quick.
     fn last_unsent_delete(&self) -> Option<u64> {
+        None
+    }
+
+    /// The same among those whose keys have an unsent add in `other`. Quick.
+    fn last_delete_before(&self, _other: &Self) -> Option<u64> {
         None
     }
 

@@ -24,6 +24,9 @@ use crate::{Backlog, Batch, BatchPlan, Contact, LocalError, Region, Syncer, Tabl
 /// No more pending writes than this are just the latest captures, and no backlog.
 const BACKLOG_WRITES: u64 = 64;
 
+/// Enough for the marks and the writes, if those are turned away for each condition first.
+const REQUESTS_FOR_DELETES: usize = 4;
+
 /// What uploads remember between requests.
 #[derive(Default)]
 pub struct Uploads {
@@ -88,6 +91,44 @@ impl<T: Tablet> Syncer<T> {
 
     /// Sees one request through: for the marks if they aren't known, or else with the next writes.
     pub(crate) async fn upload(
+        &self,
+        region: &Arc<T::Region>,
+        last: u64,
+        budget: &Budget,
+    ) -> Attempt<()> {
+        Box::pin(self.upload_deletes_before(region, budget)).await?;
+        self.take_upload_turn(region, last, budget).await
+    }
+
+    /// Tries to send the deletes of other regions before a region's adds of their keys. Once such
+    /// an add has arrived, the back office may copy it to where the delete would end it.
+    async fn upload_deletes_before(&self, region: &Arc<T::Region>, budget: &Budget) -> Attempt<()> {
+        if region.last_delete_before(region).is_some() {
+            self.offload(region, |tablet, region| tablet.repeat_deletes(region)).await;
+        }
+        let regions = self.tablet.regions();
+        let others = regions.all.iter().filter(|other| !Arc::ptr_eq(other, region));
+        let (same, elsewhere): (Vec<_>, Vec<_>) =
+            others.partition(|other| other.destination() == region.destination());
+        // There the delete would end the add itself.
+        for other in same {
+            while let Some(last) = other.last_delete_before(region) {
+                self.take_upload_turn(other, last, budget).await?;
+            }
+        }
+        for other in elsewhere {
+            for _ in 0..REQUESTS_FOR_DELETES {
+                let Some(last) = other.last_delete_before(region) else { break };
+                // Its own turn meets any failure again.
+                if self.take_upload_turn(other, last, budget).await.is_err() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_upload_turn(
         &self,
         region: &Arc<T::Region>,
         last: u64,
@@ -234,7 +275,8 @@ impl<T: Tablet> Syncer<T> {
         let (name, confirmed_before) = (region.name(), batch.confirmed());
         uploads.is_unguarded = reply.generation.is_none();
         let moved_to = reply.moved_to().filter(|names| is_assignment(names)).map(<[_]>::to_vec);
-        let should_confirm = batch.has_writes() && reply.refused.is_none() && moved_to.is_none();
+        let should_confirm =
+            batch.has_writes() && reply.refused.is_none() && !reply.is_turned_away();
         if should_confirm && batch.has_deletes {
             *self.is_move_stuck.lock() = false;
         }
@@ -294,11 +336,18 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// What the cloud should check before it logs a batch.
-    fn conditions(&self, region: &T::Region, batch: &Batch) -> Vec<(&'static str, String)> {
+    fn conditions(
+        &self,
+        region: &T::Region,
+        batch: &Batch,
+        regions_tag: Option<String>,
+    ) -> Vec<(&'static str, String)> {
         let if_first = batch.has_deletes
             && self.tablet.hands_on_deletes(region.name())
             && !*self.is_move_stuck.lock();
-        Vec::from_iter(if_first.then(|| (Briefing::IF_FIRST_HEADER, "1".into())))
+        let if_first = if_first.then(|| (Briefing::IF_FIRST_HEADER, "1".into()));
+        let if_regions = regions_tag.map(|tag| (Briefing::IF_REGIONS_HEADER, tag));
+        if_first.into_iter().chain(if_regions).collect()
     }
 
     /// Makes a request, which sets off when its reply is first awaited.
@@ -323,7 +372,14 @@ impl<T: Tablet> Syncer<T> {
             max_bytes,
             generation: None,
         };
-        let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
+        let make = move |tablet: &T, region: &T::Region| {
+            let batch = region.next_batch(plan)?;
+            // A request for the marks brings the write regions, so that no frames are sent in vain.
+            let is_due =
+                batch.has_deletes || (!plan.has_frames() && region.last_unsent_delete().is_some());
+            Ok::<_, LocalError>((batch, is_due.then(|| tablet.repeat_deletes(region)).flatten()))
+        };
+        let (mut batch, regions_tag) = self.offload(region, make).await?;
         let body = batch.take_body();
         if body.len() > max_bytes {
             return Err(Failure::Budget);
@@ -332,8 +388,8 @@ impl<T: Tablet> Syncer<T> {
         let purpose =
             Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
         let request = Request {
-            headers: self.conditions(region, &batch),
-            ..Request::post(purpose, routes::upload(region.name()), body, budget)
+            headers: self.conditions(region, &batch, regions_tag),
+            ..Request::post(purpose, routes::upload(region.destination()), body, budget)
         };
         let read = move |bytes: &[u8]| {
             let is_fresh =

@@ -13,7 +13,6 @@ use cellsync_protocol::{
     Briefing, Features, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
 };
 use cellsync_server::ApiError;
-use futures::future::join_all;
 
 use super::auth::Access;
 use super::{Answer, RegionName, Shared};
@@ -110,7 +109,7 @@ pub(super) async fn answer(
         let mut briefing = Briefing { gaps: head.state.gaps(name), ..Briefing::default() };
         // In an earlier format, the device's deletes would make a deleted region exist again.
         if wanted == Briefing::WITH_REGIONS && cloud.has_format(Format::Third) {
-            briefing.former_regions = Some(Box::pin(former_regions(cloud, access)).await);
+            briefing.write_regions = Some(write_regions(access));
         }
         answer.briefing = Some(briefing).filter(|briefing| *briefing != Briefing::default());
     }
@@ -168,18 +167,11 @@ async fn check_not_ahead(cloud: &Cloud, access: &Access, region: &str, poll: &Po
     }
 }
 
-/// The regions beside its first that may have writes of a device.
-async fn former_regions(cloud: &Cloud, access: &Access) -> Vec<String> {
-    let device = access.enrolment();
-    let is_former = |name: &&String| {
-        **name != device.regions[0] && access.control().regions.contains(name.as_str())
-    };
-    let names = device.write_regions().iter().rev().filter(is_former).take(MAX_FORMER_REGIONS);
-    let check = |name: String| async move {
-        let head = tokio::time::timeout(PUBLISH_PATIENCE, cloud.region(&name).head()).await;
-        let has_none =
-            matches!(head, Ok(Ok(head)) if !head.state.devices.contains_key(&access.device));
-        (!has_none).then_some(name)
-    };
-    join_all(Vec::from_iter(names.cloned().map(check))).await.into_iter().flatten().collect()
+/// The regions in which a device's deletes are to be made: its first, and the last that were before.
+pub(super) fn write_regions(access: &Access) -> Vec<String> {
+    let (device, named) = (access.enrolment(), &access.control().regions);
+    let first = &device.regions[0];
+    let is_former = |name: &&String| *name != first && named.contains(name.as_str());
+    let former = device.write_regions().iter().rev().filter(is_former).take(MAX_FORMER_REGIONS);
+    named.get(first.as_str()).into_iter().chain(former).cloned().collect()
 }

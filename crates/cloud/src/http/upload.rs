@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use super::auth::{Access, Need, revoked};
 use super::defer::BodyEnd;
 use super::relay::{admit, forward, relayed, unknown_outcome};
-use super::sync::{features, reply};
+use super::sync::{features, reply, write_regions};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::{Caller, Exchange, Permit};
 use crate::cluster::Forwarded;
@@ -151,23 +151,36 @@ impl Receiver {
 
     /// Logs a chunk, as an upload of its own, on the conditions that the device has set.
     async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
-        let moved_to = Box::pin(self.moved_to(head)).await?;
-        let frames = if moved_to.is_some() { Vec::new() } else { frames };
+        let objection = Box::pin(self.objection(head)).await?;
+        let frames = if objection.is_some() { Vec::new() } else { frames };
         let mut reply = self.log_frames(head, frames).await?;
-        if moved_to.is_some() && reply.generation.is_some() {
-            reply.briefing.get_or_insert_default().moved_to = moved_to;
+        if let Some(objection) = objection.filter(|_| reply.generation.is_some()) {
+            let gaps = reply.briefing.take().and_then(|briefing| briefing.gaps);
+            reply.briefing = Some(Briefing { gaps, ..objection });
         }
         Ok(reply)
     }
 
-    /// The device's regions, if it wants this one to be the first, and it isn't.
-    async fn moved_to(&self, head: &[u8]) -> Answer<Option<Vec<String>>> {
-        let is_asked = self.parts.headers.contains_key(Briefing::IF_FIRST_HEADER);
-        if !is_asked || self.open_head(head)?.0.generation.is_none() {
+    /// How the device's regions differ from what it takes them for, if it has asked and they do.
+    async fn objection(&self, head: &[u8]) -> Answer<Option<Briefing>> {
+        let headers = &self.parts.headers;
+        let wants_first = headers.contains_key(Briefing::IF_FIRST_HEADER);
+        let tag = headers.get(Briefing::IF_REGIONS_HEADER);
+        if !(wants_first || tag.is_some()) || self.open_head(head)?.0.generation.is_none() {
             return Ok(None);
         }
-        let regions = self.authorize().await?.enrolment().regions.clone();
-        Ok((regions[0] != self.region).then_some(regions))
+        let access = self.authorize().await?;
+        let regions = &access.enrolment().regions;
+        let is_news = |names: &Vec<String>| {
+            names.iter().any(|name| *name != self.region)
+                && tag.is_some_and(|tag| *tag != Briefing::tag(names))
+        };
+        let objection = Briefing {
+            moved_to: (wants_first && regions[0] != self.region).then(|| regions.clone()),
+            write_regions: Some(write_regions(&access)).filter(is_news),
+            gaps: None,
+        };
+        Ok(Some(objection).filter(|objection| *objection != Briefing::default()))
     }
 
     async fn log_frames(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
 use cellsync_host::Lock;
-use cellsync_protocol::Health;
+use cellsync_protocol::{Briefing, Health};
 use cellsync_sync::{Contact, LocalError, Progress, Regions, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::{handover, status, upkeep, wipe};
+use super::{handover, repeats, status, upkeep, wipe};
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::identity::Identity;
@@ -26,6 +27,10 @@ pub struct Core {
     pub saved: StateFile,
     /// Held to read from choosing a write's regions until it is logged, and to write in a handover.
     pub writing: RwLock<()>,
+    /// Held while records are hidden for such a handover.
+    pub hiding: Mutex<()>,
+    /// How often deletes have been repeated in another region since the open.
+    pub repeats: AtomicU64,
     /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep.
@@ -112,6 +117,10 @@ impl Tablet for Core {
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
         let old = regions.swap(Arc::new(Regions::new(all, names.len())));
+        if *old.all[0].name != *names[0] {
+            // As a former region it has repeated only its corrections.
+            regions.load().all[0].forget_write_regions();
+        }
         drop(writes);
         self.hand_on_deletes(&old.all[0])
     }
@@ -125,14 +134,14 @@ impl Tablet for Core {
         Ok(handover::hand_over(self).and(between)?)
     }
 
-    fn wants_former_regions(&self) -> bool {
-        !self.saved.lock().first_region.knows_all
+    fn take_write_regions(&self, names: &[String]) {
+        handover::take_write_regions(self, names);
     }
 
-    fn take_former_regions(&self, names: &[String]) {
-        if let Err(error) = handover::adopt(self, names) {
-            tracing::warn!(%error, "deletes can't reach the device's former regions yet");
-        }
+    fn repeat_deletes(&self, region: &Region) -> Option<String> {
+        // Upkeep tries again, and reports any failure.
+        _ = repeats::repeat_due(self, region);
+        Some(Briefing::tag(&region.write_regions()))
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {

@@ -4,22 +4,41 @@
 //! deletes that the old region lacks are made there too. Until then the cloud turns them away.
 //! A delete that is made twice may end a later capture, so each that is in doubt stays behind.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::slice;
 
 use cellsync_codec::Key;
 use cellsync_index::Filter;
-use cellsync_protocol::{capture_id, check_name};
-use cellsync_sync::Regions;
+use cellsync_sync::Tablet;
 
 use super::Core;
+use super::repeats::repeat_deletes;
 use crate::Result;
-use crate::region::{READ_WRITES, Region, Write};
+use crate::region::Region;
 use crate::saved_state::FirstRegion;
 use crate::table::WriteState;
 
 /// Does nothing unless the first region has changed. It may have to wait for the old one's marks or
 /// its disk, and is safe to repeat after a failure.
 pub fn hand_over(core: &Core) -> Result<()> {
+    let outcome = hand_to_first(core);
+    hide_awaited(core);
+    outcome
+}
+
+/// Hides the records that deletes have yet to follow to. Unlike ending them, that can be undone.
+pub fn hide_awaited(core: &Core) {
+    let _turn = core.hiding.lock();
+    let regions = core.regions.load_full();
+    if regions.all.len() > 1 {
+        let sources = regions.all.iter().filter(|region| core.hands_on_deletes(&region.name));
+        let keys = BTreeSet::from_iter(sources.flat_map(|region| region.keys_to_hand_on()));
+        let writable = regions.all.iter().filter(|region| is_writable(core, region));
+        writable.for_each(|region| region.await_deletes(&keys));
+    }
+}
+
+fn hand_to_first(core: &Core) -> Result<()> {
     if core.saved.lock().first_region.name == *core.regions.load().all[0].name {
         return Ok(());
     }
@@ -29,22 +48,26 @@ pub fn hand_over(core: &Core) -> Result<()> {
     if old.name == *first.name {
         return Ok(());
     }
+    // It may be left again before the handover ends.
+    core.saved.lock().first_region.earlier.insert(first.name.to_string());
     if let Some(former) = others.iter().find(|region| *region.name == old.name) {
         let Some(deletes) = former.deletes_to_hand_to(&first.name) else { return Ok(()) };
-        repeat_deletes(core, former, &deletes, first)?;
+        repeat_deletes(core, former, &deletes, slice::from_ref(first))?;
         former.note_handed();
         if former.state().table.awaits_unsent_delete() {
             return Ok(());
         }
         let is_unseen = former.state().table.ledger().acknowledged() == 0
             && !core.context.view.load().versions.contains_key(&old.name);
-        if is_unseen && old.earlier.is_empty() {
+        if is_unseen && !old.earlier.contains(&old.name) {
             // Its token named that region, which may have captures from before it was imaged again.
             former.remember_every_key()?;
         }
     }
-    let earlier = old.earlier.iter().chain([&old.name]).cloned().collect();
-    core.saved.lock().first_region = FirstRegion { name: first.name.to_string(), earlier, ..old };
+    let mut saved = core.saved.lock();
+    saved.first_region.earlier.insert(old.name);
+    saved.first_region.name = first.name.to_string();
+    drop(saved);
     core.saved.save(&core.context.reserve)
 }
 
@@ -56,37 +79,30 @@ pub fn hand_on_between(core: &Core, former: &Region) -> Result<()> {
         return Ok(());
     }
     let deletes = former.deletes_to_hand_to(&first.name).unwrap_or_default();
-    repeat_deletes(core, former, &deletes, &first).inspect(|()| former.note_handed())
+    repeat_deletes(core, former, &deletes, &[first]).inspect(|()| former.note_handed())
 }
 
-/// Has deletes go to the regions that the device wrote to before it had this folder. Those made
-/// since the open do too. An earlier one may be a backup's, and older than the captures there.
-pub fn adopt(core: &Core, names: &[String]) -> Result<()> {
-    let (_assigning, _writes) = (core.identity.lock(), core.writing.write());
-    if core.saved.lock().first_region.name != *core.regions.load().all[0].name {
-        // The first region has yet to be handed those deletes. The next poll asks again.
+/// Has a delete follow at once, in doubt or not, if its key is about to be added again. Later it
+/// couldn't, and until then the add might pass for a retry of the record that it is to end.
+pub fn hand_on_before_adding(core: &Core, keys: impl Iterator<Item = Key> + Clone) -> Result<()> {
+    let regions = core.regions.load_full();
+    if regions.all.len() == 1 {
         return Ok(());
     }
-    for name in names.iter().filter(|name| check_name(name).is_ok()) {
-        let regions = core.regions.load_full();
-        let region = match regions.all.iter().find(|region| *region.name == **name) {
-            Some(region) if is_writable(core, region) => continue,
-            Some(region) => region.clone(),
-            None => {
-                let region = Region::open(core.context.clone(), name, false)
-                    .inspect_err(|_| core.context.view.retain(|other| other != name))?;
-                let (region, assigned) = (Arc::new(region), regions.assigned().len());
-                let all = regions.all.iter().chain([&region]).cloned().collect();
-                core.regions.store(Arc::new(Regions::new(all, assigned)));
-                region
-            }
-        };
-        let first = &regions.all[0];
-        let repeated = repeat_deletes(core, first, &first.deletes_since_open(), &region);
-        region.remember_every_key().and(repeated)?;
-        core.saved.lock().first_region.earlier.insert(name.clone());
+    for from in regions.all.iter().filter(|region| core.hands_on_deletes(&region.name)) {
+        let state = from.state();
+        let unsent = keys.clone().filter_map(|key| state.table.newest(key)).filter(|slot| {
+            slot.state == WriteState::Delete && !state.table.is_confirmed(slot.number)
+        });
+        let mut deletes = Vec::from_iter(unsent.map(|slot| slot.number));
+        drop(state);
+        if !deletes.is_empty() {
+            deletes.sort_unstable();
+            let _writes = core.writing.write();
+            let to = regions.assigned().iter().filter(|region| is_writable(core, region));
+            repeat_deletes(core, from, &deletes, &Vec::from_iter(to.cloned()))?;
+        }
     }
-    core.saved.lock().first_region.knows_all = true;
     Ok(())
 }
 
@@ -97,6 +113,17 @@ pub fn is_writable(core: &Core, region: &Region) -> bool {
     has_writes || **name == *region.name || earlier.contains(&*region.name)
 }
 
+/// Takes a poll's word on which of the regions that the folder has are write regions.
+pub fn take_write_regions(core: &Core, names: &[String]) {
+    let regions = core.regions.load_full();
+    let is_new = |name: &&String| {
+        regions.all.iter().any(|region| *region.name == ***name && !is_writable(core, region))
+    };
+    let new = Vec::from_iter(names.iter().filter(is_new).cloned());
+    core.saved.lock().first_region.earlier.extend(new);
+    hide_awaited(core);
+}
+
 /// Lets go of a former region's records, once their keys are listed for later deletes.
 pub fn leave(core: &Core, region: &Region) -> Result<()> {
     if is_writable(core, region) {
@@ -104,35 +131,6 @@ pub fn leave(core: &Core, region: &Region) -> Result<()> {
         _ = region.remember_keys(unwritten_keys(core, region));
     }
     region.leave()
-}
-
-fn repeat_deletes(core: &Core, from: &Region, numbers: &[u64], to: &Region) -> Result<()> {
-    for numbers in numbers.chunks(READ_WRITES) {
-        let read = Vec::from_iter(from.read(numbers)?.into_iter().flatten());
-        let mut batch = Vec::from_iter(read.iter().enumerate().map(|(index, delete)| {
-            let hash = Key::of(&capture_id(&core.context.device, &delete.key));
-            Write { index, hash, key: &delete.key, content: None }
-        }));
-        batch.sort_by_key(|delete| delete.hash);
-        batch.dedup_by_key(|delete| delete.hash);
-        // An add in another region is a later one, or the delete would have followed it there already.
-        for other in core.regions.load().all.iter().filter(|other| other.name != from.name) {
-            let keys = batch.iter().map(|delete| delete.hash).chain([Key::of("")]);
-            let mut had = other.may_have_had(keys.collect())?;
-            // A third log that may have had any key, even that of no id, says nothing of these.
-            if had.contains(&Key::of("")) && other.name != to.name {
-                had.clear();
-            }
-            let table = &other.state().table;
-            batch.retain(|delete| match table.newest(delete.hash) {
-                Some(slot) if slot.state != WriteState::Delete => false,
-                Some(slot) => other.name != to.name || table.is_confirmed(slot.number),
-                None => !had.contains(&delete.hash),
-            });
-        }
-        core.context.reserve.retry_borrowing(&to.replica_reserve(), || to.write(&batch))?;
-    }
-    Ok(())
 }
 
 /// The keys of the region's records under this device's name that its log doesn't have, such as

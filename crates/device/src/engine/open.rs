@@ -12,7 +12,7 @@ use cellsync_sync::Regions;
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
-use super::{Core, handover, wipe};
+use super::{Core, handover, spare_logs, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::{if_found, is_no_folder};
@@ -156,6 +156,8 @@ pub fn open(
         identity: Mutex::new((file, identity)),
         saved,
         writing: RwLock::default(),
+        hiding: Mutex::default(),
+        repeats: Default::default(),
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
         failed_add: Mutex::default(),
@@ -164,6 +166,7 @@ pub fn open(
         _lock,
     };
     wipe::erase_discarded(&core);
+    spare_logs::open(&core);
     if let Err(error) = handover::hand_over(&core) {
         tracing::warn!(%error, "recent deletes can't be made in the new region until a sync");
     }

@@ -1,5 +1,7 @@
 //! A sync that a caller waits for, as far as it concerns the capture logs.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use cellsync_sync::{SyncOptions, Syncer};
 use tokio::time::Instant;
 
@@ -7,28 +9,35 @@ use super::{Core, Engine};
 use crate::table::Retry;
 use crate::{Error, Result};
 
+/// One for the deletes that have followed the device, and one for their repeats in former regions.
+const MAX_FURTHER_PASSES: usize = 2;
+
 /// Syncs, also the writes that can be read again. It fails if one stays behind.
 pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptions) -> Result<()> {
     let regions = engine.core.regions.load_full();
-    let first_region = || {
-        let first = &engine.core.saved.lock().first_region;
-        (first.name.clone(), first.earlier.len())
+    let course = || {
+        let first = engine.core.saved.lock().first_region.name.clone();
+        (first, engine.core.repeats.load(Relaxed))
     };
-    let first = first_region();
+    let mut known = course();
     regions.all.iter().for_each(|region| region.state().table.doubt_lack_of_support());
     engine.offload(recover).await;
     let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
-    let (started, traffic) = (Instant::now(), syncer.traffic());
+    let (mut started, mut traffic) = (Instant::now(), syncer.traffic());
     let mut outcome = syncer.sync(&options).await;
-    // The marks may have shown that the cloud lacks writes which were absent, and another region
-    // may have been given deletes.
-    _ = engine.offload(super::handover::hand_over).await;
-    let has_moved = first_region() != first;
-    if outcome.is_ok() && (engine.offload(recover).await || has_moved) {
+    for _ in 0..MAX_FURTHER_PASSES {
+        // The marks may have shown that the cloud lacks writes which were absent, and other regions
+        // may have been given deletes.
+        _ = engine.offload(super::handover::hand_over).await;
+        let has_changed = std::mem::replace(&mut known, course()) != known;
+        if outcome.is_err() || !(engine.offload(recover).await || has_changed) {
+            break;
+        }
         let now = syncer.traffic();
         let used = now.sent + now.received - traffic.sent - traffic.received;
         options.max_bytes = options.max_bytes.map(|bytes| bytes.saturating_sub(used));
         options.timeout = options.timeout.map(|time| time.saturating_sub(started.elapsed()));
+        (started, traffic) = (Instant::now(), now);
         outcome = syncer.sync(&options).await;
     }
     // What these would say can be asked of the cloud again.

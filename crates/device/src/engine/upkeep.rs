@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Core, handover, wipe};
+use super::{Core, handover, repeats, wipe};
 use crate::Result;
 use crate::saved_state::ScrubCursor;
 
@@ -17,7 +17,8 @@ pub fn maintain(core: &Core) -> Result<bool> {
     let regions = regions.load_full();
     let mut outcome = wipe::resume(core).and(handover::hand_over(core));
     for region in &regions.all {
-        let (step, mut errors) = (region.maintain(), core.upkeep_errors.lock());
+        let step = region.maintain().and(repeats::repeat_due(core, region));
+        let mut errors = core.upkeep_errors.lock();
         match &step {
             Err(error) if errors.insert(region.name.clone(), error.to_string()).is_none() => {
                 tracing::warn!(region = &*region.name, "upkeep has failed: {error}");

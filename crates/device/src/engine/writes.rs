@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
+use cellsync_sync::Tablet;
 
-use super::Core;
-use super::handover::is_writable;
+use super::handover::{hand_on_before_adding, is_writable};
+use super::{Core, spare_logs};
 use crate::region::{Content, KeyMatch, Region, Write};
 use crate::table::WriteState;
 use crate::{Capture, Error, Result};
@@ -50,6 +51,7 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
         return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
+    hand_on_before_adding(core, batch.iter().map(|add| add.hash))?;
     let writing = core.writing.read();
     let regions = core.regions.load_full();
     let (first, others) = regions.all.split_first().expect("a device has a region");
@@ -120,12 +122,22 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
             || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
     };
     let (mut plan, mut read_only) = (vec![(&regions.all[0], batch.clone())], Vec::new());
-    for region in &regions.all[1..] {
+    for (place, region) in regions.all.iter().enumerate().skip(1) {
         // An id may be of a capture that was sent here long ago, whatever other regions have.
         let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
+        let is_spare = spare_logs::is_in_use(core, region);
+        let is_writable = is_writable(core, region) || !had.is_empty() || is_spare;
+        // Its next download may bring the record, or a handover that is waiting takes them from there.
+        let takes_all = (is_writable && place < regions.assigned().len())
+            || core.hands_on_deletes(&region.name)
+            || is_spare;
+        let is_due = |delete: &Write<'_>| {
+            // An earlier delete in its log would pass for this one when that is repeated.
+            let has_write = region.state().table.newest(delete.hash).is_some();
+            takes_all || has_write || had.contains(&delete.hash) || may_have(region, delete)
+        };
         let mut deletes = batch.clone();
-        deletes.retain(|delete| had.contains(&delete.hash) || may_have(region, delete));
-        let is_writable = is_writable(core, region) || !had.is_empty();
+        deletes.retain(is_due);
         if is_writable { &mut plan } else { &mut read_only }.push((region, deletes));
     }
     // The back office's copy in such a region stays. That is refused only if nothing else would go.

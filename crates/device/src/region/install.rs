@@ -30,7 +30,8 @@ impl ReplicaState {
 
     /// Shows the records that were hidden only by captures that have `ended`.
     pub(super) fn uncover(&mut self, table: &WriteTable, ended: &[Key]) {
-        let freed = ended.iter().filter(|&&key| !table.overrides(key) && self.hidden.remove(&key));
+        let is_free = |&key: &Key| !is_overridden(table, &self.to_be_deleted, key);
+        let freed = ended.iter().filter(|key| is_free(key) && self.hidden.remove(key));
         if freed.count() > 0 {
             self.view.snapshot = self.whole.without(self.hidden.iter().copied());
         }
@@ -41,6 +42,11 @@ impl ReplicaState {
         let manifest = self.view.manifest.as_ref().filter(|_| self.view.complete)?;
         Some(HiddenKeys { content: manifest.content, keys: self.hidden.iter().copied().collect() })
     }
+}
+
+/// A capture of this region's own is later than any delete that has yet to get here.
+fn is_overridden(table: &WriteTable, to_be_deleted: &BTreeSet<Key>, key: Key) -> bool {
+    table.overrides(key) || (to_be_deleted.contains(&key) && table.capture(key).is_none())
 }
 
 fn opened(replica: &mut Option<Replica>) -> Result<&mut Replica> {
@@ -61,6 +67,20 @@ impl Region {
             self.save_ledger()?;
         }
         Ok(())
+    }
+
+    /// Hides the records that the deletes of another region's log may yet end here, and no others.
+    pub fn await_deletes(&self, keys: &BTreeSet<Key>) {
+        let state = &mut *self.state();
+        let Some(records) = state.records.as_mut().filter(|it| it.to_be_deleted != *keys) else {
+            return;
+        };
+        let before = std::mem::replace(&mut records.to_be_deleted, keys.clone());
+        records.uncover(&state.table, &Vec::from_iter(&before - keys));
+        let new =
+            (keys - &before).into_iter().filter(|&key| is_overridden(&state.table, keys, key));
+        records.hide(&self.context.device, new);
+        self.publish(state);
     }
 
     /// Stops searching a region that is no longer the device's. Its unconfirmed captures stay.
@@ -302,15 +322,18 @@ impl Region {
             state.search_again(&revived);
         }
         keys.extend(state.table.after(last).iter().map(|slot| slot.key));
+        let to_be_deleted = state.records.take().map(|old| old.to_be_deleted).unwrap_or_default();
         let mut records = ReplicaState {
+            to_be_deleted: to_be_deleted.clone(),
             whole: view.snapshot.clone(),
             view,
             version: replica.records_version(),
             hidden: BTreeSet::new(),
             is_busy: replica.is_busy(),
         };
-        records
-            .hide(&self.context.device, keys.into_iter().filter(|&key| state.table.overrides(key)));
+        keys.extend(&to_be_deleted);
+        keys.retain(|&key| is_overridden(&state.table, &to_be_deleted, key));
+        records.hide(&self.context.device, keys.into_iter());
         state.records = Some(records);
         self.publish(state);
     }

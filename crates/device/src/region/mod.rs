@@ -5,6 +5,7 @@
 //! lock never is, so an add waits for neither a download nor upkeep. Locks are taken in the order of
 //! [`Region`]'s fields.
 
+mod deletes;
 mod flush;
 mod install;
 mod keys;
@@ -31,12 +32,14 @@ pub use write::{Content, Write};
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::log::{Fault, Log, Original, Segment};
-use crate::table::{WriteState, WriteTable};
+use crate::table::WriteTable;
 use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
 
 /// How many writes a long read of the log holds in memory at a time.
 pub const READ_WRITES: usize = 256;
+/// Follows a region's name in that of a log which takes deletes while its own is missing.
+pub const SPARE_SUFFIX: &str = " (deletes)";
 
 #[derive(Debug)]
 pub struct Region {
@@ -113,6 +116,8 @@ struct ReplicaState {
     whole: Snapshot,
     /// The replica's keys that a local write overrides.
     hidden: BTreeSet<Key>,
+    /// The keys of deletes that may yet follow the device here. They override too.
+    to_be_deleted: BTreeSet<Key>,
     /// The version that its records are of, also during a first download.
     version: u64,
     is_busy: bool,
@@ -144,6 +149,11 @@ impl State {
 }
 
 impl Region {
+    /// The region that its writes go to.
+    pub fn name_in_cloud(&self) -> &str {
+        self.name.strip_suffix(SPARE_SUFFIX).unwrap_or(&self.name)
+    }
+
     /// Locks the state. Don't touch the disk meanwhile.
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()
@@ -237,13 +247,6 @@ impl Region {
     pub fn remember_every_key(&self) -> Result<()> {
         self.state().table.edit_ledger().forgotten_bytes = None;
         self.save_ledger()
-    }
-
-    /// The numbers of the deletes that have been logged since the open.
-    pub fn deletes_since_open(&self) -> Vec<u64> {
-        let State { table, last_at_open, .. } = &*self.state();
-        let deletes = table.after(*last_at_open).iter().filter(|it| it.state == WriteState::Delete);
-        deletes.map(|slot| slot.number).collect()
     }
 
     /// Those of `keys` that may be of adds which the table doesn't have.

@@ -81,6 +81,10 @@ impl cellsync_sync::Region for Region {
         &self.name
     }
 
+    fn destination(&self) -> &str {
+        self.name_in_cloud()
+    }
+
     fn backlog(&self) -> Backlog {
         let table = &self.state().table;
         Backlog {
@@ -95,6 +99,10 @@ impl cellsync_sync::Region for Region {
         let table = &self.state().table;
         let unsent = table.sendable_after(table.ledger().confirmed);
         unsent.filter(|slot| slot.state == WriteState::Delete).last().map(|slot| slot.number)
+    }
+
+    fn last_delete_before(&self, other: &Region) -> Option<u64> {
+        Region::last_delete_before(self, other)
     }
 
     fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {

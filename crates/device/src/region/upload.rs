@@ -8,10 +8,11 @@ use cellsync_protocol::{
 };
 use cellsync_sync::{Batch, BatchPlan};
 
+use super::deletes::Standing;
 use super::{Content, Region, State};
 use crate::Result;
 use crate::log::Original;
-use crate::table::{Skip, Slot, Successor, WriteState};
+use crate::table::{Skip, Successor};
 
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
@@ -24,15 +25,14 @@ const INQUIRY_BYTES: usize = 56;
 #[derive(Debug, Default)]
 pub(super) struct InFlight {
     writes: BTreeMap<u64, Original>,
-    /// The unconfirmed deletes up to this one may have been logged all the same.
-    unsure_deletes: u64,
-    /// Until the marks are known, so may those of earlier opens: the folder may be a backup.
-    knows_marks: bool,
-    /// The region that an upload was told to follow the device to, and the last write confirmed then.
-    moved: Option<(String, u64)>,
+    pub standing: Standing,
 }
 
 impl InFlight {
+    pub fn has_carried(&self, number: u64) -> bool {
+        self.writes.contains_key(&number)
+    }
+
     fn forget_upto(&mut self, confirmed: u64) {
         self.writes = self.writes.split_off(&(confirmed + 1));
     }
@@ -45,29 +45,6 @@ fn stand_in(Position { stream, seq }: Position) -> Original {
 }
 
 impl Region {
-    /// The readable deletes that the cloud lacked when the device was moved to `region`, unless only
-    /// its marks can tell. If they couldn't follow at once, they may have been sent since.
-    pub fn deletes_to_hand_to(&self, region: &str) -> Option<Vec<u64>> {
-        let State { table, in_flight, last_at_open, .. } = &*self.state();
-        let moved = in_flight.moved.as_ref().filter(|(name, _)| name == region);
-        let lacked = table.sendable_after(moved.map_or(table.ledger().confirmed, |moved| moved.1));
-        let is_due = |slot: &&Slot| {
-            // The back office may have copied that capture.
-            let later = table.newest(slot.key).filter(|it| it.state != WriteState::Delete);
-            let has_later = later.is_some_and(|it| table.is_confirmed(it.number));
-            slot.state == WriteState::Delete && !table.is_unreadable(slot.number) && !has_later
-        };
-        let unsure =
-            in_flight.unsure_deletes.max(if in_flight.knows_marks { 0 } else { *last_at_open });
-        let is_sure = |number: &u64| moved.is_some() || *number > unsure;
-        lacked.filter(is_due).map(|slot| Some(slot.number).filter(is_sure)).collect()
-    }
-
-    /// Notes that they have been handed on.
-    pub fn note_handed(&self) {
-        self.state().in_flight.moved = None;
-    }
-
     pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
         if plan.has_frames() && !self.state().table.ledger().offered {
             self.state().table.edit_ledger().offered = true;
@@ -126,7 +103,7 @@ impl Region {
             let in_flight = &mut self.state().in_flight;
             if originals.iter().any(|write| write.is_delete) {
                 batch.has_deletes = true;
-                in_flight.unsure_deletes = in_flight.unsure_deletes.max(numbers[more]);
+                in_flight.standing.note_sent(numbers[more]);
             }
             in_flight.writes.extend(numbers.into_iter().zip(originals));
             failed_reads = 0;
@@ -296,13 +273,8 @@ impl Region {
         state.table.forget_firsts();
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);
-        if is_known && (!batch.has_writes() || reply.moved_to().is_some()) {
-            (state.in_flight.unsure_deletes, state.in_flight.knows_marks) = (0, true);
-            if let Some([first, ..]) = reply.moved_to() {
-                let moved = &mut state.in_flight.moved;
-                moved.take_if(|(name, _)| name != first);
-                moved.get_or_insert((first.clone(), confirmed));
-            }
+        if is_known && (!batch.has_writes() || reply.is_turned_away()) {
+            state.in_flight.standing.take_marks(confirmed, &reply);
         }
         if confirmed < batch.confirmed() && self.revive_unconfirmed(&mut state) {
             self.publish(&mut state);

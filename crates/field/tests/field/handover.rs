@@ -1,9 +1,11 @@
 //! Deletes of a tablet that is given another first region.
 
+use std::path::Path;
+
 use axum::http::Request;
 use bytes::Bytes;
 use cellsync::{Capture, Options};
-use cellsync_host::{Fault, MemoryDisk};
+use cellsync_host::{Disk, Fault, MemoryDisk};
 use serde_json::{Value, json};
 
 use crate::link::Delivery;
@@ -415,14 +417,12 @@ async fn a_delete_before_the_first_sync_reaches_a_region_that_only_the_cloud_kno
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn so_does_one_from_an_earlier_open() {
     let count = count_after_a_delete_before_the_first_sync(true).await;
     assert_eq!(count, 50, "it stays in the former region");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy is returned")]
 async fn a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
@@ -492,7 +492,6 @@ async fn a_delete_that_is_made_while_a_handover_waits_follows_the_next_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy stays")]
 async fn a_corrections_delete_follows_though_its_add_is_held_in_the_new_region_first() {
     let (site, tablet) = split("share").await;
     site.call("PUT", "regions/s", json!({"captures": "hold"})).await;
@@ -504,7 +503,6 @@ async fn a_corrections_delete_follows_though_its_add_is_held_in_the_new_region_f
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy stays")]
 async fn a_corrections_delete_follows_a_second_move_while_both_are_unsent() {
     let (site, tablet) = split("share").await;
     tablet.link.intercept(only_polls);
@@ -523,7 +521,6 @@ async fn a_corrections_delete_follows_a_second_move_while_both_are_unsent() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn a_backups_delete_reaches_a_capture_that_was_made_and_left_since() {
     let (site, tablet) = split("share").await;
     let backup = tablet.disk.copy(3);
@@ -565,7 +562,6 @@ async fn a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_fir
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it can still be promoted")]
 async fn a_tablet_that_was_imaged_again_and_then_moved_deletes_an_earlier_held_capture() {
     let (site, tablet) = split("hold").await;
     let tablet = imaged_again(&tablet);
@@ -579,7 +575,6 @@ async fn a_tablet_that_was_imaged_again_and_then_moved_deletes_an_earlier_held_c
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_region() {
     let (site, tablet) = split("share").await;
     site.insert("u", [70]).await;
@@ -593,7 +588,6 @@ async fn a_correction_before_the_first_sync_after_an_imaging_reaches_a_former_re
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the skipped region")]
 async fn a_delete_reaches_a_region_that_the_tablet_was_moved_through_between_syncs() {
     let (site, tablet) = split("share").await;
     site.insert("u", [70]).await;
@@ -602,4 +596,149 @@ async fn a_delete_reaches_a_region_that_the_tablet_was_moved_through_between_syn
     assign(&site, &["u"]).await;
     tablet.sync().await;
     assert_eq!(count(&site, "s").await, 1, "it stays in the skipped region");
+}
+
+fn move_folder(disk: &MemoryDisk, from: &str, to: &str) {
+    let (from, to) = (Path::new(from), Path::new(to));
+    disk.create_dir_all(to).unwrap();
+    for name in disk.list(from).unwrap() {
+        disk.rename(&from.join(&name), &to.join(&name)).unwrap();
+    }
+    disk.remove_dir_all(from).unwrap();
+}
+
+/// A tablet that has left its capture 100 in `r`, and is opened while that region's log is elsewhere.
+async fn with_former_log_away() -> (Site, Tablet) {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    (site, tablet.restart(|disk, _| move_folder(disk, "/tablet/captures/r", "/away")))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_a_former_region_whose_log_is_missing() {
+    let (site, tablet) = with_former_log_away().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(1)));
+    assert!(tablet.disk.list("/tablet/captures/r".as_ref()).is_err(), "it can't be put back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_delete_ends_no_capture_that_is_made_after_a_move_back() {
+    for failures in 0..6 {
+        let (site, tablet) = with_former_log_away().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let tablet = open_for(&site, tablet, "r").await;
+        tablet.try_add("100", 101).unwrap();
+        let mut requests = 0..;
+        tablet.link.intercept(move |request| {
+            let is_cut = request.uri().path().ends_with("/r/upload")
+                && requests.next().is_some_and(|number| number < failures);
+            if is_cut { Delivery::RequestCut(0) } else { Delivery::Passes }
+        });
+        tablet.sync().await;
+        let record = site.call("GET", "regions/r/records/t%2F100", Value::Null).await;
+        assert_eq!(record["payload"], 101, "{failures}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is live again")]
+async fn an_unsent_capture_stays_deleted_though_its_former_regions_log_was_missing() {
+    let (site, tablet) = split("share").await;
+    tablet.add([101]);
+    let tablet = open_for(&site, tablet, "s").await;
+    let tablet = tablet.restart(|disk, _| move_folder(disk, "/tablet/captures/r", "/away"));
+    tablet.engine.delete(&["t/101"]).unwrap();
+    tablet.sync().await;
+    let tablet = tablet.restart(|disk, _| move_folder(disk, "/away", "/tablet/captures/r"));
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 51, "it is live again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_that_log_is_back_before_the_delete_is_sent() {
+    let (site, tablet) = with_former_log_away().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let tablet = tablet.restart(|disk, _| move_folder(disk, "/away", "/tablet/captures/r"));
+    tablet.sync().await;
+    assert_eq!(count(&site, "r").await, 50, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_a_store_has_lost_ends_no_later_capture_in_another_region() {
+    let (mut site, tablet) = split("share").await;
+    for region in ["s", "r"] {
+        assign(&site, &[region]).await;
+    }
+    let backup = site.store.fork();
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    tablet.engine.flush().unwrap();
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.try_add("100", 101).unwrap();
+    assign(&site, &["r"]).await;
+    tablet.sync().await;
+    site.go_back_to(backup).await;
+    let tablet = tablet.restart(|_, _| {});
+    _ = tablet.try_sync(MINUTE).await;
+    let record = site.call("GET", "regions/s/records/t%2F100", Value::Null).await;
+    assert_eq!(record["payload"], 101);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_makes_no_region_that_the_tablet_was_only_assigned_to() {
+    let (site, tablet) = split("share").await;
+    let regions = || site.call("GET", "status", Value::Null);
+    site.token("new", &["never"]).await;
+    let options = Options { token: Some(site.token("new", &["s"]).await), ..tablet.options };
+    let tablet = Tablet::on(MemoryDisk::new(2), tablet.link, options);
+    let names = |list: Value| {
+        Vec::from_iter(list["regions"].as_array().unwrap().iter().map(|it| it["name"].to_string()))
+    };
+    let before = names(regions().await);
+    tablet.engine.delete(&["new/100"]).unwrap();
+    tablet.sync().await;
+    assert_eq!(names(regions().await), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrections_delete_ends_no_copy_of_its_add_wherever_the_link_is_lost() {
+    for requests in 0..12 {
+        let (site, tablet) = split("share").await;
+        for region in ["s", "r"] {
+            assign(&site, &[region]).await;
+        }
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 101).unwrap();
+        let mut passing = 0..requests;
+        tablet
+            .link
+            .intercept(move |_| passing.next().map_or(Delivery::Ignored, |_| Delivery::Passes));
+        _ = tablet.try_sync(MINUTE).await;
+        let has_arrived = site.feed("r").await.contains(&101);
+        site.upsert("s", has_arrived.then(|| ("t/100".into(), 101))).await;
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(count(&site, "s").await, 1 + u64::from(has_arrived), "{requests}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked() {
+    let (site, tablet) = split("share").await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let backup = tablet.disk.copy(3);
+    tablet.sync().await;
+    site.upsert("s", [("t/100".into(), 101)]).await;
+    assign(&site, &["s"]).await;
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.link.intercept(only_polls);
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_eq!(tablet.found(), set([60]));
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([60, 101]));
 }

@@ -11,6 +11,7 @@ mod links;
 mod listing;
 mod months;
 mod regions;
+mod roaming;
 mod sharing;
 mod site;
 mod tablets;

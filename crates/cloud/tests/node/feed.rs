@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Action, Write};
+use cellsync_protocol::{Action, Inquiry, StreamId, UploadHead, UploadReply, Write, open, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -165,4 +165,33 @@ async fn readers_that_stall_hold_a_bounded_amount_and_stop_no_other() {
     assert!((1..100).contains(&node.captured("north").await.len()));
     drop(stalled);
     assert_eq!(node.captured("north").await.len(), 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inquiry_does_not_deny_a_capture_that_may_have_been_erased() {
+    for (mode, passed) in [("hold", Inquiry::ERASED), ("share", Inquiry::UNKNOWN)] {
+        let cluster = Cluster::new(Tuning::tiny());
+        let node = cluster.start().await;
+        node.upsert("north", &["a"]).await;
+        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        for seq in [1, 3] {
+            tablet.capture(&node, seq).await;
+        }
+        node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/1"]})).await;
+        let end = page(&node, &Value::Null, 5).await.1["next"].take();
+        node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": end})).await;
+        wait(300).await;
+
+        let seqs = [1, 2, 4];
+        let head = UploadHead {
+            streams: vec![StreamId([1; 12]); seqs.len()],
+            generation: Some(0),
+            nonce: [0; 8],
+        };
+        let adds = seqs.map(|seq| (seq, seq.to_string(), 0)).into();
+        let inquiry = seal(&Inquiry { head, adds, questions: Vec::new() });
+        let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
+        assert_eq!(reply.marks, [Inquiry::ERASED, passed, Inquiry::UNKNOWN], "{mode}");
+    }
 }

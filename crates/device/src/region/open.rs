@@ -155,6 +155,7 @@ pub fn read_captures(
         damage.extend(found.into_iter().chain(report_of_missing(&table, region)));
         let is_wanted = |slot: &&Slot| match slot.state {
             _ if only_pending => table.is_pending(slot),
+            _ if table.seems_expired(slot) => false,
             state => !matches!(
                 state,
                 WriteState::EndedByCloud | WriteState::Deleted | WriteState::Delete

@@ -447,6 +447,9 @@ impl WriteTable {
                     self.ledger.successors.extend(successor);
                 }
                 self.slots.push(slot);
+                if run.evidence.is_forgotten() && run.state == WriteState::Evicted {
+                    self.ledger.taken_back = self.ledger.taken_back.max(slot.number);
+                }
                 if is_covered {
                     // Its receipt came while the table didn't know its stream.
                     self.ledger.covered = self.ledger.covered.max(slot.number);

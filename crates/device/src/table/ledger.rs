@@ -99,6 +99,9 @@ pub struct Ledger {
     /// Each stands or falls with that add, which may be the correction's retry.
     #[serde(deserialize_with = "appended")]
     pub(super) precautions: BTreeSet<u64>,
+    /// The last write that an older release had forgotten, and that was taken back without its receipts.
+    #[serde(deserialize_with = "appended")]
+    pub(super) taken_back: u64,
 }
 
 /// The records that local writes hide in one version of the region.

@@ -73,7 +73,9 @@ impl WriteTable {
         if self.ledger.evicted_under.take_if(|limit| *limit < keep).is_none() {
             return Vec::new();
         }
-        let evicted = self.sendable_after(0).filter(|slot| slot.state == WriteState::Evicted);
+        let evicted = self
+            .sendable_after(0)
+            .filter(|slot| slot.state == WriteState::Evicted && !self.lacks_receipts(slot));
         self.revive(evicted.filter(|slot| !is_in_use(slot.key)).map(|slot| slot.number).collect())
     }
 

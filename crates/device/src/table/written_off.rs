@@ -53,6 +53,16 @@ impl WriteTable {
         }
     }
 
+    /// Whether an upgrade has taken this add back, though a delete or an overwrite may have ended it.
+    pub(super) fn lacks_receipts(&self, slot: &Slot) -> bool {
+        slot.state == WriteState::Evicted && slot.number <= self.ledger.taken_back
+    }
+
+    /// Whether it is such an add, and nothing shows that an older release was wrong to forget it.
+    pub fn seems_expired(&self, slot: &Slot) -> bool {
+        self.lacks_receipts(slot) && slot.number <= self.ledger.ages.expired && !self.is_owed(slot)
+    }
+
     /// The adds to ask the cloud about. That takes their keys, so they must be readable.
     pub fn to_inquire(&self) -> impl Iterator<Item = &Slot> {
         let is_due = |(number, skip): &(&u64, &Skip)| match skip {
@@ -77,9 +87,11 @@ impl WriteTable {
                 (Inquiry::KNOWN, _) => false,
                 (Inquiry::UNKNOWN, _)
                 | (_, Unanswered::Send)
-                | (Inquiry::TOUCHED, Unanswered::Withhold) => true,
+                | (Inquiry::TOUCHED | Inquiry::ERASED, Unanswered::Withhold) => true,
+                // Sound logs have such writes too, and nothing suggests that this one was dropped.
+                (Inquiry::ERASED, _) if number <= self.ledger.ages.expired => false,
                 // The log may have had it. As a record it might undo a delete, so only the feed gets it.
-                (Inquiry::TOUCHED, _) => {
+                (Inquiry::TOUCHED | Inquiry::ERASED, _) => {
                     self.ledger.replaced.insert(number);
                     self.set_state(self.position_after(number) - 1, WriteState::Deleted);
                     true

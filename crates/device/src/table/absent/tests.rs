@@ -152,6 +152,35 @@ fn adds_that_were_dropped_in_the_middle_of_a_stream_before_the_retention_are_log
 }
 
 #[test]
+fn expired_adds_in_a_segment_that_was_yet_to_be_removed_are_not_sent_if_the_cloud_may_have_erased_them()
+ {
+    for (lines, forgotten) in [(&[1, 2, 3, 4, 5][..], 3), (&[1, 2, 3, 5], 4)] {
+        let states = vec![(forgotten, None), (5 - forgotten, Some(WriteState::Live))];
+        let mut ledger = Ledger { states, offered: true, ..Ledger::default() };
+        ledger.ages.expired = 5;
+        let mut table =
+            upgraded_in_two_segments(ledger, lines.iter().copied().map(add).collect(), 4);
+        table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+        answer(&mut table, |_| Inquiry::ERASED);
+        table.forget(false, &BTreeMap::new());
+        assert_eq!((table.pending(), table.unsent().count(), table.within(0..4).len()), (0, 0, 0));
+    }
+}
+
+#[test]
+fn expired_adds_that_an_upgrade_has_taken_back_are_not_searched_under_a_higher_limit() {
+    let states = vec![(4, None), (1, Some(WriteState::Live))];
+    let mut ledger = Ledger { states, offered: true, ..Ledger::default() };
+    ledger.ages.expired = 5;
+    let mut table = upgraded(ledger, (1..=5).map(add).collect());
+    assert!(table.within(0..5).iter().all(|slot| table.seems_expired(slot)));
+    table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+    table.evict(5, 0);
+    table.edit_ledger().evicted_under = Some(0);
+    assert_eq!(table.revive_below(10, |_| false), [5]);
+}
+
+#[test]
 #[should_panic(expected = "they pass for expired")]
 fn so_are_those_that_were_dropped_from_only_a_part_of_a_segment() {
     let mut table = long_after_dropping(3);

@@ -33,6 +33,9 @@ Now a frame ends with the first name of each write that was logged again, and an
 The tests are `nor_is_that_capture_in_the_feed_twice`, `one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream`, `an_old_disk_brings_back_no_capture_that_was_deleted_or_corrected_while_it_was_absent` and
 `an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_unknown`. A [delete that a backup owed](owed-delete-ended-a-later-capture.md) needed one more fact.
 
+The simulator then timed out on a re-imaged tablet with 200 unsent captures and their deletes. Each inquiry ended at a key's second write, so each key took two requests. A delete against which only its name can count
+now shares an inquiry with its add: `a_new_image_asks_about_many_captures_and_their_deletes_at_once`.
+
 A stand-in for each first name, in a stream of its own, was weighed. Its receipt would outlast the log, but it would add streams, gaps and versions to every late upload, where a field at a frame's end changes nothing else.
 
 **What is left.** First names go with the log. After that, the store and the old disk are the same whether the capture had been sent or was deleted while it was still owed, and in the second case the feed lacks it. So it is sent:

@@ -110,7 +110,12 @@ impl WriteTable {
     pub fn to_compare(&self, limit: usize) -> Vec<Slot> {
         let mut keys = BTreeSet::new();
         let next = self.sendable_after(self.ledger.confirmed);
-        let next = next.take_while(|slot| self.awaits_verdict(slot) && keys.insert(slot.key));
+        // Only its name can count against such a delete.
+        let stands_alone =
+            |slot: &Slot| self.as_add(slot).is_none() && self.question(slot) == Question::default();
+        let next = next.take_while(|slot| {
+            self.awaits_verdict(slot) && (keys.insert(slot.key) || stands_alone(slot))
+        });
         self.passed().chain(next).take(limit).copied().collect()
     }
 
@@ -159,7 +164,8 @@ impl WriteTable {
             self.stream_of(it).is_some_and(|stream| stream.id == name.stream)
                 && self.within(it.number..first).len() as u64 == first - it.number
         });
-        let write = self.name(before.or_else(|| self.after(first).iter().find(is_logged))?)?;
+        let later = self.within(first + 1..self.ledger.confirmed + 1);
+        let write = self.name(before.or_else(|| later.iter().find(is_logged))?)?;
         let deleted =
             self.add_of(slot).and_then(|add| self.first_name(add).or(self.name(self.slot(add)?)));
         Some(AddsSince { write, deleted })

@@ -638,3 +638,25 @@ async fn a_delete_that_is_made_after_the_disk_went_back_ends_what_the_lost_one_h
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_image_asks_about_many_captures_and_their_deletes_at_once() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    step_over(&tablet, 100..140).await;
+    let tablet = Tablet::on(MemoryDisk::new(3), tablet.link, tablet.options);
+    for number in 200..240 {
+        tablet.add([number]);
+        tablet.engine.delete(&[&format!("t/{number}")]).unwrap();
+    }
+    let (tablet, inquiries) = (tablet.restart(|_, _| {}), Arc::new(AtomicU32::new(0)));
+    let count = inquiries.clone();
+    tablet.link.intercept(move |request| {
+        count.fetch_add(open::<Inquiry>(request.body()).is_ok().into(), Relaxed);
+        Delivery::Passes
+    });
+    tablet.sync().await;
+    assert!(tablet.found().iter().all(|&it| it < 200));
+    assert!(sorted_feed(&site).await.ends_with(&Vec::from_iter(200..240)));
+    assert!((1..10).contains(&inquiries.load(Relaxed)), "{inquiries:?}");
+}

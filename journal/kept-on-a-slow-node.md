@@ -27,6 +27,16 @@ The driver was short of CPU: its timers were 139 ms late at the 99th percentile,
 That may be all of the difference from the model, but it isn't shown. Even the run's calmest stretches filled 93% of the links, as before the fix. The cloud confirmed more slowly than in the model, which leaves less of the early start.
 An earlier run of 400 clients, for the trace, was ended part-way when a hang-up signal had killed its two paused nodes.
 
+**On a quiet machine it failed too,** by one client. The timers were 4 ms late, and the median drain took 223 s, against the model's mean of 221 s. The next to last client drained a few seconds before the limit.
+The last was uploading at its link's full rate to the end, had met no lasting error, and had 64 captures left, which is about 4 s.
+
+How long its link was down can't be had from the seed: one generator draws its cuts and its lost replies, so each cut after the first depends on how many replies came before. The report has no row for each client either.
+No client had more than 266 s of link-up time, so that link was down for 29 s at least. A sender with no overhead needs 200 s, and would miss only if its link were down for 95 s, which happens to about one link in a hundred million.
+So a better sender could almost surely have met the limit. The slowest client's 266 s is 13 s more than the next's, and more than any of the model's 30,000. Nothing says that it is the one that missed, nor why it was slow.
+
+In the model, seeds 5422, 8744 and 22553 of the first 30,000 miss the limit. Each has a link that is down for over a minute, and loses 35 to 46 s more. Timing was left alone, as each change under "What failed" cost more than it gained.
+`so_does_one_whose_link_is_down_for_over_a_minute` plays the first, and is expected to fail.
+
 **What failed.**
 
 - Following a hint again without a probe sent a second upload to a node that is out of reach, which a test forbids.

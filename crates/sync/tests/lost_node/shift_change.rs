@@ -35,3 +35,12 @@ async fn every_tablet_drains_within_the_limit_and_would_on_the_unluckiest_link()
         assert!(time.as_secs() < 300 && up_time.as_secs() < 250, "{seed}: {time:?}, {up_time:?}");
     }
 }
+
+/// A known bug. This link is down for 68 s, which leaves the 200 s that its backlog needs, but not
+/// what the tablet loses to its 14 faults besides.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it misses the limit")]
+async fn so_does_one_whose_link_is_down_for_over_a_minute() {
+    let (time, _) = drain(5422).await;
+    assert!(time.as_secs() < 300, "it misses the limit: {time:?}");
+}

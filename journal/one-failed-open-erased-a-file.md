@@ -8,9 +8,12 @@ in answers that said `complete: false`. Commit c35b7ec failed that start, and ke
 **Fix.** A device tries 32 times to open a file of an index, or to list its folder, before the index hears that it is unusable. A running tablet opens its files again by name, and tries as often.
 With that alone, the tester's script still lost records on a disk that failed half of its reads: compaction read a page twice, and then copied it as zeros. A read is now tried as often before it is salvaged page by page.
 
-An error that lasts through all of them still counts as damage, and the next sync fetches those records. Keeping the file for a later open would need a second journal, since the repair's commit forgets where its blobs lay.
-That was not built, and `records_outlast_an_open_at_which_their_file_is_refused` is expected to fail.
+An error that lasted through all of them still counted as damage. Keeping the file seemed to need a second journal, since the repair's commit forgets where its blobs lay. But an open on a full disk already
+commits in memory only. So does one that can't open a segment file now, and so does upkeep after it. The first other change writes a checkpoint, and gives the file up. That is a download, which fetches those records anyway.
 
-**Tests.** `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept` and `a_read_that_fails_a_few_times_is_not_salvaged_as_zeros`.
+A journal that can't be read, or a page that fails during the open, still counts as damage: `records_outlast_an_open_at_which_every_page_is_refused` is expected to fail. No fix was tried for those.
+A bad sector must be compacted away, which can't be done without a commit.
 
-**Cost.** 31 more failed calls for a file that is really unusable, and for each blob or small file with a bad sector.
+**Tests.** `records_outlast_an_open_at_which_their_file_is_refused`, `a_replicas_records_are_back_once_their_file_opens_again`, `a_file_of_an_index_that_fails_to_open_a_few_times_is_kept` and `a_read_that_fails_a_few_times_is_not_salvaged_as_zeros`.
+
+**Cost.** 31 more failed calls for a file that is really unusable, and for each blob or small file with a bad sector. Until its next sync, a tablet with such a file repairs its replica at each open.

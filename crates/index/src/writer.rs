@@ -79,6 +79,7 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
+        self.store.give_up_unusable_files();
         self.read_again();
         Transaction::new(&mut self.store, &mut self.last)
     }
@@ -113,7 +114,10 @@ impl Index {
     /// What is due, the most urgent first.
     fn due_tasks(&self) -> impl Iterator<Item = Task> + use<> {
         let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
-        let garbage = store.garbage(&records.dead_bytes());
+        let garbage = match store.is_provisional() {
+            true => Garbage::Slight,
+            false => store.garbage(&records.dead_bytes()),
+        };
         let tasks = [
             (Task::Repair, records.is_damaged()),
             (Task::Warm, store.is_cold()),

@@ -88,6 +88,38 @@ fn no_file_of_an_index_that_cannot_be_opened_keeps_a_tablet_from_opening() {
 }
 
 #[test]
+fn a_replicas_records_are_back_once_their_file_opens_again() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(2000, 1)));
+    site.run("import --region north rows.npy");
+    let token = site.run("enroll t --region north");
+    let start = || {
+        let tablet = site.tablet("t", &token, "");
+        eventually(|| tablet.get("/v1/status")["busy"] == false);
+        tablet
+    };
+    let tablet = start();
+    tablet.sync();
+    tablet.terminate();
+    let mut files = files_in(&site.path("t/index/north/replica"));
+    files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with('0'));
+    for file in &files {
+        fs::rename(file, site.path("t").join(file.file_name().unwrap())).unwrap();
+        symlink(file, file).unwrap();
+    }
+    for _ in 0..2 {
+        let tablet = start();
+        assert_eq!(tablet.get("/v1/status")["complete"], false);
+        tablet.terminate();
+    }
+    for file in &files {
+        fs::rename(site.path("t").join(file.file_name().unwrap()), file).unwrap();
+    }
+    let status = start().get("/v1/status");
+    assert_eq!((&status["count"], &status["complete"]), (&json!(2000), &json!(true)));
+}
+
+#[test]
 fn a_stray_file_among_the_indexes_stops_neither_a_sync_nor_a_wipe() {
     let (site, rows) = (Site::with_cloud(), vectors(101, 1));
     site.write("rows.npy", npy(&rows[..100]));

@@ -290,7 +290,6 @@ fn an_identity_that_the_disk_refuses_is_not_replaced() {
 
 /// The index of captures stands in for a replica, which has the same blob store.
 #[test]
-#[should_panic(expected = "they were removed")]
 fn records_outlast_an_open_at_which_their_file_is_refused() {
     let disk = with_indexed_captures();
     let kept = files(&disk, ".brief");

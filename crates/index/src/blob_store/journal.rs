@@ -177,6 +177,11 @@ impl Journal {
         (1..FORMAT).contains(&self.format_at_open)
     }
 
+    /// Notes that there will be commits which it lacks, so that the next must be a checkpoint.
+    pub fn fall_behind(&mut self) {
+        self.are_mirrors_sound = false;
+    }
+
     /// Whether the disk is known to name no commit but the last.
     pub fn is_certain(&self) -> bool {
         self.are_mirrors_sound || self.sequence == 0

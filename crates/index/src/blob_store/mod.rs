@@ -162,6 +162,8 @@ pub(crate) struct BlobStore {
     written_bytes: usize,
     /// Whether it gives up data that it couldn't read.
     has_loss: bool,
+    /// Whether commits stay out of the journal, so that the next open may find a file that this one couldn't.
+    is_provisional: bool,
     cache: Cache,
 }
 
@@ -193,6 +195,7 @@ impl BlobStore {
             scrubbed: None,
             written_bytes: 0,
             has_loss: false,
+            is_provisional: false,
             cache: Cache::default(),
         })
     }
@@ -211,6 +214,7 @@ impl BlobStore {
             let outcome = store.log(&store.label.clone());
             store.tolerate(outcome)?;
         }
+        store.spare_unusable_files();
         store.reclaim_space();
         store.load_scrub_cursor();
         store.review_cache(false);
@@ -354,8 +358,10 @@ impl BlobStore {
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
-        let outcome = self.log(&label);
-        self.tolerate(outcome)?;
+        if !self.is_provisional {
+            let outcome = self.log(&label);
+            self.tolerate(outcome)?;
+        }
         self.label = label;
         for old in std::mem::take(&mut self.replaced).values().flatten() {
             self.segments.forget(old);
@@ -389,6 +395,7 @@ impl BlobStore {
     }
 
     fn checkpoint(&mut self, label: &Label) -> io::Result<()> {
+        self.is_provisional = false;
         let commit = Commit {
             head: label.head.clone(),
             note: Some(label.note.clone()),

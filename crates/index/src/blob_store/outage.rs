@@ -26,6 +26,32 @@ impl BlobStore {
         blobs.filter(|(_, blob)| blob.checked().is_some()).collect()
     }
 
+    /// Leaves the last commit on the disk as it is, if the open couldn't get at some of its files.
+    pub(super) fn spare_unusable_files(&mut self) {
+        if !self.segments.has_unusable() || !self.journal.is_certain() || self.missing().is_empty()
+        {
+            return;
+        }
+        // Otherwise the repair may need the room that those files take.
+        let bytes: u64 = self.locations.values().map(|location| location.padded_len()).sum();
+        if self.room().is_ok_and(|room| room >= bytes + self.reserve_target()) {
+            // An earlier such open has left its repair behind.
+            self.segments.remove_empty();
+            self.journal.fall_behind();
+            self.is_provisional = true;
+        }
+    }
+
+    /// Whether that is still so. No space is reclaimed meanwhile.
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    /// Has the next commit give those files up, since it is more than upkeep and must be durable.
+    pub fn give_up_unusable_files(&mut self) {
+        self.is_provisional = false;
+    }
+
     /// Notes that the change under way gives up data that it couldn't read.
     pub fn note_loss(&mut self) {
         self.has_loss = true;

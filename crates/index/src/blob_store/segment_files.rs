@@ -380,15 +380,25 @@ impl SegmentFiles {
         Ok(())
     }
 
+    /// Whether any file couldn't be opened.
+    pub fn has_unusable(&self) -> bool {
+        !self.unusable.is_empty()
+    }
+
     /// Deletes the segment files that hold no blob. One that won't go is found again at the next open.
     pub fn remove_unused(&mut self) {
+        self.remove_empty();
+        for name in self.unusable.drain(..) {
+            let _ = self.folder.remove(&name);
+        }
+    }
+
+    /// The same, but for those that couldn't be opened.
+    pub fn remove_empty(&mut self) {
         let unused = self.all.extract_if(.., |_, segment| segment.live_bytes == 0);
         for (number, segment) in unused.collect::<Vec<_>>() {
             self.seal(number);
             let _ = self.folder.remove(&file_name(number, segment.stream));
-        }
-        for name in self.unusable.drain(..) {
-            let _ = self.folder.remove(&name);
         }
     }
 }

@@ -70,3 +70,13 @@ fn a_repair_is_not_committed_if_the_outage_that_it_met_has_ended() {
     settle(&mut index).unwrap();
     model.check(&index.snapshot());
 }
+
+#[test]
+#[should_panic(expected = "they are dropped")]
+fn records_outlast_an_open_at_which_every_page_is_refused() {
+    let (disk, model) = used_disk(2300);
+    blank_mappings(&disk);
+    drop(open(&disk));
+    mend(&disk);
+    assert_eq!(open(&disk).snapshot().count(), model.records.len(), "they are dropped");
+}

@@ -11,4 +11,7 @@
 **What lost.** `list` can't give what the disk doesn't, and failing it would let one missing file hide every other record. It covers what searches do, and the status says `complete: false`.
 `nor_does_list_leave_it_out` is expected to fail.
 
+A later attempt failed only the last, empty page, so that every other record is still given. That test then passed, and the simulator's seed 20 failed on the error. The guide's own loop throws away what it has
+collected at an error, so one lost file would break an app's lists until someone replaced it. It was taken out. A `complete` field was weighed: the released API allows a page no other fields, and Rust callers take it apart.
+
 **Cost.** In that state `get` also fails for a key that was never used.

@@ -36,3 +36,4 @@ Seven hundred random histories of one key, with retries and missing segments, th
 And an add that the app had deleted was taken for the first try of its correction, and so went to the feed unasked, though it was itself a retry.
 
 That still happens if the correction is uploaded first, and `so_does_one_that_its_correction_has_overtaken` is expected to fail. The cloud holds only an id's newest capture, so by then it can't say that it had the first.
+Of 1,200 such histories 13 still double a capture, each with two or more outages. They were not shrunk.

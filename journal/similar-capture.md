@@ -35,5 +35,6 @@ with the same key and payload still passes, and so does a multiple of a record t
 Answering `Conflict` whenever only the code is left would close that gap. But a true retry would then fail on every
 re-imaged tablet, and on any tablet a week after a capture was shared. The released docs promise that it succeeds, and an
 app that answers a conflict with a new key would put the capture in the feed twice. That is the common case, so the old bug is the
-lesser one. A longer fingerprint would change the length of the codes, by which released tablets tell their width. The gap has a
+lesser one. That answer was also built and run: the gap's test passed, and eight field tests of true retries failed, as did 3 of 60 seeds.
+No tablet can do better on its own: two vectors with one code and one fingerprint leave it the same bytes, so it must answer both alike. A longer fingerprint would change the length of the codes, by which released tablets tell their width. The gap has a
 test in `tablets::keys` that is expected to fail, and so has the multiple, among the tests of each release's frozen store.

@@ -416,13 +416,12 @@ def test_durations_and_folders_as_fastparquet_saves_them(tmp_path: Path) -> None
 
 
 def test_a_first_column_of_vectors_beside_lines_of_numbers(tmp_path: Path, vectors: Floats) -> None:
-    whole, path = np.round(vectors * 1000), tmp_path / "a.csv"
+    whole, path = np.tile(np.round(vectors * 1000), 4), tmp_path / "a.csv"
     note = "Call\n030 1234 567\n030 1234 568\nThanks"
     # NumPy wraps each of its rows over several lines.
-    wide = np.tile(whole, 4)
-    for rows, cells in [(wide, list(wide)), (whole, whole.tolist())]:
+    for cells in (list(whole), whole.tolist()):
         pd.DataFrame({"embedding": cells, "note": note}).to_csv(path, index=False)
-        assert imported(path) == labelled(rows, range(200), [{"note": note}] * 200)
+        assert imported(path) == labelled(whole, range(200), [{"note": note}] * 200)
 
 
 def test_npz_embeddings_of_three_axes_lose_to_no_matrix(tmp_path: Path, vectors: Floats) -> None:

@@ -8,10 +8,10 @@
 //! and compared with the cloud's manifest.
 
 mod apply;
+mod bad_copy;
 mod batches;
 mod bundle;
 mod compare;
-mod detour;
 mod download;
 mod error;
 mod provenance;

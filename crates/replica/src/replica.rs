@@ -11,6 +11,7 @@ use cellsync_index::{Index, Load, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
 
+use crate::bad_copy::BadCopy;
 use crate::download::{Content, Progress};
 use crate::staging::Staging;
 use crate::{Download, Error, Part, Result, apply};
@@ -86,6 +87,7 @@ pub struct Replica {
     dir: PathBuf,
     index: Index,
     note: Note,
+    bad_copy: BadCopy,
 }
 
 impl Replica {
@@ -94,7 +96,7 @@ impl Replica {
         let index = Index::open(disk.clone(), &dir.join(INDEX_DIR), space)?;
         let note = Note::decode(index.snapshot().note())?;
         index.set_loading(note.manifest.is_none());
-        Ok(Replica { disk, dir: dir.to_owned(), index, note })
+        Ok(Replica { disk, dir: dir.to_owned(), index, note, bad_copy: BadCopy::default() })
     }
 
     /// The last commit.
@@ -135,7 +137,7 @@ impl Replica {
         self.note.pending = Some(step.clone());
 
         let parent = self.dir.join(STAGING_DIR);
-        let staging = Staging::open(self.disk.clone(), parent, &step)?;
+        let staging = Staging::open(self.disk.clone(), parent, &step, self.bad_copy.clone())?;
         let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
         let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
         Ok(Download { step, staging, from: self.version(), progress })

@@ -5,7 +5,8 @@ use cellsync_protocol::{Digest, Resource};
 
 use crate::{Provenance, Result};
 
-/// Takes a download's bytes as they arrive.
+/// Takes a download's bytes as they arrive. It may be given none, to say that a reply has begun
+/// or has stalled.
 pub type Sink<'a> = dyn FnMut(&[u8]) -> Result<()> + Send + 'a;
 
 /// Serves one region's resources.
@@ -36,11 +37,6 @@ pub trait Source: Send + Sync {
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         self.read(resource, offset, sink).await
-    }
-
-    /// Whether the `cause` of a failed read is that bytes stopped coming, and not a refusal.
-    fn is_cut(&self, _cause: &(dyn std::error::Error + 'static)) -> bool {
-        true
     }
 
     /// Checked envelopes that together hold just the records asked for, if it has them on the disk

@@ -11,9 +11,8 @@ use cellsync_host::{Disk, File};
 use cellsync_protocol::{
     Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
 };
-use parking_lot::Mutex;
 
-use crate::detour::Detour;
+use crate::bad_copy::BadCopy;
 use crate::spare::{SPARE_DIR, Spares};
 use crate::{Error, Result, Source};
 
@@ -27,19 +26,24 @@ pub(crate) struct Staging {
     /// The length of the step's pack, or 0.
     pack_bytes: u64,
     pub spares: Spares,
-    detour: Arc<Mutex<Detour>>,
+    bad_copy: BadCopy,
 }
 
 impl Staging {
     /// Opens the folder for `step`, and removes those of other steps. A comparison keeps what it
     /// may use of them.
-    pub fn open(disk: Arc<dyn Disk>, parent: PathBuf, step: &Step) -> Result<Staging> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        parent: PathBuf,
+        step: &Step,
+        bad_copy: BadCopy,
+    ) -> Result<Staging> {
         let target = step.target.digest();
         let (own, compares) = (target.to_string(), step.route == Route::Compare);
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let spares = Spares::new(disk.clone(), &parent);
-        let (dir, detour) = (parent.join(&own), Arc::default());
-        let staging = Staging { disk, dir, target, pack_bytes, spares, detour };
+        let dir = parent.join(&own);
+        let staging = Staging { disk, dir, target, pack_bytes, spares, bad_copy };
         staging.disk.create_dir_all(&staging.dir)?;
         let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
         let names = if_usable(staging.disk.list(&parent))?.unwrap_or_default();
@@ -73,14 +77,12 @@ impl Staging {
         let path = self.path(resource);
         loop {
             let file = open_or_replace(&*self.disk, &path)?;
-            let start = file.size()?;
-            let cached = name.filter(|&name| !self.detour.lock().is_needed(name));
-            let outcome = complete(&*file, source, resource, cached, self.target).await;
-            let resumed = start > 0;
-            match outcome {
+            let resumed = file.size()? > 0;
+            let cached = name.filter(|&name| !self.bad_copy.is(name));
+            match self.complete(&*file, source, resource, cached).await {
                 // The cache's copy may be short.
                 Err(Error::Gone) if resumed && let Some(name) = cached => {
-                    self.detour.lock().note_damage(name);
+                    self.bad_copy.condemn(name)
                 }
                 // A poll may have the cloud make the same pack again.
                 Err(Error::Gone)
@@ -96,21 +98,59 @@ impl Staging {
                     // The fault may lie in what was here before, such as a length that reaches past
                     // the end, or in a cache's copy. So the source gets a fresh try.
                     match cached {
-                        Some(name) => self.detour.lock().note_damage(name),
+                        Some(name) => self.bad_copy.condemn(name),
                         None if resumed => {}
                         None => return Err(error),
                     }
                 }
-                Err(Error::Source(cause))
-                    if source.is_cut(&*cause)
-                        && let Some(name) = name =>
-                {
-                    self.detour.lock().note_cut(name, file.size()? > start);
-                    return Err(Error::Source(cause));
-                }
                 outcome => return outcome,
             }
         }
+    }
+
+    async fn complete(
+        &self,
+        file: &dyn File,
+        source: &dyn Source,
+        resource: &Resource,
+        name: Option<Digest>,
+    ) -> Result<Bytes> {
+        let start = file.size()?;
+        let mut partial = Partial { file, size: start, whole_size: None };
+        if !partial.is_whole()? {
+            let (mut has_gained, empty_before) = (false, self.bad_copy.empty_replies(name));
+            let sink = &mut |bytes: &[u8]| {
+                has_gained |= !bytes.is_empty();
+                if let Some(name) = name {
+                    self.bad_copy
+                        .set_empty_replies(name, if has_gained { 0 } else { empty_before + 1 });
+                }
+                if bytes.is_empty() { Ok(()) } else { partial.append(bytes) }
+            };
+            let outcome = match (name, resource) {
+                (Some(name), _) => source.read_cacheable(name, resource, start, sink).await,
+                (None, Resource::Receipts { .. }) => {
+                    source.read_receipts(self.target, resource, start, sink).await
+                }
+                (None, _) => source.read(resource, start, sink).await,
+            };
+            // A link may drop just after the last byte.
+            if !partial.is_whole()? {
+                outcome?;
+                let ended_early = WireError::Cut;
+                return Err(if has_gained {
+                    Error::Source(ended_early.into())
+                } else {
+                    ended_early.into()
+                });
+            }
+        }
+        let bytes = file.map(0..partial.size)?;
+        unseal(&bytes)?;
+        if matches!(resource, Resource::Pack(digest) if *digest != Digest::of(&bytes)) {
+            return Err(WireError::Malformed("it is not the pack that was asked for").into());
+        }
+        Ok(bytes)
     }
 
     /// Whether any of a download is here.
@@ -143,40 +183,6 @@ fn spoils_file(error: &Error) -> bool {
         Error::Index(error) => !error.is_disk_full(),
         _ => false,
     }
-}
-
-async fn complete(
-    file: &dyn File,
-    source: &dyn Source,
-    resource: &Resource,
-    name: Option<Digest>,
-    target: Digest,
-) -> Result<Bytes> {
-    let start = file.size()?;
-    let mut partial = Partial { file, size: start, whole_size: None };
-    if !partial.is_whole()? {
-        let sink = &mut |bytes: &[u8]| partial.append(bytes);
-        let outcome = match (name, resource) {
-            (Some(name), _) => source.read_cacheable(name, resource, start, sink).await,
-            (None, Resource::Receipts { .. }) => {
-                source.read_receipts(target, resource, start, sink).await
-            }
-            (None, _) => source.read(resource, start, sink).await,
-        };
-        // A link may drop just after the last byte.
-        if !partial.is_whole()? {
-            outcome?;
-            let ended_early = WireError::Cut;
-            let moved = partial.size > start;
-            return Err(if moved { Error::Source(ended_early.into()) } else { ended_early.into() });
-        }
-    }
-    let bytes = file.map(0..partial.size)?;
-    unseal(&bytes)?;
-    if matches!(resource, Resource::Pack(digest) if *digest != Digest::of(&bytes)) {
-        return Err(WireError::Malformed("it is not the pack that was asked for").into());
-    }
-    Ok(bytes)
 }
 
 /// An envelope that is being written.

@@ -43,6 +43,10 @@ impl<R: Region> Remote<'_, R> {
             })
         });
         let outcome = read.await;
+        // nginx keeps back even the head of a reply for which its copy has no bytes.
+        if matches!(outcome, Err(Failure::Stalled)) {
+            refusal = sink(&[]).err();
+        }
         refusal.map_or(outcome.map(Ok), |error| Ok(Err(error)))
     }
 }
@@ -59,10 +63,6 @@ fn source_error(failure: Failure) -> Error {
 impl<R: Region> Source for Remote<'_, R> {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         self.download(self.fetch(resource, offset), sink).await.map_err(source_error)?
-    }
-
-    fn is_cut(&self, cause: &(dyn std::error::Error + 'static)) -> bool {
-        matches!(cause.downcast_ref(), None | Some(Failure::Cut(_) | Failure::Stalled))
     }
 
     async fn read_receipts(

@@ -199,7 +199,7 @@ impl Link {
         Ok(read(message).inspect_err(|_| self.rotate(purpose))?)
     }
 
-    /// Sends a request, and passes its reply to `sink` as it arrives.
+    /// Sends a request, and passes its reply to `sink` as it arrives, beginning with no bytes at its head.
     pub async fn download(
         &self,
         request: Request,
@@ -271,6 +271,7 @@ impl Link {
             *self.features.lock() = reply.features();
         }
         let mut unwanted = reply.bytes_before(request.skip)?;
+        sink(&[])?;
         let mut taken = 0;
         while let Some(chunk) = self.next_chunk(&mut reply, visit, request.purpose).await? {
             let skipped = unwanted.min(chunk.len() as u64);

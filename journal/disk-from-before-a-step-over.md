@@ -33,6 +33,9 @@ Now a frame ends with the first name of each write that was logged again, and an
 The tests are `nor_is_that_capture_in_the_feed_twice`, `one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream`, `an_old_disk_brings_back_no_capture_that_was_deleted_or_corrected_while_it_was_absent` and
 `an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_unknown`. A [delete that a backup owed](owed-delete-ended-a-later-capture.md) needed one more fact.
 
+An independent tester showed that this fix lost a capture which had been corrected twice. Only the last delete and add had been sent late. So the old disk sent the first delete, and then left out the add that used to mend that.
+A question now names the key's last write too. If that has been sent late, an earlier delete is left out, and an earlier add goes to the feed alone: `an_old_disk_leaves_the_last_of_several_corrections_that_was_sent_late`.
+
 The simulator then timed out on a re-imaged tablet with 200 unsent captures and their deletes. Each inquiry ended at a key's second write, so each key took two requests. A delete against which only its name can count
 now shares an inquiry with its add: `a_new_image_asks_about_many_captures_and_their_deletes_at_once`.
 

@@ -17,3 +17,6 @@ from the feed for good. A later write that the ledger never saw, as just before 
 
 **Later.** An independent tester of these fixes found a stepped-over delete that the app had repeated. It was owed again whenever the repeat was absent, and erased a later record. The ledger now
 notes it as replaced once the repeat is confirmed: `a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent`.
+
+Another such tester deleted the key again and added it, and had those two go missing before they were sent. The first delete was then owed again, and erased the saved capture. The ledger now notes every
+stepped-over delete as replaced once its key has a later add: `an_owed_delete_ends_no_correction_that_is_absent_in_its_turn`.

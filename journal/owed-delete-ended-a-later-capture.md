@@ -7,13 +7,16 @@ its file. It logged the delete again, which erased the later capture in the clou
 So a delete that a backup learned of from a gap could end a later held capture too.
 
 **Fix.** Each delete that is logged again is asked about, as such adds are. The question names a logged write after which any add is sure to be later than the delete: the one before it in its own stream, or else the first
-one after it. The cloud finds the device's last add of the id through its index of ids, and orders the two by the receipts and the marks. If the add is later, a stand-in takes the delete's turn.
+one after it. The cloud finds the device's last add of the id through its index of ids, and orders the two by the receipts. If the add is later, a stand-in takes the delete's turn.
 
 The simulator then showed that one failed read of the store left an inquiry unanswered, and the writes went unasked. A tablet now asks four times, if the cloud keeps generations:
 `nor_does_it_if_the_cloud_fails_to_answer_for_it_at_first`. It still gives up then, so that damage to a region's published state holds up no upload.
 
 **Tests.** `a_delete_that_a_backup_owes_ends_no_later_capture`, and `a_backups_delete_ends_the_capture_that_it_was_meant_for_and_no_later_one` in 48 forms.
 `a_delete_that_is_sent_late_ends_a_capture_from_before_an_imaging` shows that a delete is still sent when no disk has gone back.
+
+**What failed.** Held captures' receipts wait for a version, so the first fix ordered those by the newest marks. An independent tester of it showed that those are archived after 16 opens. The node now takes in the whole log first,
+and reads the waiting receipts: `a_backups_delete_ends_no_later_held_capture_after_many_opens`.
 
 **What lost.** Going by `Touched` would drop the delete of a held capture that the back office has promoted meanwhile, on a tablet that never went back. Going by content can't tell a later capture from one
 that the tablet has forgotten. A write before the delete in another stream proves nothing, since the disk may have gone back between the two.

@@ -25,6 +25,8 @@ impl Message for LateFrame {
 pub struct Question {
     /// The name that it had at first, if it has been logged again.
     pub first_name: Option<Position>,
+    /// The same for the device's last write to the id, if that is a later one.
+    pub last_name: Option<Position>,
     /// From where on a delete or an overwrite of its id is later than it.
     pub since: Option<Since>,
     /// For a delete, the same for the device's own adds.
@@ -58,11 +60,12 @@ pub struct Facts {
     pub is_there: bool,
     /// The region shares captures, and the record has other content.
     pub is_replaced: bool,
-    /// It has been deleted or overwritten [`Since`], or the feed has the add as an overtaken one.
+    /// It has been deleted or overwritten [`Since`], or the feed has the add as an overtaken one, or the
+    /// write with the [last name](Question::last_name) has been sent late.
     pub is_touched: bool,
     /// The log has the write under its own name or in a [`LateFrame`].
     pub is_logged: bool,
-    /// The log has one of its [`AddsSince`].
+    /// The log has one of its [`AddsSince`], or that write has been sent late.
     pub is_added: bool,
 }
 

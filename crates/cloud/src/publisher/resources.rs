@@ -100,6 +100,15 @@ impl Publication {
         Ok(seal(&Receipts(receipts)).into())
     }
 
+    /// All of a device's receipts, with those that wait for the version after the newest, which is
+    /// `version` or a later one.
+    pub async fn all_receipts(&self, device: &str, version: u64) -> Result<Vec<Receipt>> {
+        self.reading(version, |snapshot| async move {
+            receipts::read(&self.blobs, &snapshot.trees.receipts, device, 0, u64::MAX).await
+        })
+        .await
+    }
+
     /// Those of these captures' ids that a `version`, which was published alone, wrote or deleted.
     pub async fn touched_in(&self, version: u64, ids: &[String]) -> Result<Vec<String>> {
         let devices =

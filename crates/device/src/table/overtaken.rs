@@ -58,13 +58,16 @@ impl WriteTable {
             && !self.is_replaced(slot)
     }
 
-    fn is_replaced(&self, add: &Slot) -> bool {
-        self.ledger.replaced.contains(&add.number)
-            || self.replaced_deletes.get(&add.key).is_some_and(|&delete| delete > add.number)
+    fn is_replaced(&self, slot: &Slot) -> bool {
+        self.ledger.replaced.contains(&slot.number)
+            || self.replaced_deletes.get(&slot.key).is_some_and(|&delete| delete > slot.number)
     }
 
     pub(super) fn note_replaced(&mut self) {
-        let replaced = self.owed().filter(|it| it.has_ended() && self.is_replaced(it));
+        let skipped = self.ledger.skipped.iter().filter(|(_, skip)| skip.may_be_owed());
+        let replaced = skipped.filter_map(|(&number, _)| self.slot(number)).filter(|it| {
+            (it.has_ended() || it.state == WriteState::Delete) && self.is_replaced(it)
+        });
         // A delete that a later one has repeated would be owed again whenever that is absent.
         let is_repeated = |slot: &&Slot| {
             let later = self.newest(slot.key).filter(|later| later.number > slot.number);

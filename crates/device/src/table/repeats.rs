@@ -145,10 +145,16 @@ impl WriteTable {
         self.ledger.suspects.firsts.get(&number).map(|&(_, name)| name)
     }
 
+    fn earliest_name(&self, slot: &Slot) -> Option<Position> {
+        self.first_name(slot.number).or_else(|| self.name(slot))
+    }
+
     /// What the cloud needs to know, to answer for a write.
     pub fn question(&self, slot: &Slot) -> Question {
         let (first_name, since) = (self.first_name(slot.number), self.unknown_since(slot));
-        Question { first_name, since, adds_since: self.adds_since(slot) }
+        let last = self.newest(slot.key).and_then(|last| self.earliest_name(last));
+        let last_name = last.filter(|&last| Some(last) != self.earliest_name(slot));
+        Question { first_name, last_name, since, adds_since: self.adds_since(slot) }
     }
 
     /// From where on the device's adds are sure to be later than a delete, whichever disk made them.
@@ -166,8 +172,7 @@ impl WriteTable {
         });
         let later = self.within(first + 1..self.ledger.confirmed + 1);
         let write = self.name(before.or_else(|| later.iter().find(is_logged))?)?;
-        let deleted =
-            self.add_of(slot).and_then(|add| self.first_name(add).or(self.name(self.slot(add)?)));
+        let deleted = self.add_of(slot).and_then(|add| self.earliest_name(self.slot(add)?));
         Some(AddsSince { write, deleted })
     }
 

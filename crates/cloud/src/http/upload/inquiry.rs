@@ -106,45 +106,47 @@ async fn facts(
     let logged = served.replay.find_writes(device, &ids, head.slot).await?.unwrap_or_default();
     let reads = Vec::from_iter(writes.iter().map(|(_, id)| served.publication.record(id)));
     let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
+    if questions.iter().any(|it| it.adds_since.is_some()) {
+        // Held captures make no version, and only their receipts give their order.
+        served.publish_all().await?;
+    }
     let mut receipts = Vec::new();
     if questions.iter().any(|it| it.since.is_some() || it.adds_since.is_some()) {
-        receipts = self::receipts(served, device, head.state.version).await?;
+        receipts = served.publication.all_receipts(device, head.state.version).await?;
     }
-    // Held captures' receipts wait for the next version, so the marks give the order of the newest.
-    let recent = head.state.devices.get(device).into_iter().flat_map(|marks| &marks.recent);
     let upto =
         |it: &Receipt| if let Receipt::Logged { upto, .. } = it { Some(*upto) } else { None };
-    let recent = recent.map(|&(stream, seq)| Position { stream, seq });
-    let order = Vec::from_iter(receipts.iter().filter_map(upto).chain(recent));
-    let first_names =
-        writes.iter().zip(questions).map(|(it, asked)| asked.first_name.unwrap_or(it.0));
-    let overtaken = Vec::from_iter(first_names.map(|name| name.overtaken().stream));
+    let order = Vec::from_iter(receipts.iter().filter_map(upto));
+    let names = questions.iter().flat_map(|it| [it.first_name, it.last_name]).flatten();
+    let names = Vec::from_iter(names.chain(writes.iter().map(|(write, _)| *write)));
+    let streams = Vec::from_iter(names.iter().map(|name| name.overtaken().stream));
     let shares = head.state.mode == CaptureMode::Share;
-    let overtaken = served.replay.region.marks(head, device, &overtaken).await?;
+    let marks = served.replay.region.marks(head, device, &streams).await?;
+    let overtaken = names.into_iter().zip(marks).filter(|(_, mark)| *mark > 0);
+    let overtaken = BTreeSet::from_iter(overtaken.map(|(name, _)| name));
 
-    let asked = writes.iter().zip(hashes).zip(questions).zip(records).zip(overtaken);
-    let facts = asked.map(|(((((write, id), hash), question), record), overtaken_mark)| {
-        let Question { first_name, since, adds_since } = *question;
+    let asked = writes.iter().zip(hashes).zip(questions).zip(records);
+    let facts = asked.map(|((((write, id), hash), question), record)| {
+        let Question { first_name, last_name, since, adds_since } = *question;
+        let first_name = first_name.unwrap_or(*write);
         let is_held = held.iter().any(|capture| is_same(capture, id, *hash));
         let is_record = record.as_ref().is_some_and(|record| is_same(record, id, *hash));
         let own = || logged.iter().filter(|it| it.id == *id);
-        // Only by sending it again can a tablet go on searching a held capture, once its region shares.
-        let is_sent_late = |it: &LoggedWrite| {
-            it.name != it.first_name
-                && it.first_name == first_name.unwrap_or(*write)
-                && !(shares && is_held)
-        };
+        let is_sent_late = |name| own().any(|it| it.first_name == name && it.name != name);
+        let is_superseded = last_name.is_some_and(|it| is_sent_late(it) || overtaken.contains(&it));
         let last_capture = own().find(|it| it.is_capture);
         Facts {
             is_repeat: if shares { is_record } else { is_held },
             is_there: is_held || is_record,
             is_replaced: shares && record.is_some() && !is_record,
-            is_touched: overtaken_mark > 0
+            is_touched: is_superseded
+                || overtaken.contains(&first_name)
                 || since.is_some_and(|since| is_touched(&receipts, Key::of(id), since)),
-            is_logged: own().any(|it| (since.is_some() && it.name == *write) || is_sent_late(it)),
-            is_added: last_capture
-                .zip(adds_since)
-                .is_some_and(|(add, it)| is_later(add, it, &order)),
+            // Only by sending it again can a tablet go on searching a held capture, once its region shares.
+            is_logged: (is_sent_late(first_name) && !(shares && is_held))
+                || (since.is_some() && own().any(|it| it.name == *write)),
+            is_added: is_superseded
+                || last_capture.zip(adds_since).is_some_and(|(add, it)| is_later(add, it, &order)),
         }
     });
     Ok(facts.collect())

@@ -660,3 +660,76 @@ async fn a_new_image_asks_about_many_captures_and_their_deletes_at_once() {
     assert!(sorted_feed(&site).await.ends_with(&Vec::from_iter(200..240)));
     assert!((1..10).contains(&inquiries.load(Relaxed)), "{inquiries:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_leaves_the_last_of_several_corrections_that_was_sent_late() {
+    for (mode, case) in MODES.into_iter().flat_map(|mode| (0..4).map(move |case| (mode, case))) {
+        let [adds_between, restarts] = [1, 2].map(|bit| case & bit > 0);
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let mut tablet = tablet.restart(|_, _| {});
+        tablet.engine.delete(&["t/100"]).unwrap();
+        if adds_between {
+            tablet.try_add("100", 199).unwrap();
+        }
+        if restarts {
+            tablet = tablet.restart(|_, _| {});
+        }
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 200).unwrap();
+        let (backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
+        let tablet = restart_without(tablet, &paths);
+        tablet.add([101]);
+        sync_past(&tablet).await;
+        let tablet = restart_with(tablet, &paths);
+        tablet.sync().await;
+        let feed = site.feed("r").await;
+
+        Tablet::on(backup, tablet.link, tablet.options).sync().await;
+        assert!(has_capture(&site, 200).await, "{mode}, {case}");
+        assert_eq!(site.feed("r").await, feed, "{mode}, {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owed_delete_ends_no_correction_that_is_absent_in_its_turn() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let first = newest_files(&tablet);
+        let tablet = restart_without(tablet, &first);
+        tablet.add([101]);
+        sync_past(&tablet).await;
+        let tablet = restart_with(tablet, &first);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 200).unwrap();
+        tablet.engine.flush().unwrap();
+        let second = newest_files(&tablet);
+        let tablet = restart_without(tablet, &second);
+        sync_past(&tablet).await;
+        restart_with(tablet, &second).sync().await;
+        assert!(has_capture(&site, 200).await, "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_delete_ends_no_later_held_capture_after_many_opens() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let paths = newest_files(&tablet);
+    let mut tablet = restart_without(tablet, &paths);
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    let backup = tablet.disk.copy(7);
+    for number in [100].into_iter().chain(102..140) {
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([number]);
+        sync_past(&tablet).await;
+    }
+    restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths).sync().await;
+    assert!(has_capture(&site, 100).await);
+}

@@ -42,7 +42,10 @@ Having every rollback read that first was rejected. It would refuse those that s
 
 **Tests.** `a_rollback_away_from_a_damaged_version_stops_no_region` was expected to fail, and passes, as does the tester's script. `no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_from_it` guards the restore.
 
-**Cost.** A restore reads a region twice more for each rollback that it carries over. That is not timed. Any other write that needs a damaged blob of the newest version still waits until that is put back.
+**Cost.** A restore reads a region twice more for each rollback that it carries over. That is not timed.
+
+**Still open.** Any other write that needs a damaged blob of the newest version stops the region until that is put back. It has been confirmed, so it can't be skipped, and a blob may hold imported records that are nowhere else.
+Refusing it first would have every write read the publication. That was only weighed, and `a_delete_from_a_damaged_version_stops_no_region` is expected to fail.
 
 ## An old node dropped the list
 

@@ -61,6 +61,7 @@ A starting node now counts the time up to an old node's last heartbeat too, befo
 Starting at the node's own calendar would be simpler, but one wrong calendar at the upgrade would then erase the feed.
 
 So if every old node stops cleanly before the first new one starts, the quiet time doesn't count. Should an old node run again, this release erases its writes that much later.
+The jump that was removed erased those in time, and this release's own too early. One time can't be right for both, so it errs towards keeping: `so_is_one_that_follows_a_run_of_this_release_after_the_idle_time` is expected to fail.
 
 `such_a_write_ages_nothing_that_this_release_has_written_there` and `a_quiet_time_before_an_upgrade_counts_if_an_old_node_still_runs` test it. In the test before them a new node stands in for an old one, and its mark is now taken back, as no old node leaves one.
 Until the store has format 3, each start reads the end of every log.

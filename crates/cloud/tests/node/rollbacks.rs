@@ -45,6 +45,10 @@ async fn damage(cluster: &Cluster, blob: &str, removes: bool) {
     cluster.objects.put(&blob.into(), bytes.into()).await.unwrap();
 }
 
+async fn is_served(node: &Member) -> bool {
+    node.ask("GET /v1/regions/north", Value::Null).await.0 == 200
+}
+
 async fn check_takes_writes(node: &Member) {
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
     assert_eq!(node.region("north").await.1, 49);
@@ -147,8 +151,6 @@ async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
         let cluster = sound.backup();
         damage(&cluster, &blob, true).await;
         let node = cluster.start_idle().await;
-        let is_served =
-            async |node: &Member| node.ask("GET /v1/regions/north", Value::Null).await.0 == 200;
         if is_served(&node).await {
             let (status, _) = node.ask(ROLL_BACK, json!({"version": good})).await;
             cluster.kill(&node);
@@ -178,6 +180,26 @@ async fn no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_
             if node.node.restore_after(lost.objects.clone(), Default::default()).await.is_ok() {
                 assert_eq!(node.region("north").await.1, 503, "without {blob}");
             }
+        }
+    }
+}
+
+/// A known bug: such a write is confirmed by the log alone, so it can't be skipped as a rollback is.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the region has stopped")]
+async fn a_delete_from_a_damaged_version_stops_no_region() {
+    let (sound, _) = with_unwanted_imports().await;
+    for blob in sound.stored("published/north/blobs").await.into_keys() {
+        let cluster = sound.backup();
+        damage(&cluster, &blob, true).await;
+        let node = cluster.start_idle().await;
+        if is_served(&node).await {
+            node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
+            let has_stopped = !is_served(&node).await;
+            let bytes = sound.stored("published").await[&blob].clone();
+            cluster.objects.put(&blob.as_str().into(), bytes.into()).await.unwrap();
+            assert_eq!(node.region("north").await.1, 3001);
+            assert!(!has_stopped, "the region has stopped, until {blob} was put back");
         }
     }
 }

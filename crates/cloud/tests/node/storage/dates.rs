@@ -83,8 +83,8 @@ async fn the_audit_lists_writes_in_their_order_whatever_the_calendar() {
     assert_eq!(Vec::from_iter(listed), writes.map(|(.., action)| action));
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_time() {
+/// A node of this release may have run, and left its mark, since the idle weeks.
+async fn check_erased_after_idle_weeks(has_run_since: bool) {
     let cluster = cluster();
     let old = start_old_node(&cluster, 2, seconds(3600)).await;
     let node = cluster.start_idle().await;
@@ -98,14 +98,28 @@ async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_ti
     writer.upsert("north", &["the deleted one"]).await;
     cluster.kill(&writer);
     backdate_last_slot(&cluster).await;
-    cluster.objects.put(&"clock".into(), mark.into()).await.unwrap();
+    if !has_run_since {
+        cluster.objects.put(&"clock".into(), mark.into()).await.unwrap();
+    }
 
     let node = cluster.start().await;
     assert_eq!(node.region("north").await.1, 2);
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
     old.abort();
     tokio::time::sleep(46 * DAY).await;
-    assert!(!cluster.has_stored("the deleted one").await);
+    assert!(!cluster.has_stored("the deleted one").await, "kept past its date");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_time() {
+    check_erased_after_idle_weeks(false).await;
+}
+
+/// A known bug: making up those weeks would age what this release has written since.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept past its date")]
+async fn so_is_one_that_follows_a_run_of_this_release_after_the_idle_time() {
+    check_erased_after_idle_weeks(true).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -112,8 +112,8 @@ impl<T: Tablet> Syncer<T> {
             others.partition(|other| other.destination() == region.destination());
         // There the delete would end the add itself.
         for other in same {
-            while let Some(last) = other.last_delete_before(region) {
-                self.take_upload_turn(other, last, budget).await?;
+            while other.last_delete_before(region).is_some() {
+                self.take_upload_turn(other, u64::MAX, budget).await?;
             }
         }
         for other in elsewhere {

@@ -27,7 +27,7 @@ pub fn hand_over(core: &Core) -> Result<()> {
 }
 
 /// Hides the records that deletes have yet to follow to. Unlike ending them, that can be undone.
-pub fn hide_awaited(core: &Core) {
+fn hide_awaited(core: &Core) {
     let _turn = core.hiding.lock();
     let regions = core.regions.load_full();
     if regions.all.len() > 1 {
@@ -120,8 +120,10 @@ pub fn take_write_regions(core: &Core, names: &[String]) {
         regions.all.iter().any(|region| *region.name == ***name && !is_writable(core, region))
     };
     let new = Vec::from_iter(names.iter().filter(is_new).cloned());
-    core.saved.lock().first_region.earlier.extend(new);
-    hide_awaited(core);
+    if !new.is_empty() {
+        core.saved.lock().first_region.earlier.extend(new);
+        hide_awaited(core);
+    }
 }
 
 /// Lets go of a former region's records, once their keys are listed for later deletes.

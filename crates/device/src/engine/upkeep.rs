@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{Core, handover, repeats, wipe};
-use crate::Result;
 use crate::saved_state::ScrubCursor;
+use crate::{Error, Result};
 
 /// What a step of the daily check reads. At one step a second, a full tablet takes a few minutes.
 const SCRUB_STEP_BYTES: u64 = 8 << 20;
@@ -17,7 +17,11 @@ pub fn maintain(core: &Core) -> Result<bool> {
     let regions = regions.load_full();
     let mut outcome = wipe::resume(core).and(handover::hand_over(core));
     for region in &regions.all {
-        let step = region.maintain().and(repeats::repeat_due(core, region));
+        // A failure would slow the steps that make room.
+        let step = region.maintain().and(match repeats::repeat_due(core, region) {
+            Err(Error::DiskFull) => Ok(()),
+            outcome => outcome,
+        });
         let mut errors = core.upkeep_errors.lock();
         match &step {
             Err(error) if errors.insert(region.name.clone(), error.to_string()).is_none() => {

@@ -742,3 +742,39 @@ async fn a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked() 
     tablet.sync().await;
     assert_eq!(tablet.found(), set([60, 101]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_delete_that_had_no_room_to_follow_ends_no_later_capture() {
+    let (site, tablet) = split("share").await;
+    assign(&site, &["s"]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.disk.set_capacity(Some(0));
+    upload(&tablet).await;
+    tablet.disk.set_capacity(None);
+    let backup = tablet.disk.copy(3);
+    tablet.sync().await;
+    tablet.try_add("100", 101).unwrap();
+    tablet.sync().await;
+    let tablet = Tablet::on(backup, tablet.link, tablet.options);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([60, 101]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_waits_for_room_to_reach_a_former_region_and_fails_no_upkeep() {
+    let (site, tablet) = split("share").await;
+    for region in ["s", "r"] {
+        assign(&site, &[region]).await;
+    }
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.finish_upkeep();
+    let used: u64 = tablet.disk.files().iter().map(|(_, bytes)| bytes).sum();
+    tablet.disk.set_capacity(Some(used + (48 << 10)));
+    upload(&tablet).await;
+    tablet.finish_upkeep();
+    assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(2)));
+    tablet.disk.set_capacity(None);
+    tablet.finish_upkeep();
+    tablet.sync().await;
+    assert_eq!(count(&site, "s").await, 1);
+}

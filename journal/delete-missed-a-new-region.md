@@ -34,5 +34,7 @@ After a restart the copy showed until an upload was answered, since the folder c
 `a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through` and `a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked`.
 
 A restart while deletes have no room to follow leaves them behind: `a_delete_that_had_no_room_to_follow_does_so_after_a_restart` is expected to fail.
+Saving where those deletes begin, in the state file, was built, and passed that test. But a backup from that time then made the delete again after the tablet had, and ended a later capture:
+`a_backup_of_a_delete_that_had_no_room_to_follow_ends_no_later_capture` failed with it. The restarted folder and the restored one have the same bytes. Holding the deletes back instead would keep every later capture from the cloud.
 
 **Cost.** A tablet that was moved before its first download logs each delete twice from then on. The saved state has a new field at its end, which earlier releases ignore.

@@ -778,3 +778,18 @@ async fn a_delete_waits_for_room_to_reach_a_former_region_and_fails_no_upkeep() 
     tablet.sync().await;
     assert_eq!(count(&site, "s").await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_free_once_its_capture_has_left_with_its_region_and_not_before() {
+    for has_left in [false, true] {
+        let (site, tablet) = split("hold").await;
+        tablet.add([101]);
+        let tablet = open_for(&site, tablet, "s").await;
+        if has_left {
+            tablet.sync().await;
+        }
+        tablet.add([101]);
+        tablet.sync().await;
+        assert_eq!(site.feed("s").await, Vec::from_iter(has_left.then_some(101)));
+    }
+}

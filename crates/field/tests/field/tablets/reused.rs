@@ -322,6 +322,24 @@ async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_onc
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn so_does_one_that_was_still_unsent_at_the_move() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    site.insert("s", [60]).await;
+    let token = site.token("t", &["s"]).await;
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, options| {
+        options.token = Some(token);
+        Outage::Away.begin(disk, &segment);
+    });
+    tablet.add([100]);
+    tablet.restart(|disk, _| Outage::Away.end(disk, &segment)).sync().await;
+    assert_eq!([site.feed("r").await, site.feed("s").await].concat(), [100], "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_that_is_absent() {
     for (mode, misses_at_open) in
         ["share", "hold"].into_iter().flat_map(|it| [(it, true), (it, false)])

@@ -17,8 +17,8 @@ impl BadCopy {
         self.empty_replies(Some(name)) >= EMPTY_REPLIES
     }
 
-    pub fn condemn(&self, name: Digest) {
-        self.set_empty_replies(name, EMPTY_REPLIES);
+    pub fn condemn(&self, name: Option<Digest>) {
+        *self.0.lock() = name.map(|name| (name, EMPTY_REPLIES));
     }
 
     pub fn empty_replies(&self, name: Option<Digest>) -> u8 {

@@ -81,9 +81,7 @@ impl Staging {
             let cached = name.filter(|&name| !self.bad_copy.is(name));
             match self.complete(&*file, source, resource, cached).await {
                 // The cache's copy may be short.
-                Err(Error::Gone) if resumed && let Some(name) = cached => {
-                    self.bad_copy.condemn(name)
-                }
+                Err(Error::Gone) if resumed && cached.is_some() => self.bad_copy.condemn(cached),
                 // A poll may have the cloud make the same pack again.
                 Err(Error::Gone)
                     if matches!(resource, Resource::Pack(_)) && file.size()? < self.pack_bytes =>
@@ -98,7 +96,7 @@ impl Staging {
                     // The fault may lie in what was here before, such as a length that reaches past
                     // the end, or in a cache's copy. So the source gets a fresh try.
                     match cached {
-                        Some(name) => self.bad_copy.condemn(name),
+                        Some(_) => self.bad_copy.condemn(cached),
                         None if resumed => {}
                         None => return Err(error),
                     }

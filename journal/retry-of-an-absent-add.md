@@ -17,6 +17,7 @@ a new key, and the feed has the capture twice all the same.
 
 A retry after a move still reaches both regions' feeds: `an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_once` is expected to fail. The former region could be asked too, but
 a stand-in would leave the new region's receipt to say that it has a capture which it lacks. And a key that has left the tablet with its region is free, so the second may be a new capture that must not be dropped.
+Failing such an add with a storage error was built and run. It keeps the double out, but an absent write's key is unknown, so every new key fails alike until a former region's file is back.
 
 **Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.
 
@@ -36,4 +37,8 @@ Seven hundred random histories of one key, with retries and missing segments, th
 And an add that the app had deleted was taken for the first try of its correction, and so went to the feed unasked, though it was itself a retry.
 
 That still happens if the correction is uploaded first, and `so_does_one_that_its_correction_has_overtaken` is expected to fail. The cloud holds only an id's newest capture, so by then it can't say that it had the first.
-Of 1,200 such histories 13 still double a capture, each with two or more outages. They were not shrunk.
+No fix was tried for it.
+
+Of 1,200 such histories 13 still double a capture. Twelve shrink to a correction or a delete with two or more files missing in turn, and not all of those are traced. The other is a kill just after a held retry:
+only the ledger says that the cloud must be asked about it, and that had yet to be saved. An open could suspect every add that the ledger hasn't seen. That was found too late to be tried, and
+`a_held_retry_arrives_once_though_a_kill_follows_it` is expected to fail.

@@ -36,6 +36,9 @@ The tests are `nor_is_that_capture_in_the_feed_twice`, `one_from_before_stays_de
 An independent tester showed that this fix lost a capture which had been corrected twice. Only the last delete and add had been sent late. So the old disk sent the first delete, and then left out the add that used to mend that.
 A question now names the key's last write too. If that has been sent late, an earlier delete is left out, and an earlier add goes to the feed alone: `an_old_disk_leaves_the_last_of_several_corrections_that_was_sent_late`.
 
+That tester also found two doubles in the feed. An add that was logged again behind its delete wasn't asked about, and one that was overtaken after being logged again took its name there from the new one.
+Every write with a first name is now asked about, and is overtaken under that name: `a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_overtaken`.
+
 The simulator then timed out on a re-imaged tablet with 200 unsent captures and their deletes. Each inquiry ended at a key's second write, so each key took two requests. A delete against which only its name can count
 now shares an inquiry with its add: `a_new_image_asks_about_many_captures_and_their_deletes_at_once`.
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use cellsync::Hit;
 use serde::Deserialize;
 use serde_json::{Deserializer, Value, json};
@@ -67,7 +67,9 @@ pub(crate) fn tags_of(hits: &[Hit], region: &str) -> Result<BTreeMap<String, Tag
     let mut tags = BTreeMap::new();
     for hit in hits.iter().filter(|hit| &*hit.region == region) {
         let tag = tag_in(hit.payload.as_deref())?;
-        ensure!(tags.insert(hit.id.clone(), tag).is_none(), "{} is a hit twice", hit.id);
+        if let Some(other) = tags.insert(hit.id.clone(), tag) {
+            bail!("{} is a hit twice, as {other} and as {tag}", hit.id);
+        }
     }
     Ok(tags)
 }

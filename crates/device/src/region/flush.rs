@@ -131,6 +131,9 @@ impl State {
         let missing =
             slots.iter().zip(is_indexed).filter(|(slot, is_indexed)| slot.is_live() && !is_indexed);
         captures.missing = missing.map(|(slot, _)| slot.number).collect();
+        // One that had ended and is live again may still be in the index.
+        let missing = BTreeSet::from_iter(&captures.missing);
+        captures.memtable.retain(|it| it.number > captures.flushed || missing.contains(&it.number));
         captures.snapshot = whole.without(captures.stale.iter().copied());
     }
 

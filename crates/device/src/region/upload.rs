@@ -196,7 +196,11 @@ impl Region {
             .overtaken()
             .take(if table.may_send_overtaken() { MAX_FRAME_WRITES } else { 0 })
             .filter_map(|slot| {
-                Some((slot.number, table.name(slot)?.overtaken(), table.successor(slot.number)))
+                Some((
+                    slot.number,
+                    table.earliest_name(slot)?.overtaken(),
+                    table.successor(slot.number),
+                ))
             });
         let adds = Vec::from_iter(adds);
         drop(state);

@@ -144,7 +144,7 @@ impl WriteTable {
     /// Takes in that the cloud has these streams of overtaken adds.
     pub(super) fn confirm_overtaken(&mut self, streams: &[StreamId]) {
         let is_among = |slot: &&Slot| {
-            self.name(slot).is_some_and(|it| streams.contains(&it.overtaken().stream))
+            self.earliest_name(slot).is_some_and(|it| streams.contains(&it.overtaken().stream))
         };
         let after = self.last;
         for number in Vec::from_iter(self.owed().filter(is_among).map(|slot| slot.number)) {

@@ -95,10 +95,9 @@ impl WriteTable {
     pub fn awaits_verdict(&self, slot: &Slot) -> bool {
         let Suspects { retries, of_old_disk, .. } = &self.ledger.suspects;
         let may_be_retry = retries.contains(&slot.number) && self.as_add(slot).is_some();
-        // A backup may owe a delete whose key has been added since.
-        let is_late_delete =
-            slot.state == WriteState::Delete && self.first_name(slot.number).is_some();
-        (may_be_retry || is_late_delete || of_old_disk.contains(&slot.number))
+        // A backup may owe a write that has been sent since, or a delete whose key has been added.
+        let is_late = self.first_name(slot.number).is_some();
+        (may_be_retry || is_late || of_old_disk.contains(&slot.number))
             && !self.repeats.verdicts.contains_key(&slot.number)
     }
 
@@ -145,7 +144,8 @@ impl WriteTable {
         self.ledger.suspects.firsts.get(&number).map(|&(_, name)| name)
     }
 
-    fn earliest_name(&self, slot: &Slot) -> Option<Position> {
+    /// That, or else its own.
+    pub fn earliest_name(&self, slot: &Slot) -> Option<Position> {
         self.first_name(slot.number).or_else(|| self.name(slot))
     }
 

@@ -212,7 +212,8 @@ impl Tablet {
             is_right,
             "adding {id} again, first as {tag} and now as {new_tag}, is refused: {is_refused}"
         );
-        ensure!(engine.status().pending == before.pending, "adding {id} again made a new write");
+        let (before, after) = (before.pending, engine.status().pending);
+        ensure!(after == before, "adding {id} again left {after} writes pending, not {before}");
         Ok(())
     }
 

@@ -733,3 +733,34 @@ async fn a_backups_delete_ends_no_later_held_capture_after_many_opens() {
     restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths).sync().await;
     assert!(has_capture(&site, 100).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_overtaken() {
+    for (mode, corrects) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        if corrects {
+            tablet.add([100]);
+            tablet.sync().await;
+            tablet.engine.delete(&["t/100"]).unwrap();
+        }
+        tablet.try_add("100", 200).unwrap();
+        tablet.engine.flush().unwrap();
+        let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop());
+        let paths = Vec::from_iter(paths.into_iter().flatten().map(|(path, _)| path));
+        let tablet = restart_without(tablet, &paths);
+        tablet.add([101]);
+        sync_past(&tablet).await;
+        let backup = tablet.disk.copy(7);
+        if !corrects {
+            tablet.engine.delete(&["t/100"]).unwrap();
+        }
+        let tablet = restart_with(tablet, &paths);
+        tablet.sync().await;
+        let (feed, found) = (site.feed("r").await, tablet.found());
+
+        let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+        tablet.sync().await;
+        assert_eq!((site.feed("r").await, tablet.found()), (feed, found), "{mode}, {corrects}");
+    }
+}

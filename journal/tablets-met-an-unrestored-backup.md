@@ -28,7 +28,10 @@ Tablets of all three releases were run against such a copy, and so were upgrades
 
 **What stays open.** A snapshot that is put back in place has the very bytes that the live store once had, so nothing in it can say that it is a copy. All of the above is left there, and on a copy that an earlier release has written to.
 An early write of the back office still leaves a deleted region only emptied, and can [stop a later restore](restores-that-stop.md). Refusing those writes was the attempt at both.
-If this release writes to a copy and an earlier one then restores it, this release's nodes go on refusing tablets, and say why, until its own `restore` has run.
+
+**That first regressed,** as an independent tester of the fixes showed. Any admin call but a read, even a refused one, made `unrestored-writes`, and the mark then never lapsed. A cloud that an earlier release went on to restore refused every tablet after its upgrade.
+I had seen the case of a real write, and let it pass as rare. The mark now has each log's end, and also lapses if a log ends in a later slot without the store's time, as only earlier releases write those.
+A node checks that as it starts, and about once a minute. It makes an authority on any copy that has been written to, as that comes before it can read the logs. The test is `so_is_one_that_this_release_had_written_to_before`, and the tester's script failed before.
 
 ## A misdated wipe in a very old copy
 

@@ -56,7 +56,10 @@ impl Cloud {
             Some(lost) => {
                 log.compare(&lost.audit.log).await.ok().and_then(|fork| fork.common).or(Some(0))
             }
-            None => self.context.store.copied_audit_slot().await?.or(Some(slot_at_start)),
+            None => {
+                let copied = self.context.store.copied_ends().await?;
+                Some(copied.map_or(slot_at_start, |ends| ends.audit_slot))
+            }
         };
         let round = |copied: &Copied| {
             Ok(Some(Round { control_slot: copied.control_slot, common_slot, ..Round::default() }))

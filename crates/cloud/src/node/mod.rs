@@ -73,7 +73,7 @@ impl Node {
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
-        if cloud.awaited_restore.check(&cloud.context.store).await?.is_some() {
+        if cloud.unrestored().await?.is_some() {
             tracing::warn!("{}", Error::unrestored());
         }
         cloud.read_clock().await?;

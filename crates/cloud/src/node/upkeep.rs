@@ -62,7 +62,7 @@ impl Cloud {
 
     /// For a duty that writes to the logs. A backup that is only read keeps them as they are.
     async fn unless_untouched_copy(&self, duty: impl Future<Output = Result<()>>) -> Result<()> {
-        match self.awaited_restore.check(&self.context.store).await? {
+        match self.unrestored().await? {
             Some(Unrestored::Untouched) => Ok(()),
             _ => duty.await,
         }

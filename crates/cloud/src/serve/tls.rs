@@ -15,7 +15,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::{AUTHORITY, Store};
+use crate::store::{AUTHORITY, Store, Unrestored};
 use crate::{Error, Result};
 
 /// How often the operator's certificate files are read again.
@@ -75,7 +75,10 @@ impl Identity {
     /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
         let path = AUTHORITY.into();
-        if store.get(&path).await?.is_none() && store.unrestored().await?.is_some() {
+        // One that has been written to may have been restored by an earlier release.
+        if store.get(&path).await?.is_none()
+            && store.unrestored().await? == Some(Unrestored::Untouched)
+        {
             return Err(Error::Conflict(
                 "this store is a backup with no certificate authority, and tablets may trust the \
                  lost store's: run `cellsync restore --store` on it first"

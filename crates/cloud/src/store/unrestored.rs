@@ -6,6 +6,8 @@
 //! Earlier releases neither heed the mark nor remove it. So it lapses once one of them has written to
 //! the logs, and a cloud that has gone on under such a release is not stopped by its upgrade.
 
+use std::collections::BTreeMap;
+
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -14,17 +16,28 @@ use crate::{Error, Result};
 
 /// It has the copy's [`Ends`].
 const MARK: &str = "unrestored-backup";
-/// Beside the mark, it says that later slots are by a release that heeds that. Alone it means nothing,
-/// so a write of it that lands late does no harm.
+/// Beside the mark, it says that later slots may be by a release that heeds that. Alone it means
+/// nothing, so a write of it that lands late does no harm.
 const WRITTEN: &str = "unrestored-writes";
 
 /// How far a store's logs have come.
 #[derive(Serialize, Deserialize)]
-struct Ends {
-    /// The control log's last slot and the regions', added up.
-    slots: u64,
-    /// The audit's, which even a node that only reads moves on.
-    audit_slot: u64,
+pub(crate) struct Ends {
+    pub control_slot: u64,
+    region_slots: BTreeMap<String, u64>,
+    /// Even a node that only reads moves this on.
+    pub audit_slot: u64,
+}
+
+impl Ends {
+    pub fn region_slot(&self, region: &str) -> u64 {
+        self.region_slots.get(region).copied().unwrap_or(0)
+    }
+
+    fn are_past(&self, earlier: &Ends) -> bool {
+        self.control_slot > earlier.control_slot
+            || self.region_slots.iter().any(|(region, &slot)| slot > earlier.region_slot(region))
+    }
 }
 
 /// A copy that awaits its restore.
@@ -62,7 +75,7 @@ impl Store {
             Err(Error::Damaged(_)) => return Ok(Some(Unrestored::Written)),
             Err(error) => return Err(error),
         };
-        if !self.is_written().await? && self.ends().await?.slots <= copied.slots {
+        if !self.is_written().await? && !self.ends().await?.are_past(&copied) {
             return Ok(Some(Unrestored::Untouched));
         }
         // Again, as the first write may have begun while the logs were listed.
@@ -82,11 +95,11 @@ impl Store {
         Ok(self.has_unrestored_mark().await? && !self.is_written().await?)
     }
 
-    /// The last slot of the audit that a copy came with, while its mark says.
-    pub async fn copied_audit_slot(&self) -> Result<Option<u64>> {
-        match self.get_value::<Ends>(&MARK.into()).await {
+    /// Where a copy's logs ended when it was made, while its mark says.
+    pub async fn copied_ends(&self) -> Result<Option<Ends>> {
+        match self.get_value(&MARK.into()).await {
             Err(Error::Damaged(_)) => Ok(None),
-            ends => Ok(ends?.map(|ends| ends.audit_slot)),
+            ends => ends,
         }
     }
 
@@ -109,11 +122,13 @@ impl Store {
     }
 
     async fn ends(&self) -> Result<Ends> {
-        let mut slots = self.last_slot("control".into()).await?;
+        let mut region_slots = BTreeMap::new();
         for region in self.list_folders(&"regions".into()).await? {
-            slots = slots.saturating_add(self.last_slot(format!("regions/{region}")).await?);
+            let slot = self.last_slot(format!("regions/{region}")).await?;
+            region_slots.insert(region, slot);
         }
-        Ok(Ends { slots, audit_slot: self.last_slot("audit".into()).await? })
+        let control_slot = self.last_slot("control".into()).await?;
+        Ok(Ends { control_slot, region_slots, audit_slot: self.last_slot("audit".into()).await? })
     }
 
     async fn last_slot(&self, log: String) -> Result<u64> {

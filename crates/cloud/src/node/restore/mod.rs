@@ -60,7 +60,7 @@ impl Cloud {
         }
         let store = &self.context.store;
         // That removes a mark which has lapsed, so that the rest can go by the mark alone.
-        store.unrestored().await?;
+        self.read_unrestored().await?;
         let control = &self.control.refresh().await?.state;
         for region in &control.regions {
             self.check_publishable(control, region).await.map_err(|error| match error {

@@ -23,5 +23,7 @@ Keeping the list in the folder would save a request's few bytes, and give a back
 **What is left.** A record that the back office copies to a region after the delete was logged there is a later write, and stays. If the link carries a correction's add and fails its delete in another region,
 and the back office copies the add there before the next sync, that copy is ended. The capture itself stays. Before store format 3 the folder still guesses, since a delete would [revive a deleted region](delete-revived-a-region.md).
 A repeat leaves the disk's reserve alone. So on a full disk it waits for room, and a restart meanwhile drops it, [as it does a handover](delete-missed-a-new-region.md).
+Of 15,000 new random orders one failed: a link was lost between the delete's upload to the first region and to a former one, and the back office then copied the record from there to a new region.
+Repeating a former region's plain deletes would reach that copy, but the first region may have had them long before, and a later write since.
 
 **Cost.** A delete is logged and uploaded once for each of the last 32 former regions, and the sync that repeats it makes one more round of polls. A tablet that has never been moved pays 40 bytes for each upload with a delete.

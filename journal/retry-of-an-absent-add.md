@@ -17,6 +17,8 @@ a new key, and the feed has the capture twice all the same.
 
 A retry after a move still reaches both regions' feeds: `an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_once` is expected to fail. The former region could be asked too, but
 a stand-in would leave the new region's receipt to say that it has a capture which it lacks. And a key that has left the tablet with its region is free, so the second may be a new capture that must not be dropped.
+That test's steps give two captures with no file missing too, as `a_key_is_free_once_its_capture_has_left_with_its_region_and_not_before` shows. So no fix to the outage can pass it.
+The outage alone doubles a first try that was still unsent: `so_does_one_that_was_still_unsent_at_the_move` is expected to fail, and no fix has been tried.
 Failing such an add with a storage error was built and run. It keeps the double out, but an absent write's key is unknown, so every new key fails alike until a former region's file is back.
 
 **Cost.** While captures are absent, each add takes a look at the replica, and each upload a request more. Uploads don't overlap then.

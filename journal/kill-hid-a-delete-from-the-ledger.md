@@ -17,6 +17,9 @@ from a plain index, each timed once on a busy machine. The first column is a rel
 
 So past 4,096 runs and hidden records, or 262,144 writes, it is left to upkeep as before. `so_does_one_that_follows_thousands_of_others` is expected to fail.
 
+An independent tester of the fix killed the app after a delete and an add of one key. The ledger had seen only the delete, so the add's retry counted as a new capture. An add that follows an unsent delete
+now saves it too: `a_correction_that_a_kill_has_followed_arrives_once_if_it_is_retried_while_absent`.
+
 **Test.** `a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it_is_absent`.
 
 **Cost.** Two more syncs for each call that deletes, and 10 to 300 KB of writes. Upkeep made the same save a moment later, unless more calls followed.

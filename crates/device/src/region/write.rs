@@ -167,9 +167,11 @@ impl Region {
         // Only the ledger can tell damage to such a call from a crash during it, and that an add has
         // been logged again in a segment that goes missing.
         let has_deletes = batch.iter().any(|write| write.content.is_none());
+        let keys = batch.iter().map(|write| write.hash);
         if changes.iter().any(Change::may_look_torn)
             || origin == Origin::Recovery
             || self.state().table.must_see_call(has_deletes)
+            || (!self.context.is_plain && self.state().table.must_see_correction(keys))
         {
             self.state().table.limit_lag(0);
             _ = self.save_ledger();

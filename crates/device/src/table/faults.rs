@@ -199,6 +199,12 @@ impl WriteTable {
         self.absent_and_pending() > 0 || (has_deletes && (self.is_ledger_small() || may_overtake()))
     }
 
+    /// The same for a call that writes these keys. A ledger that had seen only a correction's delete
+    /// would take its retry for a new capture.
+    pub fn must_see_correction(&self, mut keys: impl Iterator<Item = Key>) -> bool {
+        self.is_ledger_small() && keys.any(|key| self.unsent_delete(key).is_some())
+    }
+
     /// Whether an owed write is one of those.
     pub(super) fn is_left_behind(&self, slot: &Slot) -> bool {
         match slot.has_ended() {

@@ -15,6 +15,10 @@ fn aside(path: &Path) -> PathBuf {
 /// Restarts without the newest segment, and adds its files to those that are `away`.
 fn hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
     tablet.engine.flush().unwrap();
+    kill_and_hide_newest(tablet, away)
+}
+
+fn kill_and_hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
     let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
     tablet.restart(|disk, _| {
         let paths = ["log", "del"].map(|extension| segment.with_extension(extension));
@@ -141,4 +145,17 @@ async fn a_held_retry_arrives_once_though_a_kill_follows_it() {
     tablet.add([100]);
     sync_past(&tablet.restart(|_, _| {})).await;
     assert_eq!(site.feed("r").await, [100], "it arrives twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_a_kill_has_followed_arrives_once_if_it_is_retried_while_absent() {
+    for mode in ["share", "hold"] {
+        let (site, mut away) = (Site::new(mode).await, Vec::new());
+        let tablet = with_deleted_record(&site).await;
+        tablet.try_add("k", 101).unwrap();
+        let tablet = kill_and_hide_newest(tablet, &mut away);
+        tablet.try_add("k", 101).unwrap();
+        bring_back(tablet, &away).sync().await;
+        assert_eq!(site.feed("r").await, [100, 101], "{mode}");
+    }
 }

@@ -18,6 +18,7 @@ were stored, and its edition was never made. The region's deletion was answered,
 | --- | --- |
 | 2,200 | the test, and a script with its steps, most at a like load |
 | 6,032 | those steps on a release build, twelve nodes at a time with 32 workers each on five cores of a machine at a load of 70 to 370 |
+| 2,468 | the same on four cores, with a debug build from the hour of the hang |
 | 3,000 | seeds of those steps on the simulated clock, with a store whose calls are slow at random |
 
 **Fix.** None. A deadline for a draft was weighed: an import of 16 million records rightly takes minutes, and a thread that spins can't be cancelled. A restart of the node publishes the import.

@@ -57,13 +57,19 @@ Both harm clouds whose clocks are right, so neither was kept.
 An independent tester of the operator's tools upgraded a cloud that had taken no write for six days. A rollback then got 410 after two days, and a capture left the feed after 26. With 70 quiet days it left within one.
 The first new node began the store's time at the last write, and dated its own writes by that. The next write of an old node made the time jump to the calendar, which aged them.
 
-A starting node now counts the time up to an old node's last heartbeat too, before it writes anything. It makes up no lag that this release has already run with, and a running node follows an old node's dates only within the hour of slack.
+A starting node now counts the time up to an old node's last write, before it writes anything. It makes up no lag that this release has already run with, and a running node follows an old node's dates only within the hour of slack.
 Starting at the node's own calendar would be simpler, but one wrong calendar at the upgrade would then erase the feed.
 
-So if every old node stops cleanly before the first new one starts, the quiet time doesn't count. Should an old node run again, this release erases its writes that much later.
+**The first form regressed.** It also went by the store's date on an old node's heartbeat, so that a rolling upgrade would count the quiet time. An independent tester of the fix showed two early erasures.
+On a folder that date is the node's own calendar, so one wrong calendar passed for two. And a snapshot that is copied back has today's date on it. Heartbeats no longer count: `the_date_on_an_old_nodes_heartbeat_ages_nothing`.
+
+That tester also found an older bug. If the first new node's calendar was behind, its mark showed no lag, and its restart under the right one made the jump. The first mark now keeps the logs' latest date, and the lag counts from that:
+`nor_does_a_restart_after_an_upgrade_under_a_calendar_that_was_behind`.
+
+So the quiet time before an upgrade doesn't count, and this release erases what old nodes write after it that much later.
 The jump that was removed erased those in time, and this release's own too early. One time can't be right for both, so it errs towards keeping: `so_is_one_that_follows_a_run_of_this_release_after_the_idle_time` is expected to fail.
 
-`such_a_write_ages_nothing_that_this_release_has_written_there` and `a_quiet_time_before_an_upgrade_counts_if_an_old_node_still_runs` test it. In the test before them a new node stands in for an old one, and its mark is now taken back, as no old node leaves one.
+`such_a_write_ages_nothing_that_this_release_has_written_there` tests the first fix. In `an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_time` a new node stands in for an old one, and its mark is now taken back, as no old node leaves one.
 Until the store has format 3, each start reads the end of every log.
 
 ## Cost

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{BEATS_TO_DEATH, Cluster, FOLDER, Heartbeat, Peer};
-use crate::store::{Format, date_ms};
-use crate::{Error, Result};
+use super::{BEATS_TO_DEATH, Cluster, Peer};
+use crate::Result;
+use crate::store::Format;
 
 impl Cluster {
     /// The newest format that every live node reads, as far as this one knows.
@@ -41,21 +41,6 @@ impl Cluster {
             }
         }
         Ok(self.lacking(format).next().map(|peer| peer.info.url.clone()))
-    }
-
-    /// The store's date on the newest heartbeat of a node, live or dead, that can't read `format`.
-    pub async fn last_beat_lacking(&self, format: Format) -> Result<Option<u64>> {
-        let mut last_ms = None;
-        for object in self.store.list(&FOLDER.into()).await? {
-            let beat = match self.store.get_value::<Heartbeat>(&object.location).await {
-                Err(Error::Damaged(_)) => None,
-                beat => beat?,
-            };
-            if beat.is_some_and(|beat| Format::up_to(beat.format) < format) {
-                last_ms = last_ms.max(Some(date_ms(&object)));
-            }
-        }
-        Ok(last_ms)
     }
 
     /// How long this node has run since it last saw a live one that can't read `format`.

@@ -93,6 +93,8 @@ struct Reading {
     store_ms: u64,
     /// As in a [`Mark`].
     unproven_ms: u64,
+    /// That of the mark that it was set by.
+    latest_unix_ms: u64,
     /// Until it is, it runs on from the calendar.
     is_set: bool,
 }
@@ -105,8 +107,13 @@ impl Reading {
 
 impl StoreClock {
     pub fn new(unix_ms: u64, most_believed: Duration) -> StoreClock {
-        let reading =
-            Reading { at: Instant::now(), store_ms: unix_ms, unproven_ms: 0, is_set: false };
+        let reading = Reading {
+            at: Instant::now(),
+            store_ms: unix_ms,
+            unproven_ms: 0,
+            latest_unix_ms: 0,
+            is_set: false,
+        };
         StoreClock {
             reading: Mutex::new(reading),
             most_believed_ms: most_believed.as_millis() as u64,
@@ -126,7 +133,13 @@ impl StoreClock {
         let believed_ms = if since_ms <= most_ms { since_ms.min(seen_ms) } else { 0 };
         let (store_ms, unproven_ms) =
             (mark.store_ms + believed_ms, most_ms.min(mark.unproven_ms + believed_ms));
-        *self.reading.lock() = Reading { at: Instant::now(), store_ms, unproven_ms, is_set: true };
+        let (at, latest_unix_ms) = (Instant::now(), mark.latest_unix_ms);
+        *self.reading.lock() = Reading { at, store_ms, unproven_ms, latest_unix_ms, is_set: true };
+    }
+
+    /// The latest date that any node had shown when this one started.
+    pub fn latest_date_at_start(&self) -> u64 {
+        self.reading.lock().latest_unix_ms
     }
 
     /// How far it may have run ahead. What is promised for a time is kept that much longer.

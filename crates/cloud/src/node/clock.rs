@@ -27,22 +27,23 @@ impl Cloud {
         let boots = BootTime::now(&*context.host.clock).zip(mark.boot);
         let seen_ms = boots.and_then(|(now, then)| now.ms_since(then)).unwrap_or(u64::MAX);
         context.clock.set(mark, context.host.clock.unix_ms(), seen_ms);
-        if is_shared { self.catch_up_with_earlier_releases(mark, &writes).await } else { Ok(()) }
+        if is_shared {
+            self.catch_up_with_earlier_releases(mark, &writes);
+        }
+        Ok(())
     }
 
-    /// Counts the time that nodes of earlier releases have run since `mark`, by their last `writes`
-    /// and heartbeats, as far as this node's calendar agrees.
+    /// Counts the time that nodes of earlier releases have run since `mark`, by their last `writes`,
+    /// as far as this node's calendar agrees.
     ///
     /// The store's time stays as far behind the calendars as it was at the mark. Making that up
     /// would age what this release has written.
-    async fn catch_up_with_earlier_releases(&self, mark: Mark, writes: &[Written]) -> Result<()> {
+    fn catch_up_with_earlier_releases(&self, mark: Mark, writes: &[Written]) {
         let theirs = writes.iter().filter(|written| written.store_ms.is_none());
-        let beat_ms = self.cluster.last_beat_lacking(Format::Third).await?;
-        let date_ms = theirs.map(|written| written.unix_ms).max().max(beat_ms).unwrap_or(0);
+        let date_ms = theirs.map(|written| written.unix_ms).max().unwrap_or(0);
         let agreed_ms = date_ms.min(self.context.host.clock.unix_ms());
-        let lag_ms = mark.unix_ms.saturating_sub(mark.store_ms);
+        let lag_ms = mark.latest_unix_ms.saturating_sub(mark.store_ms);
         self.context.clock.reach(agreed_ms.saturating_sub(lag_ms));
-        Ok(())
     }
 
     /// Counts the time since the last mark, as far as both this node's calendar and a second
@@ -72,10 +73,10 @@ impl Cloud {
     /// Catches up with the other nodes' copies, and leaves a mark for those that start later.
     pub async fn save_clock(&self) -> Result<()> {
         let context = &self.context;
-        let mut latest_unix_ms = 0;
+        let mut latest_unix_ms = context.clock.latest_date_at_start();
         if let Some(mark) = self.stored_mark().await? {
             context.clock.follow(mark);
-            latest_unix_ms = mark.latest_unix_ms;
+            latest_unix_ms = latest_unix_ms.max(mark.latest_unix_ms);
         }
         let (store_ms, unix_ms) = (context.clock.now_ms(), context.host.clock.unix_ms());
         let boot = BootTime::now(&*context.host.clock);

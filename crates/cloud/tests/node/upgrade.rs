@@ -20,8 +20,12 @@ pub fn sealed(format: u8, value: &[u8]) -> Vec<u8> {
 
 /// Makes the last slot of the region `north` one of an earlier release, which lacks the store's time.
 pub async fn backdate_last_slot(cluster: &Cluster) {
+    backdate_last_slot_of(cluster, "regions/north").await;
+}
+
+pub async fn backdate_last_slot_of(cluster: &Cluster, log: &str) {
     const STORE_TIME_BYTES: usize = 7;
-    let (name, slot) = cluster.stored("regions/north/slots").await.pop_last().unwrap();
+    let (name, slot) = cluster.stored(&format!("{log}/slots")).await.pop_last().unwrap();
     let end = 9 + u32::from_le_bytes(slot[5..9].try_into().unwrap()) as usize;
     let older = [&sealed(2, &slot[9..end - STORE_TIME_BYTES])[..], &slot[end + 16..]].concat();
     cluster.objects.put(&name.into(), older.into()).await.unwrap();

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::calendars::{DAY, cluster};
 use crate::audit::entries;
 use crate::rig::*;
-use crate::upgrade::{backdate_last_slot, sealed, start_old_node};
+use crate::upgrade::{backdate_last_slot, backdate_last_slot_of, sealed, start_old_node};
 
 const START_OF_2030_MS: u64 = 1_893_456_000_000;
 
@@ -151,24 +151,46 @@ async fn such_a_write_ages_nothing_that_this_release_has_written_there() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_time_before_an_upgrade_counts_if_an_old_node_still_runs() {
+async fn the_date_on_an_old_nodes_heartbeat_ages_nothing() {
     let mut cluster = cluster();
     let dates = cluster.give_store_a_clock();
-    let old = start_old_node(&cluster, 2, seconds(3600)).await;
+    start_old_node(&cluster, 2, seconds(3600)).await.abort();
     dates.note_written("nodes/old-2");
     let node = cluster.start_idle().await;
     Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     cluster.kill(&node);
     cluster.objects.delete(&"clock".into()).await.unwrap();
-    tokio::time::sleep(25 * DAY).await;
+    tokio::time::sleep(40 * DAY).await;
+    // As when a snapshot is copied back.
     dates.note_written("nodes/old-2");
 
     let node = cluster.start().await;
-    old.abort();
-    tokio::time::sleep(4 * DAY).await;
+    tokio::time::sleep(DAY).await;
     assert_eq!(node.captured("north").await, ["t/1"]);
-    tokio::time::sleep(2 * DAY).await;
-    assert_eq!(node.captured("north").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_restart_after_an_upgrade_under_a_calendar_that_was_behind() {
+    let cluster = cluster();
+    start_old_node(&cluster, 2, seconds(3600)).await.abort();
+    let old = cluster.start_idle().await;
+    old.upsert("north", &["first"]).await;
+    cluster.kill(&old);
+    cluster.objects.delete(&"clock".into()).await.unwrap();
+    for log in ["control", "regions/north"] {
+        backdate_last_slot_of(&cluster, log).await;
+    }
+    // Its slots have the store's time too, and an old store needs no audit.
+    for name in cluster.stored("audit").await.into_keys() {
+        cluster.objects.delete(&name.into()).await.unwrap();
+    }
+
+    let slow = cluster.start_misdated(-40).await;
+    Tablet::enroll(&slow, "t", "south").await.capture(&slow, 1).await;
+    cluster.kill(&slow);
+    let node = cluster.start().await;
+    tokio::time::sleep(DAY).await;
+    assert_eq!(node.captured("south").await, ["t/1"]);
 }
 
 #[tokio::test(start_paused = true)]

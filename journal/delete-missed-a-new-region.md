@@ -25,7 +25,9 @@ was uploaded late could end a newer capture in another region. The tablet [now r
 
 A tester of the third fix found that a delete made while an earlier handover waited didn't follow the next move. Such a delete is now logged in the region that waits too.
 The same tester showed that a correction's delete stopped following once its add was in another region than the one that is left. Handing it on regardless was the second fix, which destroyed corrections.
-Now only an add that the cloud may have stops a delete, and an add has any unsent delete of its key follow first: the two tests of `a_corrections_delete_follows...`.
+Now only an add that the cloud may have stops a delete: `a_corrections_delete_follows_a_second_move_while_both_are_unsent`.
+Having an add make any unsent delete of its key follow first mended the held form. But an independent tester had such an add refused on a folder from a backup, whose old delete then ended a later capture.
+That was taken out, and `a_corrections_delete_follows_though_its_add_is_held_in_the_new_region_first` is expected to fail.
 
 An independent tester showed that former regions which were learned before a waiting handover made it drop every delete, as they may have had any key. They are now learned after it, and such a log
 stops no delete: `a_reimaged_tablets_delete_follows_though_it_hears_of_former_regions_first`.

@@ -116,9 +116,9 @@ pub trait Region: Send + Sync + 'static {
     /// Its name. Quick.
     fn name(&self) -> &Arc<str>;
 
-    /// The region that its writes go to. Two that are not both assigned may share one. Quick.
-    fn destination(&self) -> &str {
-        self.name()
+    /// Whether its log keeps no add. Quick.
+    fn has_only_deletes(&self) -> bool {
+        false
     }
 
     /// How far its writes have got. Quick.

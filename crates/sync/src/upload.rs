@@ -96,36 +96,26 @@ impl<T: Tablet> Syncer<T> {
         last: u64,
         budget: &Budget,
     ) -> Attempt<()> {
-        Box::pin(self.upload_deletes_before(region, budget)).await?;
+        Box::pin(self.upload_deletes_before(region, budget)).await;
         self.take_upload_turn(region, last, budget).await
     }
 
     /// Tries to send the deletes of other regions before a region's adds of their keys. Once such
     /// an add has arrived, the back office may copy it to where the delete would end it.
-    async fn upload_deletes_before(&self, region: &Arc<T::Region>, budget: &Budget) -> Attempt<()> {
+    async fn upload_deletes_before(&self, region: &Arc<T::Region>, budget: &Budget) {
         if region.last_delete_before(region).is_some() {
             self.offload(region, |tablet, region| tablet.repeat_deletes(region)).await;
         }
         let regions = self.tablet.regions();
-        let others = regions.all.iter().filter(|other| !Arc::ptr_eq(other, region));
-        let (same, elsewhere): (Vec<_>, Vec<_>) =
-            others.partition(|other| other.destination() == region.destination());
-        // There the delete would end the add itself.
-        for other in same {
-            while other.last_delete_before(region).is_some() {
-                self.take_upload_turn(other, u64::MAX, budget).await?;
-            }
-        }
-        for other in elsewhere {
+        for other in regions.all.iter().filter(|other| !Arc::ptr_eq(other, region)) {
             for _ in 0..REQUESTS_FOR_DELETES {
                 let Some(last) = other.last_delete_before(region) else { break };
                 // Its own turn meets any failure again.
                 if self.take_upload_turn(other, last, budget).await.is_err() {
-                    return Ok(());
+                    return;
                 }
             }
         }
-        Ok(())
     }
 
     async fn take_upload_turn(
@@ -232,7 +222,10 @@ impl<T: Tablet> Syncer<T> {
             }
             // The cloud has gone back to before the device had this region, so it lacks its writes.
             Err(failure @ Failure::Forbidden(_)) => {
-                self.offload(region, |_, region| unconfirm_all(region)).await?;
+                // It then has none of its captures there for a former region's deletes to end.
+                let is_first = Arc::ptr_eq(&self.tablet.regions().all[0], region);
+                let mark = if !is_first && region.has_only_deletes() { u64::MAX } else { 0 };
+                self.offload(region, move |_, region| assume_marks(region, mark)).await?;
                 self.to_recheck.lock().remove(name);
                 if region.backlog().first_unsent.is_some() { Err(failure) } else { Ok(()) }
             }
@@ -389,7 +382,7 @@ impl<T: Tablet> Syncer<T> {
             Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
         let request = Request {
             headers: self.conditions(region, &batch, regions_tag),
-            ..Request::post(purpose, routes::upload(region.destination()), body, budget)
+            ..Request::post(purpose, routes::upload(region.name()), body, budget)
         };
         let read = move |bytes: &[u8]| {
             let is_fresh =
@@ -411,8 +404,8 @@ impl<T: Tablet> Syncer<T> {
     }
 }
 
-/// Makes a region's writes pending again, as a reply would in which no stream has a mark.
-fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
+/// Makes all of a region's writes pending, or none, as replies would in which each stream has `mark`.
+fn assume_marks(region: &impl Region, mark: u64) -> Result<(), LocalError> {
     let plan = BatchPlan {
         nonce: [0; 8],
         after: None,
@@ -424,7 +417,7 @@ fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
     };
     loop {
         let batch = region.next_batch(plan)?;
-        let marks = vec![0; batch.streams().len()];
+        let marks = vec![mark; batch.streams().len()];
         let reply = UploadReply {
             nonce: plan.nonce,
             marks,
@@ -432,7 +425,12 @@ fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
             generation: None,
             briefing: None,
         };
-        if region.apply_ack(&batch, reply)? || region.backlog().confirmed >= batch.confirmed() {
+        let (is_known, confirmed) = (region.apply_ack(&batch, reply)?, region.backlog().confirmed);
+        let is_done = match mark {
+            0 => is_known || confirmed >= batch.confirmed(),
+            _ => confirmed <= batch.confirmed(),
+        };
+        if is_done {
             return Ok(());
         }
     }

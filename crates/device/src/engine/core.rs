@@ -167,6 +167,11 @@ impl Tablet for Core {
     }
 
     fn note(&self, contact: Contact<'_>) {
+        let first = self.regions.load().all[0].clone();
+        if contact == Contact::InStep(&first.name) {
+            // The cloud has just named it as the first.
+            first.note_handed();
+        }
         let saved = &mut *self.saved.lock();
         match (contact, saved.access) {
             (Contact::InStep(region), _) => {

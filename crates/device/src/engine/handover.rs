@@ -16,7 +16,6 @@ use super::repeats::repeat_deletes;
 use crate::Result;
 use crate::region::Region;
 use crate::saved_state::FirstRegion;
-use crate::table::WriteState;
 
 /// Does nothing unless the first region has changed. It may have to wait for the old one's marks or
 /// its disk, and is safe to repeat after a failure.
@@ -80,30 +79,6 @@ pub fn hand_on_between(core: &Core, former: &Region) -> Result<()> {
     }
     let deletes = former.deletes_to_hand_to(&first.name).unwrap_or_default();
     repeat_deletes(core, former, &deletes, &[first]).inspect(|()| former.note_handed())
-}
-
-/// Has a delete follow at once, in doubt or not, if its key is about to be added again. Later it
-/// couldn't, and until then the add might pass for a retry of the record that it is to end.
-pub fn hand_on_before_adding(core: &Core, keys: impl Iterator<Item = Key> + Clone) -> Result<()> {
-    let regions = core.regions.load_full();
-    if regions.all.len() == 1 {
-        return Ok(());
-    }
-    for from in regions.all.iter().filter(|region| core.hands_on_deletes(&region.name)) {
-        let state = from.state();
-        let unsent = keys.clone().filter_map(|key| state.table.newest(key)).filter(|slot| {
-            slot.state == WriteState::Delete && !state.table.is_confirmed(slot.number)
-        });
-        let mut deletes = Vec::from_iter(unsent.map(|slot| slot.number));
-        drop(state);
-        if !deletes.is_empty() {
-            deletes.sort_unstable();
-            let _writes = core.writing.write();
-            let to = regions.assigned().iter().filter(|region| is_writable(core, region));
-            repeat_deletes(core, from, &deletes, &Vec::from_iter(to.cloned()))?;
-        }
-    }
-    Ok(())
 }
 
 /// Whether the cloud takes the device's writes to `region`, as far as the folder knows.

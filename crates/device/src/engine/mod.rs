@@ -8,7 +8,6 @@ mod list;
 mod open;
 mod repeats;
 mod seed;
-mod spare_logs;
 mod status;
 mod syncing;
 mod upkeep;

@@ -12,7 +12,7 @@ use cellsync_sync::Regions;
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
-use super::{Core, handover, spare_logs, wipe};
+use super::{Core, handover, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::{if_found, is_no_folder};
@@ -166,7 +166,6 @@ pub fn open(
         _lock,
     };
     wipe::erase_discarded(&core);
-    spare_logs::open(&core);
     if let Err(error) = handover::hand_over(&core) {
         tracing::warn!(%error, "recent deletes can't be made in the new region until a sync");
     }

@@ -13,7 +13,6 @@ use cellsync_protocol::{capture_id, check_name};
 use cellsync_sync::{Regions, Tablet};
 
 use super::Core;
-use super::spare_logs::{has_log, is_in_use};
 use crate::Result;
 use crate::region::{READ_WRITES, Region, Write};
 use crate::table::WriteState;
@@ -28,9 +27,7 @@ pub fn repeat_due(core: &Core, region: &Region) -> Result<()> {
     if !deletes.is_empty() {
         let opened = adopt(core, &reach.regions);
         let regions = core.regions.load_full();
-        let is_named = |it: &&Arc<Region>| {
-            reach.regions.iter().any(|name| **name == *it.name) || is_in_use(core, it)
-        };
+        let is_named = |it: &&Arc<Region>| reach.regions.iter().any(|name| **name == *it.name);
         let to = Vec::from_iter(regions.all.iter().filter(is_named).cloned());
         for deletes in deletes.chunks(READ_WRITES) {
             core.context.reserve.admit(LOG_BYTES * to.len() as u64)?;
@@ -47,28 +44,20 @@ pub fn repeat_due(core: &Core, region: &Region) -> Result<()> {
 fn adopt(core: &Core, names: &[String]) -> Result<()> {
     let (_assigning, _writes) = (core.identity.lock(), core.writing.write());
     for name in names.iter().filter(|name| check_name(name).is_ok()) {
-        // If the folder has had one, a spare log has taken its place.
+        let regions = core.regions.load_full();
+        // A new folder would be in the way of one that is away.
         let is_known = core.saved.lock().first_region.earlier.contains(name);
-        if !is_known && !has_log(core, name) {
+        if !is_known && regions.all.iter().all(|region| *region.name != **name) {
             core.context.reserve.admit(LOG_BYTES)?;
-            open_former(core, name)?;
+            let region = Region::open(core.context.clone(), name, false)
+                .inspect_err(|_| core.context.view.retain(|other| other != name))?;
+            let all = regions.all.iter().cloned().chain([Arc::new(region)]).collect();
+            core.regions.store(Arc::new(Regions::new(all, regions.assigned().len())));
         }
         let first = &mut core.saved.lock().first_region;
         if first.name != *name {
             first.earlier.insert(name.clone());
         }
-    }
-    Ok(())
-}
-
-/// Opens a log that the device has no region for, unless it is open. The caller keeps moves out.
-pub fn open_former(core: &Core, name: &str) -> Result<()> {
-    if !has_log(core, name) {
-        let region = Region::open(core.context.clone(), name, false)
-            .inspect_err(|_| core.context.view.retain(|other| other != name))?;
-        let regions = core.regions.load_full();
-        let all = regions.all.iter().cloned().chain([Arc::new(region)]).collect();
-        core.regions.store(Arc::new(Regions::new(all, regions.assigned().len())));
     }
     Ok(())
 }

@@ -8,8 +8,8 @@ use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 use cellsync_sync::Tablet;
 
-use super::handover::{hand_on_before_adding, is_writable};
-use super::{Core, spare_logs};
+use super::Core;
+use super::handover::is_writable;
 use crate::region::{Content, KeyMatch, Region, Write};
 use crate::table::WriteState;
 use crate::{Capture, Error, Result};
@@ -51,7 +51,6 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
         return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
-    hand_on_before_adding(core, batch.iter().map(|add| add.hash))?;
     let writing = core.writing.read();
     let regions = core.regions.load_full();
     let (first, others) = regions.all.split_first().expect("a device has a region");
@@ -125,12 +124,10 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     for (place, region) in regions.all.iter().enumerate().skip(1) {
         // An id may be of a capture that was sent here long ago, whatever other regions have.
         let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
-        let is_spare = spare_logs::is_in_use(core, region);
-        let is_writable = is_writable(core, region) || !had.is_empty() || is_spare;
+        let is_writable = is_writable(core, region) || !had.is_empty();
         // Its next download may bring the record, or a handover that is waiting takes them from there.
         let takes_all = (is_writable && place < regions.assigned().len())
-            || core.hands_on_deletes(&region.name)
-            || is_spare;
+            || core.hands_on_deletes(&region.name);
         let is_due = |delete: &Write<'_>| {
             // An earlier delete in its log would pass for this one when that is repeated.
             let has_write = region.state().table.newest(delete.hash).is_some();

@@ -88,14 +88,13 @@ impl Region {
         lacked.map(|slot| Some(slot.number).filter(is_sure)).collect()
     }
 
-    /// The keys of all that may be among them.
+    /// The keys of the unconfirmed ones that may be among them.
     pub fn keys_to_hand_on(&self) -> BTreeSet<Key> {
-        let State { table, in_flight, .. } = &*self.state();
-        let since = in_flight.standing.moved.as_ref().map_or(table.ledger().confirmed, |it| it.1);
-        repeatable_after(table, since).map(|slot| slot.key).collect()
+        let table = &self.state().table;
+        repeatable_after(table, table.ledger().confirmed).map(|slot| slot.key).collect()
     }
 
-    /// Notes that they have been handed on.
+    /// Notes that they have been handed on, or that the move was undone.
     pub fn note_handed(&self) {
         self.state().in_flight.standing.moved = None;
     }
@@ -122,7 +121,9 @@ impl Region {
     pub fn deletes_to_repeat(&self, only_corrections: bool) -> (Vec<u64>, Reach) {
         let State { table, in_flight, .. } = &*self.state();
         let Reach { regions, done } = &in_flight.standing.reach;
-        let due = repeatable_after(table, if regions.is_empty() { table.last() } else { *done });
+        // One that was confirmed before it could be repeated may be older than a write there by now.
+        let done = if regions.is_empty() { table.last() } else { *done };
+        let due = repeatable_after(table, done.max(table.ledger().confirmed));
         let due = due.filter(|slot| !only_corrections || later_add(table, slot).is_some());
         let reach = Reach { regions: regions.clone(), done: table.last() };
         (due.map(|slot| slot.number).collect(), reach)

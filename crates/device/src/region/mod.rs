@@ -38,8 +38,6 @@ use crate::{Error, Result};
 
 /// How many writes a long read of the log holds in memory at a time.
 pub const READ_WRITES: usize = 256;
-/// Follows a region's name in that of a log which takes deletes while its own is missing.
-pub const SPARE_SUFFIX: &str = " (deletes)";
 
 #[derive(Debug)]
 pub struct Region {
@@ -149,11 +147,6 @@ impl State {
 }
 
 impl Region {
-    /// The region that its writes go to.
-    pub fn name_in_cloud(&self) -> &str {
-        self.name.strip_suffix(SPARE_SUFFIX).unwrap_or(&self.name)
-    }
-
     /// Locks the state. Don't touch the disk meanwhile.
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()

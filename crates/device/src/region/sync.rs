@@ -81,8 +81,10 @@ impl cellsync_sync::Region for Region {
         &self.name
     }
 
-    fn destination(&self) -> &str {
-        self.name_in_cloud()
+    fn has_only_deletes(&self) -> bool {
+        let table = &self.state().table;
+        !table.has_absent(&(0..u64::MAX))
+            && table.after(0).iter().all(|slot| slot.state == WriteState::Delete)
     }
 
     fn backlog(&self) -> Backlog {

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use cellsync_codec::Key;
 use cellsync_protocol::{Receipt, split_capture_id};
 
+use super::snapshot::IdHash;
 use super::storage::{Blobs, Edits, Tree, decode, encode};
 use crate::Result;
 
@@ -81,6 +82,8 @@ pub struct NewReceipts {
     writers: BTreeSet<Key>,
     /// Every device that has logged writes, if that was looked up.
     known: Option<BTreeSet<Key>>,
+    /// Their ids that a rollback is writing, and so may bring back.
+    pub rewritten: BTreeMap<IdHash, String>,
 }
 
 impl NewReceipts {
@@ -101,7 +104,15 @@ impl NewReceipts {
         self.tell_owner(id, Key::of(id), version);
     }
 
-    /// The same for an id whose record a rollback brings back.
+    /// Notes that a rollback writes `id`. The devices must have been looked up.
+    pub fn note_rewritten(&mut self, id: &str) {
+        let device = split_capture_id(id).map(|(device, _)| Key::of(device));
+        if device.zip(self.known.as_ref()).is_some_and(|(it, known)| known.contains(&it)) {
+            self.rewritten.insert(IdHash::of(id), id.into());
+        }
+    }
+
+    /// Notes that a rollback has brought back the record of `id`.
     pub fn revived(&mut self, id: &str, version: u64) {
         self.tell_owner(id, Receipt::revived(Key::of(id)), version);
     }

@@ -14,7 +14,7 @@ use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
 use crate::publisher::rollback::SKIPPED;
 use crate::publisher::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
-use crate::publisher::storage::{Entry, decode};
+use crate::publisher::storage::{Entry, Tree, decode};
 use crate::region::Undone;
 use crate::region::carried::Writer;
 use crate::region::history::{Change, History};
@@ -108,6 +108,7 @@ impl Draft<'_> {
         };
         let since = self.read_since(&base, to, until, history).await?;
         self.receipts.look_up_devices(&self.blobs, &self.snapshot.trees.receipts).await?;
+        let before = self.snapshot.trees.catalog.clone();
         self.restore(&base, &since).await?;
 
         let mut net = NetChanges::default();
@@ -122,6 +123,25 @@ impl Draft<'_> {
             since.patches.iter().for_each(|(_, patch)| net.add(patch));
             self.flush().await?;
             self.write(net).await?;
+        }
+        self.tell_of_revived(&before).await
+    }
+
+    /// Gives devices a receipt for each of their ids that has a record now, and had none `before`.
+    async fn tell_of_revived(&mut self, before: &Tree) -> Result<()> {
+        let mut ids = std::mem::take(&mut self.receipts.rewritten);
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.flush().await?;
+        let hashes = Vec::from_iter(ids.keys().map(|id| id.0));
+        for (id, _) in before.get_many(&self.blobs, &hashes).await? {
+            ids.remove(&IdHash(id));
+        }
+        let now = self.snapshot.trees.catalog.get_many(&self.blobs, &hashes).await?;
+        let now = BTreeSet::from_iter(now.into_iter().map(|(id, _)| IdHash(id)));
+        for (_, id) in ids.iter().filter(|(hash, _)| now.contains(hash)) {
+            self.receipts.revived(id, self.version);
         }
         Ok(())
     }
@@ -288,7 +308,7 @@ impl Draft<'_> {
     fn note_revived(&mut self, id: &str) {
         if split_capture_id(id).is_some() {
             self.snapshot.revived_at = self.version;
-            self.receipts.revived(id, self.version);
+            self.receipts.note_rewritten(id);
         }
     }
 
@@ -340,6 +360,7 @@ impl Draft<'_> {
                         .is_some_and(|id| last.get(&id) == Some(&commit.slot))
                     {
                         net.add(change);
+                        change.id().into_iter().for_each(|id| self.receipts.note_rewritten(id));
                     }
                 }
             }

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::snapshot::IdHash;
 use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, SearchQuery, Training};
 use crate::context::Context;
 use crate::region::history::{Change, Commit, History, RawRecord};
@@ -79,7 +80,7 @@ impl Model {
                 Change::Patch { id, payload } => {
                     self.records.entry(id).and_modify(|record| record.payload = payload);
                 }
-                Change::Rollback { to } => self.roll_back(to),
+                Change::Rollback { to } => self.roll_back(to, version),
                 Change::Clear => {
                     let cleared = (version, Receipt::Touched(Receipt::whole_region()));
                     self.receipts.values_mut().for_each(|receipts| receipts.push(cleared));
@@ -105,7 +106,8 @@ impl Model {
         self.commits.push(Commit { slot, changes, version: self.version });
     }
 
-    fn roll_back(&mut self, to: u64) {
+    fn roll_back(&mut self, to: u64, version: u64) {
+        let before = std::mem::take(&mut self.records);
         self.records =
             self.versions.range(..=to).next_back().map(|v| v.1.clone()).unwrap_or_default();
         let changes = self.commits.iter().flat_map(|commit| &commit.changes);
@@ -116,12 +118,20 @@ impl Model {
                 _ => None,
             };
         }
+        let revived = self.records.keys().filter(|id| !before.contains_key(*id));
+        for id in BTreeMap::from_iter(revived.map(|id| (IdHash::of(id), id.clone()))).values() {
+            self.tell_owner(id, Receipt::revived(Key::of(id)), version);
+        }
     }
 
     fn touch(&mut self, id: &str, version: u64) {
+        self.tell_owner(id, Key::of(id), version);
+    }
+
+    fn tell_owner(&mut self, id: &str, key: Key, version: u64) {
         let receipts = id.split_once('/').and_then(|(device, _)| self.receipts.get_mut(device));
         if let Some(receipts) = receipts {
-            receipts.push((version, Receipt::Touched(Key::of(id))));
+            receipts.push((version, Receipt::Touched(key)));
         }
     }
 }

@@ -28,7 +28,7 @@ would ask about thousands, and any gap in the cloud's answer would bring deleted
 
 Asking about them all was later built and run. The expected failure passed, and `adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_cloud_lacks_them` failed, since writes that the marks
 had settled now waited for an answer each. That test's ledger is also a sound tablet's, and an independent tester showed the doubles for real, [even with whole segments](upgrade-took-back-sound-writes.md).
-The cloud's answer has been narrowed since, so asking about all might now be safe. It was not tried again: it would run on every upgraded tablet, for the sake of a few that had a bad sector.
+Sending none that the cloud may have erased stopped the doubles, but lost captures, and was undone.
 
 ## Test
 

@@ -87,12 +87,10 @@ pub struct Inquiry {
 impl Inquiry {
     /// The log has the write, or its id has a record or a held capture with that content.
     pub const KNOWN: u64 = u64::MAX;
-    /// It never arrived.
+    /// It never arrived, or it was held and has been erased.
     pub const UNKNOWN: u64 = u64::MAX - 1;
     /// Neither: its id has another record or has been deleted, before it or after.
     pub const TOUCHED: u64 = u64::MAX - 2;
-    /// Its mark has passed it, and it may have been erased with the start of the log.
-    pub const ERASED: u64 = u64::MAX - 3;
 
     /// Stands for a capture's content.
     pub fn hash(vector: &[f32], payload: &str) -> u64 {

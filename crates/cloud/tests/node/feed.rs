@@ -168,8 +168,8 @@ async fn readers_that_stall_hold_a_bounded_amount_and_stop_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_inquiry_does_not_deny_a_capture_that_may_have_been_erased() {
-    for (mode, passed) in [("hold", Inquiry::ERASED), ("share", Inquiry::UNKNOWN)] {
+async fn an_inquiry_asks_for_a_passed_capture_though_the_start_of_the_log_is_erased() {
+    for mode in ["hold", "share"] {
         let cluster = Cluster::new(Tuning::tiny());
         let node = cluster.start().await;
         node.upsert("north", &["a"]).await;
@@ -192,6 +192,6 @@ async fn an_inquiry_does_not_deny_a_capture_that_may_have_been_erased() {
         let adds = seqs.map(|seq| (seq, seq.to_string(), 0)).into();
         let inquiry = seal(&Inquiry { head, adds, questions: Vec::new() });
         let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
-        assert_eq!(reply.marks, [Inquiry::ERASED, passed, Inquiry::UNKNOWN], "{mode}");
+        assert_eq!(reply.marks, [Inquiry::TOUCHED, Inquiry::UNKNOWN, Inquiry::UNKNOWN], "{mode}");
     }
 }

@@ -58,9 +58,14 @@ impl WriteTable {
         slot.state == WriteState::Evicted && slot.number <= self.ledger.taken_back
     }
 
-    /// Whether it is such an add, and nothing shows that an older release was wrong to forget it.
+    /// Whether it is such an add, and nothing suggests that an older release was wrong to forget it.
     pub fn seems_expired(&self, slot: &Slot) -> bool {
-        self.lacks_receipts(slot) && slot.number <= self.ledger.ages.expired && !self.is_owed(slot)
+        let is_in_doubt =
+            matches!(self.ledger.skipped.get(&slot.number), Some(Skip::WrittenOff(_)));
+        self.lacks_receipts(slot)
+            && slot.number <= self.ledger.ages.expired
+            && !is_in_doubt
+            && !self.is_owed(slot)
     }
 
     /// The adds to ask the cloud about. That takes their keys, so they must be readable.
@@ -87,11 +92,9 @@ impl WriteTable {
                 (Inquiry::KNOWN, _) => false,
                 (Inquiry::UNKNOWN, _)
                 | (_, Unanswered::Send)
-                | (Inquiry::TOUCHED | Inquiry::ERASED, Unanswered::Withhold) => true,
-                // Sound logs have such writes too, and nothing suggests that this one was dropped.
-                (Inquiry::ERASED, _) if number <= self.ledger.ages.expired => false,
+                | (Inquiry::TOUCHED, Unanswered::Withhold) => true,
                 // The log may have had it. As a record it might undo a delete, so only the feed gets it.
-                (Inquiry::TOUCHED | Inquiry::ERASED, _) => {
+                (Inquiry::TOUCHED, _) => {
                     self.ledger.replaced.insert(number);
                     self.set_state(self.position_after(number) - 1, WriteState::Deleted);
                     true

@@ -48,8 +48,7 @@ pub(super) async fn answer(
     let logged = BTreeSet::from_iter(logged.iter().flat_map(|it| [it.name, it.first_name]));
     let key = |receipt| if let Receipt::Touched(key) = receipt { Some(key) } else { None };
     let receipts = receipts(served, device, head.state.version).await?;
-    let touched = BTreeSet::from_iter(receipts.iter().copied().filter_map(key));
-    let is_log_whole = served.replay.region.log().floor().await? <= 1;
+    let touched = BTreeSet::from_iter(receipts.into_iter().filter_map(key));
     // It may have been sent under another name.
     let others = adds.iter().filter(|(write, _)| !logged.contains(write)).map(|(_, id)| id.clone());
     let held = served.replay.find_held(&others.collect(), &head).await?;
@@ -59,33 +58,15 @@ pub(super) async fn answer(
             *mark = Inquiry::KNOWN;
             continue;
         }
-        let record = served.publication.record(id).await?;
-        let is_untouched =
-            record.is_none() && !touched.contains(&Key::of(id)) && head.state.deleted_slot == 0;
-        let may_be_erased = *mark >= write.seq && !is_log_whole;
-        *mark = match record {
+        *mark = match served.publication.record(id).await? {
             Some(record) if *mark >= write.seq && is_same(&record) => Inquiry::KNOWN,
-            _ if is_untouched && (!may_be_erased || was_sharing(&receipts, *write)) => {
+            None if !touched.contains(&Key::of(id)) && head.state.deleted_slot == 0 => {
                 Inquiry::UNKNOWN
             }
-            _ if may_be_erased => Inquiry::ERASED,
             _ => Inquiry::TOUCHED,
         };
     }
     Ok(())
-}
-
-/// Whether a write would have become a record, which outlives the log.
-fn was_sharing(receipts: &[Receipt], write: Position) -> bool {
-    let mode = |receipt: &Receipt| match *receipt {
-        Receipt::Logged { upto, shared }
-            if upto.stream == write.stream && upto.seq >= write.seq =>
-        {
-            Some(shared)
-        }
-        _ => None,
-    };
-    receipts.iter().find_map(mode) == Some(true)
 }
 
 fn is_same(record: &RawRecord, id: &str, hash: u64) -> bool {

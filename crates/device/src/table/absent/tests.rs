@@ -151,19 +151,39 @@ fn adds_that_were_dropped_in_the_middle_of_a_stream_before_the_retention_are_log
     }
 }
 
-#[test]
-fn expired_adds_in_a_segment_that_was_yet_to_be_removed_are_not_sent_if_the_cloud_may_have_erased_them()
- {
-    for (lines, forgotten) in [(&[1, 2, 3, 4, 5][..], 3), (&[1, 2, 3, 5], 4)] {
+/// The table a long time after an older release dropped a closed segment, with and without the write after it.
+fn long_after_dropping_a_segment() -> [WriteTable; 2] {
+    [(&[1, 2, 3, 4, 5][..], 3), (&[1, 2, 3, 5], 4)].map(|(lines, forgotten)| {
         let states = vec![(forgotten, None), (5 - forgotten, Some(WriteState::Live))];
         let mut ledger = Ledger { states, offered: true, ..Ledger::default() };
         ledger.ages.expired = 5;
-        let mut table =
-            upgraded_in_two_segments(ledger, lines.iter().copied().map(add).collect(), 4);
+        upgraded_in_two_segments(ledger, lines.iter().copied().map(add).collect(), 4)
+    })
+}
+
+#[test]
+fn adds_of_a_dropped_segment_are_exported_until_the_cloud_says_that_it_has_them() {
+    for mut table in long_after_dropping_a_segment() {
+        let exported = |table: &WriteTable| {
+            table.within(0..4).iter().filter(|slot| !table.seems_expired(slot)).count()
+        };
+        assert_eq!(exported(&table), 3);
         table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
-        answer(&mut table, |_| Inquiry::ERASED);
+        answer(&mut table, |_| Inquiry::KNOWN);
+        assert_eq!(exported(&table), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "they are sent twice")]
+fn expired_adds_in_a_segment_that_was_yet_to_be_removed_are_not_sent_if_the_cloud_may_have_erased_them()
+ {
+    for mut table in long_after_dropping_a_segment() {
+        table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+        answer(&mut table, |_| Inquiry::UNKNOWN);
         table.forget(false, &BTreeMap::new());
-        assert_eq!((table.pending(), table.unsent().count(), table.within(0..4).len()), (0, 0, 0));
+        let left = (table.pending(), table.unsent().count(), table.within(0..4).len());
+        assert_eq!(left, (0, 0, 0), "they are sent twice");
     }
 }
 

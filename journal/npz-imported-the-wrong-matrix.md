@@ -4,7 +4,7 @@
 
 **Cause.** A file's only matrix was taken before any name was looked at.
 
-**Fix.** An array of more axes that is named like a vector makes the names decide, and the file is then refused for its shape or as ambiguous.
+**Fix.** An array of more axes that is named like a vector makes the names decide, and the file is then refused for its shape or as ambiguous. A tester of the fix found that this also refused a matrix that is itself named like a vector, which is taken again.
 
 **Test.** `test_npz_embeddings_of_three_axes_lose_to_no_matrix`.
 

@@ -373,7 +373,7 @@ def test_numbers_and_json_in_other_spellings(tmp_path: Path) -> None:
     assert column(".25", "-.5", "+3.5", "3.", "+.5E+2", "+7") == [0.25, -0.5, 3.5, 3, 50, 7]
     assert column('{"a": NaN}', "[1, -Infinity]") == [{"a": None}, [1, None]]
     assert column("[1.5]", "[nan, None]") == [[1.5], [None, None]]
-    assert column("[1 2]", "[3]", "[ 1.  -2.5  nan]") == [[1, 2], [3], [1, -2.5, None]]
+    assert column("[1 2]", "[3]", "[ 1.  -2.5  inf]") == [[1, 2], [3], [1, -2.5, None]]
     assert column("[2024 05]", "[a b]") == ["[2024 05]", "[a b]"]
     assert column("+0.123456789", "-1") == [0.123456789, -1]
     phones = ["+49", "+44", "+1-684"], ["+4915112345678", "112"], ["+1.2125550100"]
@@ -429,11 +429,18 @@ def test_npz_embeddings_of_three_axes_lose_to_no_matrix(tmp_path: Path, vectors:
         np.savez(path := tmp_path / "a.npz", boxes=vectors[:, :4], **{name: vectors[:, None]})
         with pytest.raises(ValueError, match=cause):
             imported(path, "--payload-fields")
+    np.savez(path, sentence_embedding=vectors, token_embeddings=vectors[:, None])
+    assert imported(path, "--payload-fields") == numbered(vectors)
 
 
 def test_a_row_of_blank_cells_shifts_no_ids(tmp_path: Path, vectors: Floats) -> None:
     path, gapped = tmp_path / "a.csv", vectors[:4].copy()
-    for row, header, delimiter in [(1, True, ","), (0, True, "\t"), (0, False, ";")]:
+    for row, header, delimiter in [
+        (1, True, ","),
+        (0, True, "\t"),
+        (0, False, ";"),
+        (2, False, " "),
+    ]:
         gapped[:], gapped[row] = vectors[:4], np.nan
         pd.DataFrame(gapped).to_csv(path, index=False, header=header, sep=delimiter)
         with pytest.raises(ValueError, match=f"line {row + 1 + header}: the vector is missing"):
@@ -450,12 +457,16 @@ def test_a_row_of_blank_cells_shifts_no_ids(tmp_path: Path, vectors: Floats) -> 
 
 def test_an_embedding_that_numpy_shortened_is_a_rival_of_numbered_columns(tmp_path: Path) -> None:
     rows = np.random.default_rng(0).normal(size=(2, 1536))
-    for shorten in (str, lambda row: np.array2string(row, separator=", ")):
+    for shorten in (str, lambda row: np.array2string(row, separator=", "), lambda r: str(r[None])):
         frame = pd.DataFrame({"ada": map(shorten, rows), "umap_1": [1, 0], "umap_2": [0, 1]})
         frame.to_csv(path := tmp_path / "a.csv", index=False)
         with pytest.raises(ValueError, match='the lists in the column "ada"'):
             imported(path)
-    frame.assign(ada=["[see above...]", "[1...]"]).to_csv(path, index=False)
+    wrapped = pd.DataFrame({"values": [[1, 0]] * 2, "text_emb": map(str, rows * 1e-5)})
+    wrapped.to_csv(path, index=False)
+    with pytest.raises(ValueError, match='"text_emb" has more than'):
+        imported(path)
+    frame.assign(ada=["[see above...]", "[1, 2, ..., 10]"]).to_csv(path, index=False)
     assert len(imported(path, "--text-fields", "ada")) == 2
 
 

@@ -214,7 +214,10 @@ fn from_python(text: &str) -> Option<RawJson<'static>> {
 /// NumPy prints numbers with only spaces between them, such as `[1.  2.5]`.
 fn from_numpy(text: &str) -> Option<RawJson<'static>> {
     let items = text.strip_prefix('[')?.strip_suffix(']')?.split_whitespace();
-    let number = |item| if item == "nan" { Some("null".to_owned()) } else { respelled(item) };
+    let number = |item| match item {
+        "nan" | "inf" | "-inf" => Some("null".to_owned()),
+        _ => respelled(item),
+    };
     RawJson::parse(&format!("[{}]", items.map(number).collect::<Option<Vec<_>>>()?.join(","))).ok()
 }
 
@@ -317,18 +320,22 @@ pub fn has_brackets(cell: &str) -> bool {
     cell.trim_start().starts_with(['[', '{', '('])
 }
 
+/// NumPy keeps three numbers at each end of a long array. The cell may be a JSON string's text.
+fn is_shortened(cell: &str) -> bool {
+    let bare = cell.replace("\\n", " ").replace(['[', ']', ','], " ");
+    let items = Vec::from_iter(bare.split_whitespace());
+    items.len() >= 7
+        && items[3] == "..."
+        && items.iter().all(|&item| item == "..." || item.parse::<f64>().is_ok())
+}
+
 /// How many numbers a cell lists or stands for, or 0 if it has anything else.
 pub fn list_len(cell: &str) -> usize {
     /// NumPy prints up to 1,000 in full.
     const FEWEST_SHORTENED: usize = 1001;
     let has_brackets = has_brackets(cell);
     if has_brackets && cell.contains("...") {
-        let ends = cell.replacen("...,", "", 1).replacen("...", "", 1);
-        return if parse_list(&ends).is_ok_and(|ends| ends.len() > 1) {
-            FEWEST_SHORTENED
-        } else {
-            0
-        };
+        return if is_shortened(cell) { FEWEST_SHORTENED } else { 0 };
     }
     // Without them, `12,5` is likelier to be one number.
     parse_list(cell).map(|list| list.len()).ok().filter(|&len| has_brackets || len > 2).unwrap_or(0)

@@ -113,7 +113,7 @@ impl Csv {
         }
         let has_ids = csv.index.is_some() || has_header && fields.id(names.into_iter()).is_some();
         csv.survey(&first)?;
-        if !has_ids && delimiter != b' ' {
+        if !has_ids {
             csv.check_gaps()?;
         }
         Ok(csv)
@@ -211,7 +211,7 @@ impl Csv {
 
     /// Where ids go by the rows' order, a row that was passed over would shift all that follow.
     fn check_gaps(&self) -> Result<()> {
-        match self.text.first_gap(self.delimiter, self.has_header)? {
+        match self.text.first_gap(self.delimiter, self.has_header, self.width)? {
             Some(origin) => bail!(
                 "{origin}: the vector is missing, and the later rows' ids depend on whether this \
                  is a row: remove it, or give the rows a column `id`"

@@ -26,7 +26,12 @@ impl Npz {
         };
         let has_rival = arrays.iter().any(is_rival);
         let name = match &matrices.collect::<Vec<_>>()[..] {
-            [(name, _)] if fields.required_vector().is_none() && !has_rival => name,
+            [(name, _)]
+                if fields.required_vector().is_none()
+                    && (!has_rival || is_named_like_a_vector(name)) =>
+            {
+                name
+            }
             _ => fields.vector(arrays.iter().map(|(name, _)| &name[..]))?,
         };
         let position = arrays.iter().position(|(other, _)| other == name);

@@ -69,12 +69,17 @@ impl Text {
     }
 
     /// The first row of blank cells that stands between others, or before them if there is no header.
-    pub(super) fn first_gap(&self, delimiter: u8, has_header: bool) -> Result<Option<Origin>> {
+    pub(super) fn first_gap(
+        &self,
+        delimiter: u8,
+        has_header: bool,
+        width: usize,
+    ) -> Result<Option<Origin>> {
         let (mut has_begun, mut gap) = (!has_header, None);
         for row in self.all_records(delimiter)? {
             let (origin, row) = row?;
             // One cell of spaces is a blank line. An empty one was quoted, or the parser had skipped it.
-            let is_row = row.len() > 1 || row.as_slice().is_empty();
+            let is_row = row.len() == width && (width > 1 || row.as_slice().is_empty());
             match is_blank(&row) {
                 true => gap = gap.or((has_begun && is_row).then_some(origin)),
                 false if gap.is_some() => return Ok(gap),

@@ -296,7 +296,7 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
     fs::rename(site.path("link"), site.path("t/captures/north")).unwrap();
     for _ in 0..2 {
         for command in ["export --device t good", "verify t"] {
-            site.refuses(command, &[]);
+            site.refuses(command, &["north"]);
         }
         assert_eq!(fs::read(site.path("good")).unwrap(), b"earlier");
         _ = fs::remove_dir_all(site.path("t/index"));
@@ -305,7 +305,7 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
 
 #[test]
 fn nor_is_one_whose_mount_point_is_empty() {
-    for has_mount_point in [true, false] {
+    for in_its_place in [Some(""), Some("lost+found"), None] {
         let (site, rows) = (Site::with_cloud(), vectors(10, 1));
         site.write("rows.npy", npy(&rows));
         site.run("import --region north rows.npy");
@@ -313,10 +313,11 @@ fn nor_is_one_whose_mount_point_is_empty() {
         let tablet = site.tablet("t", &token, "");
         tablet.call("POST /v1/add", json!({"records": [{"vector": rows[0]}]}));
         tablet.terminate();
-        let (log, card) = (site.path("t/captures/north"), site.path("t/captures/north.old"));
+        let card = if in_its_place == Some("") { "card" } else { "t/captures/north.old" };
+        let (log, card) = (site.path("t/captures/north"), site.path(card));
         fs::rename(&log, &card).unwrap();
-        if has_mount_point {
-            fs::create_dir_all(log.join("lost+found")).unwrap();
+        if let Some(within) = in_its_place {
+            fs::create_dir_all(log.join(within)).unwrap();
         }
         _ = fs::remove_dir_all(site.path("t/index/north/own"));
         site.refuses("export --device t out", &["captures/north is missing or empty"]);

@@ -64,7 +64,9 @@ async fn steady_uploads_keep_no_import_out() {
     tokio::select! {
         biased;
         () = uploads => {}
-        _ = node.ok(IMPORT, import) => {}
+        done = tokio::time::timeout(Duration::from_secs(600), node.ok(IMPORT, import)) => {
+            done.expect("the import is kept out");
+        }
     }
 }
 

@@ -173,15 +173,18 @@ async fn no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_
     lost.kill(&node);
     let logged = lost.backup();
     assert_eq!(lost.start_idle().await.region("north").await.1, 503);
+    let mut restored = 0;
     for blob in before.stored("published/north/blobs").await.into_keys() {
         for backup in [before.backup(), logged.backup()] {
             damage(&backup, &blob, true).await;
             let node = backup.start_idle().await;
             if node.node.restore_after(lost.objects.clone(), Default::default()).await.is_ok() {
                 assert_eq!(node.region("north").await.1, 503, "without {blob}");
+                restored += 1;
             }
         }
     }
+    assert!(restored > 0);
 }
 
 /// A known bug: such a write is confirmed by the log alone, so it can't be skipped as a rollback is.

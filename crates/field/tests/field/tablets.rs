@@ -536,3 +536,10 @@ async fn a_replica_that_goes_back_behind_a_bundle_is_not_searched() {
     tablet.sync().await;
     assert_eq!(tablet.found(), set((1..50).chain([100])));
 }
+
+/// Tells a loss from a double, so that a test of a known double doesn't pass for a loss.
+#[track_caller]
+fn assert_arrives_once(feed: &[u64], captures: &[u64]) {
+    assert!(captures.iter().all(|capture| feed.contains(capture)), "one is lost: {feed:?}");
+    assert_eq!(feed, captures, "it arrives twice");
+}

@@ -131,7 +131,7 @@ async fn a_retry_that_was_absent_in_its_turn_and_has_been_corrected_arrives_once
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it arrives twice")]
 async fn so_does_one_that_its_correction_has_overtaken() {
-    assert_eq!(feed_after_a_corrected_retry(true).await, [100, 101], "it arrives twice");
+    super::assert_arrives_once(&feed_after_a_corrected_retry(true).await, &[100, 101]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -144,7 +144,7 @@ async fn a_held_retry_arrives_once_though_a_kill_follows_it() {
     let tablet = hide_newest(tablet, &mut Vec::new());
     tablet.add([100]);
     sync_past(&tablet.restart(|_, _| {})).await;
-    assert_eq!(site.feed("r").await, [100], "it arrives twice");
+    super::assert_arrives_once(&site.feed("r").await, &[100]);
 }
 
 #[tokio::test(start_paused = true)]

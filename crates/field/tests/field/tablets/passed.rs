@@ -383,16 +383,19 @@ async fn a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it_is_absent() {
-    for (mode, end) in MODES.into_iter().flat_map(|mode| [(mode, 101), (mode, 140)]) {
+    let cases = [(101, false), (101, true), (140, false), (140, true)];
+    for (mode, (end, has_upkeep)) in MODES.into_iter().flat_map(|mode| cases.map(|it| (mode, it))) {
         let site = Site::new(mode).await;
         let tablet = site.tablet().await;
         tablet.add(100..end);
         tablet.sync().await;
-        tablet.finish_upkeep();
+        if has_upkeep {
+            tablet.finish_upkeep();
+        }
         tablet.engine.delete(&["t/100"]).unwrap();
         let paths = newest_files(&tablet);
         let found = restart_without(tablet, &paths).found();
-        assert!(!found.contains(&100), "it is returned: {mode}, {end}");
+        assert!(!found.contains(&100), "it is returned: {mode}, {end}, {has_upkeep}");
     }
 }
 

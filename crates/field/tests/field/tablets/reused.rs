@@ -318,7 +318,7 @@ async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_onc
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
     tablet.add([100]);
     sync_past(&tablet).await;
-    assert_eq!([site.feed("r").await, site.feed("s").await].concat(), [100], "it arrives twice");
+    super::assert_arrives_once(&[site.feed("r").await, site.feed("s").await].concat(), &[100]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,7 +336,7 @@ async fn so_does_one_that_was_still_unsent_at_the_move() {
     });
     tablet.add([100]);
     tablet.restart(|disk, _| Outage::Away.end(disk, &segment)).sync().await;
-    assert_eq!([site.feed("r").await, site.feed("s").await].concat(), [100], "it arrives twice");
+    super::assert_arrives_once(&[site.feed("r").await, site.feed("s").await].concat(), &[100]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@
 **Cause.** Only records were ever fetched past the cache, and only if the damage showed within one uncut request. A copy that ends early looks like a cut.
 
 **Fix.** Packs and records take the same way. A download whose copy fails its check, or ends before the place that it resumes at, goes past the cache from then on. So does one whose reply twice in a row begins or stalls, and brings no byte. Once would take a silent node for a bad copy, as a fault test showed.
+A tester of the fix found that syncs of 2 or 5 s ended before any stall, so a try that is given up counts too.
 The first version counted three fruitless tries instead. With refusals among them it failed a fault test, and would have sent a busy cloud more work. Without, nginx's stalls made it too slow for the tester's script, and a sync that timed out lost the count.
 
 **Test.** `a_damaged_copy_of_a_pack_or_of_records_is_fetched_past_the_cache`. Without the fix it fails already because packs had no second way, so the tester's two scripts were run on both builds too.

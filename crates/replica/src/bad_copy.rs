@@ -18,14 +18,17 @@ impl BadCopy {
     }
 
     pub fn condemn(&self, name: Option<Digest>) {
-        *self.0.lock() = name.map(|name| (name, EMPTY_REPLIES));
+        self.set_empty_replies(name, EMPTY_REPLIES);
     }
 
     pub fn empty_replies(&self, name: Option<Digest>) -> u8 {
         self.0.lock().filter(|&(last, _)| Some(last) == name).map_or(0, |(_, count)| count)
     }
 
-    pub fn set_empty_replies(&self, name: Digest, count: u8) {
-        *self.0.lock() = Some((name, count));
+    /// A download with no name goes by no cache, and changes nothing.
+    pub fn set_empty_replies(&self, name: Option<Digest>, count: u8) {
+        if let Some(name) = name {
+            *self.0.lock() = Some((name, count));
+        }
     }
 }

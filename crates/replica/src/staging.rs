@@ -116,14 +116,18 @@ impl Staging {
         let start = file.size()?;
         let mut partial = Partial { file, size: start, whole_size: None };
         if !partial.is_whole()? {
-            let (mut has_gained, empty_before) = (false, self.bad_copy.empty_replies(name));
+            let (mut is_answered, mut has_gained) = (false, false);
+            let empty_before = self.bad_copy.empty_replies(name);
+            // It counts from now, since a sync may end before the reply is known to have stalled.
+            self.bad_copy.set_empty_replies(name, empty_before + 1);
             let sink = &mut |bytes: &[u8]| {
-                has_gained |= !bytes.is_empty();
-                if let Some(name) = name {
-                    self.bad_copy
-                        .set_empty_replies(name, if has_gained { 0 } else { empty_before + 1 });
+                is_answered = true;
+                if bytes.is_empty() {
+                    return Ok(());
                 }
-                if bytes.is_empty() { Ok(()) } else { partial.append(bytes) }
+                has_gained = true;
+                self.bad_copy.set_empty_replies(name, 0);
+                partial.append(bytes)
             };
             let outcome = match (name, resource) {
                 (Some(name), _) => source.read_cacheable(name, resource, start, sink).await,
@@ -132,6 +136,9 @@ impl Staging {
                 }
                 (None, _) => source.read(resource, start, sink).await,
             };
+            if !is_answered {
+                self.bad_copy.set_empty_replies(name, empty_before);
+            }
             // A link may drop just after the last byte.
             if !partial.is_whole()? {
                 outcome?;

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicUsize;
 
 use cellsync_protocol::{Digest, Resource};
 use cellsync_replica::Sink;
+use futures::FutureExt;
 
 use super::*;
 
@@ -12,6 +13,8 @@ const CUT_AFTER: usize = 300;
 #[derive(Clone, Copy, Debug)]
 enum Damage {
     None,
+    /// No reply ever comes.
+    Silent,
     FlipAt(usize),
     /// The copy has lost its end. A read past it is cut, or else refused.
     Short {
@@ -64,6 +67,7 @@ impl Source for Proxy<'_> {
         let len = copy.len();
         match self.damage {
             Damage::None => {}
+            Damage::Silent => std::future::pending().await,
             Damage::FlipAt(at) => copy[at % len] ^= 1,
             Damage::Short { .. } => copy.truncate(len / 2),
         }
@@ -92,4 +96,15 @@ fn a_damaged_copy_of_a_pack_or_of_records_is_fetched_past_the_cache() {
             step = origin.publish(0..0, added, false);
         }
     }
+}
+
+#[test]
+fn so_is_one_that_gives_nothing_in_syncs_which_end_before_it_has_stalled() {
+    let mut origin = Origin::new(0..60);
+    let (_, mut replica) = in_step_with(&origin);
+    let step = origin.publish(0..10, 0..0, false);
+    let (cached_reads, direct_reads) = Default::default();
+    let proxy = Proxy { origin: &origin, damage: Damage::Silent, cached_reads, direct_reads };
+    let mut sync = || replica.begin(step.clone()).unwrap().next(&proxy).now_or_never().is_some();
+    assert_eq!([sync(), sync(), sync()], [false, false, true]);
 }

@@ -764,8 +764,8 @@ async fn a_backup_of_a_delete_that_had_no_room_to_follow_ends_no_later_capture()
     assert_eq!(tablet.found(), set([60, 101]));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_delete_that_had_no_room_to_be_repeated_ends_no_later_write() {
+/// A tablet whose disk had no room to repeat its delete in `s`, which was once its first region.
+async fn with_unrepeated_delete() -> (Site, Tablet) {
     let (site, tablet) = split("share").await;
     for region in ["s", "r"] {
         assign(&site, &[region]).await;
@@ -777,6 +777,22 @@ async fn a_delete_that_had_no_room_to_be_repeated_ends_no_later_write() {
     upload(&tablet).await;
     tablet.finish_upkeep();
     assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(2)));
+    (site, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays in the former region")]
+async fn a_delete_waits_for_room_to_reach_a_former_region() {
+    let (site, tablet) = with_unrepeated_delete().await;
+    tablet.disk.set_capacity(None);
+    tablet.finish_upkeep();
+    tablet.sync().await;
+    assert_eq!(count(&site, "s").await, 1, "it stays in the former region");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_had_no_room_to_be_repeated_ends_no_later_write() {
+    let (site, tablet) = with_unrepeated_delete().await;
     site.upsert("s", [("t/100".into(), 102)]).await;
     tablet.disk.set_capacity(None);
     tablet.finish_upkeep();

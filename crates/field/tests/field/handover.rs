@@ -656,7 +656,7 @@ async fn an_unsent_capture_stays_deleted_though_its_former_regions_log_was_missi
     tablet.sync().await;
     let tablet = tablet.restart(|disk, _| move_folder(disk, "/away", "/tablet/captures/r"));
     tablet.sync().await;
-    assert!(count(&site, "r").await >= 51, "a record is lost");
+    assert!(count(&site, "r").await.as_u64() >= Some(51), "a record is lost");
     assert_eq!(count(&site, "r").await, 51, "it is live again");
 }
 

@@ -88,6 +88,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
 - [A deleted capture was searched for good after two outages of its log file](add-in-doubt-missed-its-delete.md)
 - [An add waited for an earlier add that had been given up](add-waited-for-nothing.md)
+- [A CSV row of blank cells gave every later id the next row's vector](blank-row-shifted-ids.md)
 - [A node's bounds added up to more than its memory](bounds-beyond-the-memory.md)
 - [Other users could read the records in a node's cache](cache-open-to-others.md)
 - [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
@@ -100,6 +101,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Queries of bounded or sparse small dimensions missed their neighbours](crowded-dimensions.md)
 - [One flipped bit undid a delete](damaged-delete.md)
 - [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [A delete missed a former region that the folder knew too little of](delete-missed-a-former-region.md)
 - [A delete missed a region that the tablet didn't know yet, or had only read](delete-missed-a-new-region.md)
 - [A tablet's delete made a deleted region exist again](delete-revived-a-region.md)
 - [A deleted region's captures were back in its feed after a restore](deleted-regions-feed-came-back.md)
@@ -110,15 +112,18 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A delete from before a restore came back in the next one](early-delete-came-back.md)
 - [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
 - [The first record of an empty region kept a delete off a nearly full disk](empty-index-kept-a-delete-out.md)
+- [An empty mount point passed for a log with no writes](empty-mount-point.md)
 - [A tablet's export took the older of two captures](export-took-the-older-capture.md)
 - [An export didn't warn of writes that an earlier open had missed](export-was-silent-on-absent-writes.md)
 - [A moment of 404s had a node destroy confirmed data](false-404-destroyed-data.md)
+- [A retry was called a conflict if its first try couldn't be read](false-conflict-on-a-read-error.md)
 - [A late upload got past the fence](fence-had-gaps.md)
 - [A few small dimensions were drowned by many huge ones](few-small-dimensions.md)
 - [The fixed counts in a device's code](fixed-counts.md)
 - [The CSV id `1.0` stayed `1.0` beside an id such as `12`](float-ids-among-integers.md)
 - [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
 - [A tablet with no replica missed that the store had gone back](fork-unseen-without-a-replica.md)
+- [Deletes never reached a former region whose folder was missing](former-log-missed-deletes.md)
 - [A sync succeeded while a full disk kept captures from being logged again](full-disk-hid-owed-captures.md)
 - [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
 - [`get` denied a capture whose file was missing](get-denied-an-absent-capture.md)
@@ -126,11 +131,14 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [After a store went back, a tablet asked about one stream at a time](going-back-one-stream-at-a-time.md)
 - [A node that stood aside blamed the store](health-blamed-the-store.md)
 - [A held capture hid the record that another copy of its tablet had shared](held-capture-hid-another-copys-record.md)
+- [An import replaced a shared capture, though it was not to overwrite](import-overwrote-a-shared-capture.md)
+- [Importing a region again mended none of its old codes](importing-again-mended-no-code.md)
 - [An upgrade took a key's earlier capture for the one that was written off](inquiry-went-by-the-key.md)
 - [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
 - [One cut kept a tablet on a slow node](kept-on-a-slow-node.md)
 - [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
 - [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
+- [A deleted capture showed after a kill, while its delete's files were missing](kill-hid-a-delete-from-the-ledger.md)
 - [Records vanished from complete answers during a large add](large-add-hid-records.md)
 - [A capture that was sent late displaced a newer held one](late-capture-displaced-a-newer.md)
 - [Captures that were sent late kept a tablet polling](late-captures-kept-polls-short.md)
@@ -150,7 +158,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Near-ties at a score of zero were ranked by the codes' noise](near-ties-at-zero.md)
 - [A disk with no free inodes kept the cloud's deletes out](no-inodes-kept-deletes-out.md)
 - [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [An .npz file's boxes were imported in place of its embeddings](npz-imported-the-wrong-matrix.md)
 - [Numbers and JSON were imported as text](numbers-and-json-imported-as-text.md)
+- [Lists of numbers that NumPy had printed were imported as text](numpy-lists-imported-as-text.md)
 - [Python changed some values in silence](numpy-values-changed.md)
 - [A confirmed delete followed a moved tablet, and destroyed its correction](old-delete-ended-a-moved-correction.md)
 - [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
@@ -158,12 +168,15 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An open waited for the index of captures, at a low priority](open-waited-for-a-rebuild.md)
 - [Overlapping uploads made a lost node slow to notice](overlap-made-replies-late.md)
 - [A healthy cloud answered 503 to a write that many others had overtaken](overtaken-write-got-a-503.md)
+- [A delete that a backup owed ended a later capture](owed-delete-ended-a-later-capture.md)
 - [A tablet couldn't delete its capture once a region that it only reads had the id](own-delete-refused.md)
 - [Read errors that passed destroyed both copies of a ledger](passing-errors-lost-the-ledger.md)
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
+- [`Cloud.patch` gave records each other's payloads if its ids were a set](patch-paired-a-set-with-payloads.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
+- [A node once stopped publishing an import](publication-that-stopped.md)
 - [A step finished with the receipts of another history](receipts-of-another-history.md)
 - [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
 - [An add that came back undid a delete that the ledger hadn't seen](recovered-add-undid-an-unseen-delete.md)
@@ -174,9 +187,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An add that was retried while it was absent arrived twice](retry-of-an-absent-add.md)
 - [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
 - [Captures that came back during a request counted as confirmed](returned-writes-taken-for-confirmed.md)
+- [A capture that a restore revived was a hit twice](revived-capture-was-a-hit-twice.md)
 - [A second header line of numbers became a record](second-header-row.md)
 - [A thin shell's probes missed its crowd](shell-probes-missed-the-crowd.md)
 - [A second of read errors made a running tablet drop its sound records](short-outage-dropped-sound-records.md)
+- [Two plot coordinates were imported in place of an embedding that NumPy had shortened](shortened-embedding-was-no-rival.md)
 - [An add was dropped as a retry of a merely similar capture](similar-capture.md)
 - [The simulator allowed more than the promises do](simulator-excuses.md)
 - [A bit that flipped in a filter shard after its check hid matches](small-shard-flipped.md)
@@ -190,6 +205,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
 - [An import that had been undone was reported as done](undone-import-reported-as-done.md)
 - [A running node of 0.1.0 that the others couldn't reach was shut out](unreachable-old-node-shut-out.md)
+- [An upgrade took back writes that the older release had been right to forget](upgrade-took-back-sound-writes.md)
+- [A CSV file whose first column held NumPy vectors was refused](wrapped-vector-taken-for-rows.md)
+- [A change that was under way made a deleted region exist again, in its old mode](write-revived-a-deleted-region.md)
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
 - [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
 - [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
@@ -202,6 +220,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A bundle that was resumed on another release was corrupt](bundle-resumed-on-another-release.md)
 - [A sync went over its byte budget](byte-budget-overshot.md)
 - [A failed commit forgot the damage that it had found](damage-found-by-a-failed-commit.md)
+- [A damaged copy in a caching proxy stopped downloads for good](damaged-copy-in-a-proxy-stopped-downloads.md)
 - [One region's long download kept another's deletes waiting](download-kept-another-region-waiting.md)
 - [A download of overwrites went on after their rollback](download-of-rolled-back-overwrites.md)
 - [An earlier release's bundle of a restore drill was still taken](earlier-bundle-of-a-drill.md)
@@ -252,6 +271,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Near-duplicates in several indexes were ranked wrongly](near-duplicates-in-several-indexes.md)
 - [Records on a new topic were missed until the next rebuild](new-topics-were-missed.md)
 - [Rebuilds made no spilled copies](rebuilds-spilled-nothing.md)
+- [Recall falls behind a filter that hides the best hits, and under a heavy weight](recall-behind-hidden-hits.md)
 - [Small topics were missed after a rebuild](small-topics-after-a-rebuild.md)
 
 ### Backups, restores and rollbacks
@@ -275,6 +295,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A patch that a backup took before `restore` ran was overwritten](patch-before-the-restore.md)
 - [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
 - [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
+- [Python's `Cloud` promoted a replacement that it had never shown](promoted-a-capture-that-python-hid.md)
 - [A restore and a rollback, in either order, revived deleted captures](restore-and-rollback-revived-deletes.md)
 - [A restore beside a running node deleted a new capture](restore-beside-a-node.md)
 - [A restore changed capture modes in three more ways](restore-changed-capture-modes.md)
@@ -294,6 +315,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A second restore repeated the lost rollback and deletes](second-restore-repeated-itself.md)
 - [A snapshot taken under an earlier release could not be restored](snapshot-with-an-old-heartbeat.md)
 - [A tablet took a backup's assignment before the restore](tablet-took-a-backups-assignment.md)
+- [Tablets synced with a backup before its restore](tablets-met-an-unrestored-backup.md)
 - [Writes that a backup took before `restore` ran got in its way](writes-before-the-restore.md)
 
 ### Repeats, the store and the calendar
@@ -315,9 +337,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A region was deleted while a tablet was moved to it](region-deleted-under-a-tablet.md)
 - [A relayed copy that found no claim ran again](relayed-copy-without-a-claim.md)
 - [A repeat after a restore ran again, or claimed a success that was lost](repeat-after-a-restore.md)
+- [A filter with one field twice dropped its first test](repeated-filter-field-dropped-a-test.md)
 - [A repeated import answered with another count](repeated-import-count.md)
 - [A request that an old node had taken ran again after the upgrade](requests-from-before-an-upgrade.md)
 - [A repeated retrain got two different answers](retrain-answered-twice.md)
+- [`retrain` blamed the cloud's answer for a region of copies](retrain-answered-with-infinity.md)
 - [Two copies of one retrain trained two epochs](retrain-copies-overlap.md)
 - [A retried admin call undid a later one](retried-admin-calls.md)
 - [A node began a new cloud while its store was away](store-away.md)
@@ -363,6 +387,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [With a crash reporter installed, an unreadable page ended the process](crash-reporters.md)
 - [An export could not be imported, or came back changed](export-round-trip.md)
 - [Long waits in the tuning stopped the daily check or the sync](extreme-tunings.md)
+- [fastparquet's durations and partitions got other types than Arrow's](fastparquet-types-misread.md)
 - [Forked workers that shared a Python `Cloud` read each other's answers](forked-cloud-client.md)
 - [Idle connections stopped a tablet's local API](idle-local-connections.md)
 - [Imported timestamps of one column didn't sort as text](imported-timestamps.md)

@@ -10,6 +10,6 @@
 
 **That took running nodes for dead.** An independent tester of the operator's tools ran the restore beside healthy nodes of an earlier release. Those rest for two minutes between beats, so it switched the format under them,
 and they answered 500. The command now waits until each such heartbeat is older than a rest, by the store's dates, and is refused if one changes. Pinging the nodes would be quicker, but would have a drill call the addresses in a snapshot,
-perhaps with no certificate for them. `a_node_that_beats_only_every_two_minutes_does` tests it, and the tester's script failed before.
+perhaps with no certificate for them. `a_node_that_beats_only_every_two_minutes_stops_a_restore` tests it, and the tester's script failed before.
 
 **Cost.** Up to 130 s for a store in an earlier format whose old heartbeat has a recent date, as after a kill or a plain copy.

@@ -55,12 +55,14 @@ impl Cloud {
 
     /// A snapshot of its store.
     pub async fn objects(&self) -> Result<Files> {
-        let mut objects = Files::new();
-        for object in self.store.list(None).try_collect::<Vec<_>>().await? {
-            let bytes = self.store.get(&object.location).await?.bytes().await?;
-            objects.insert(object.location.into(), bytes);
-        }
-        Ok(objects)
+        objects_of(&self.store).await
+    }
+
+    /// A copy of its store, as `cellsync backup` makes it.
+    pub async fn backup(&self) -> Result<Files> {
+        let copy = Arc::new(InMemory::new());
+        self.node.back_up(copy.clone()).await?;
+        objects_of(&copy).await
     }
 
     /// The node's whole answer to any request.
@@ -84,6 +86,15 @@ impl Cloud {
     pub async fn call(&self, route: &str, body: Value) -> Result<Value> {
         Ok(serde_json::from_slice(&self.fetch(route, body.to_string()).await?)?)
     }
+}
+
+async fn objects_of(store: &InMemory) -> Result<Files> {
+    let mut objects = Files::new();
+    for object in store.list(None).try_collect::<Vec<_>>().await? {
+        let bytes = store.get(&object.location).await?.bytes().await?;
+        objects.insert(object.location.into(), bytes);
+    }
+    Ok(objects)
 }
 
 async fn store_of(objects: Files) -> Result<Arc<InMemory>> {

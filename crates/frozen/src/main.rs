@@ -1,6 +1,7 @@
 //! Plays the stories with this build, and writes what they leave to a new folder:
 //! `cargo run -p cellsync-frozen -- DIR`.
 
+mod owed;
 mod recovery;
 mod steps;
 
@@ -56,6 +57,8 @@ async fn main() -> Result<()> {
         )?;
         fs::write(out.join(format!("{metric}.bundle")), bundle(&cloud).await?)?;
     }
+    owed::play_outage(&out.join("outage")).await?;
+    owed::play_move(&out.join("moved")).await?;
     recovery::play(&out.join("recovery")).await
 }
 

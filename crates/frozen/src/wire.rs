@@ -1,6 +1,7 @@
 //! What crosses between a tablet and a cloud, as it is recorded.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use std::{fmt, io};
 
 use anyhow::Result;
@@ -10,6 +11,7 @@ use futures::{StreamExt, stream};
 use http::{HeaderMap, Request, Response};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Cloud;
 
@@ -17,6 +19,9 @@ use crate::Cloud;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Exchange {
+    /// How long the link had existed, since a reply may be dated. Zero in older recordings.
+    #[serde(default)]
+    pub sent_after: Duration,
     pub method: String,
     /// With its query.
     pub path: String,
@@ -48,13 +53,14 @@ impl Exchange {
 /// A link to a cloud that keeps all that crosses it.
 pub struct Recorder {
     cloud: Cloud,
+    made: Instant,
     exchanges: Mutex<Vec<Exchange>>,
 }
 
 impl Recorder {
     /// One that has kept nothing yet.
     pub fn to(cloud: Cloud) -> Recorder {
-        Recorder { cloud, exchanges: Mutex::default() }
+        Recorder { cloud, made: Instant::now(), exchanges: Mutex::default() }
     }
 
     /// What has crossed so far, in the order of the replies.
@@ -72,8 +78,10 @@ impl fmt::Debug for Recorder {
 #[async_trait::async_trait]
 impl Transport for Recorder {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let sent_after = self.made.elapsed();
         let reply = self.cloud.send(request.clone()).await.map_err(io::Error::other)?;
         let exchange = Exchange {
+            sent_after,
             method: request.method().to_string(),
             path: request.uri().path_and_query().map(ToString::to_string).unwrap_or_default(),
             request_headers: texts(request.headers()),

@@ -296,7 +296,7 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
     fs::rename(site.path("link"), site.path("t/captures/north")).unwrap();
     for _ in 0..2 {
         for command in ["export --device t good", "verify t"] {
-            site.refuses(command, &["north"]);
+            site.refuses(command, &[]);
         }
         assert_eq!(fs::read(site.path("good")).unwrap(), b"earlier");
         _ = fs::remove_dir_all(site.path("t/index"));

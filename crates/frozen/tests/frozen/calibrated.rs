@@ -1,11 +1,10 @@
-//! An index of c35b7ec with its leaves and its stop rule.
+//! An index with its leaves and its stop rule.
 
 use cellsync::Device;
 use cellsync_frozen::story::CALIBRATED;
 
+use super::RELEASE;
 use crate::*;
-
-const RELEASE: Release = Release("c35b7ec");
 
 #[tokio::test(start_paused = true)]
 async fn it_finds_every_record_as_it_opens_and_after_upkeep_with_no_download() {

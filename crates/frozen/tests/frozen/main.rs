@@ -2,13 +2,14 @@
 
 #![allow(clippy::duplicate_mod, reason = "each copy of a module is for another release")]
 
-mod calibrated;
-mod recovery;
+mod earlier;
+mod owed;
 
-// Each release has played the main story, so each gets the same tests.
+// Each release gets the same tests of the stories that it has played.
 #[path = "."]
 mod v0_1_0 {
     const RELEASE: crate::Release = crate::Release("0.1.0");
+    const BUILD: &str = "0.1.0";
     mod files;
     mod sync;
 }
@@ -16,7 +17,22 @@ mod v0_1_0 {
 #[path = "."]
 mod c35b7ec {
     const RELEASE: crate::Release = crate::Release("c35b7ec");
+    const RECOVERY: crate::Release = crate::Release("c35b7ec/recovery");
+    const BUILD: &str = "0.1.0";
+    mod calibrated;
     mod files;
+    mod recovery;
+    mod sync;
+}
+
+#[path = "."]
+mod v0_2_0 {
+    const RELEASE: crate::Release = crate::Release("0.2.0");
+    const RECOVERY: crate::Release = crate::Release("0.2.0/recovery");
+    const BUILD: &str = "0.2.0";
+    mod calibrated;
+    mod files;
+    mod recovery;
     mod sync;
 }
 

@@ -1,4 +1,4 @@
-//! What c35b7ec left after a restore, rollbacks, new tokens and downloads that were cut.
+//! What a release left after a restore, rollbacks, new tokens and downloads that were cut.
 
 use cellsync::Device;
 use cellsync_cloud::StoreAt;
@@ -6,9 +6,8 @@ use cellsync_frozen::Recorder;
 use cellsync_frozen::story::IMPORTED;
 use cellsync_frozen::story::recovery::*;
 
+use super::RECOVERY as RELEASE;
 use crate::*;
-
-const RELEASE: Release = Release("c35b7ec/recovery");
 
 /// A tablet on a copy of a frozen folder, or on an empty one.
 fn tablet(cloud: &Cloud, folder: Option<&str>, token: &str) -> (Engine, Arc<Recorder>, TempDir) {
@@ -73,25 +72,6 @@ async fn the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node() {
         .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
     let restored = backup.restore_after(lost, Default::default()).await.unwrap();
     assert!(restored.carried.unwrap().deletes > 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_that_beats_only_every_two_minutes_does() {
-    let (backup, lost) = (RELEASE.copy_of("backup"), RELEASE.copy_of("lost"));
-    let heartbeat = backup.path().join("nodes").read_dir().unwrap().next().unwrap().unwrap().path();
-    // However slow this machine is, it has only just been written.
-    let later =
-        heartbeat.metadata().unwrap().modified().unwrap() + std::time::Duration::from_hours(1);
-    std::fs::File::open(&heartbeat).unwrap().set_modified(later).unwrap();
-    let [backup, lost] = [&backup, &lost]
-        .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
-    let beat = async {
-        tokio::time::sleep(std::time::Duration::from_secs(120)).await;
-        let new = heartbeat.with_file_name("../beat");
-        std::fs::copy(&heartbeat, &new).and_then(|_| std::fs::rename(&new, &heartbeat)).unwrap();
-    };
-    let (outcome, ()) = tokio::join!(biased; backup.restore_after(lost, Default::default()), beat);
-    assert!(outcome.unwrap_err().to_string().contains("https://cloud.example"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use cellsync::{Body, Capture};
+use cellsync::Body;
 use cellsync_frozen::story::*;
 use cellsync_frozen::{Exchange, Recorder};
 use cellsync_protocol::routes::NONCE_HEADER;
@@ -12,7 +12,7 @@ use cellsync_protocol::{
 };
 use http::{Request, Response};
 
-use super::RELEASE;
+use super::{BUILD, RELEASE};
 use crate::*;
 
 fn recording() -> Vec<Exchange> {
@@ -39,7 +39,9 @@ fn the_recording_has_every_kind_of_message() {
 #[tokio::test(start_paused = true)]
 async fn an_old_tablet_syncs_with_todays_cloud() {
     let cloud = RELEASE.cloud("store").await;
+    let start = tokio::time::Instant::now();
     for exchange in recording() {
+        tokio::time::sleep_until(start + exchange.sent_after).await;
         let reply = cloud.send(exchange.request().unwrap()).await.unwrap();
         assert_eq!(reply.status(), exchange.status, "{}", exchange.path);
         assert_eq!(reply.body(), &exchange.reply_body, "{}", exchange.path);
@@ -60,7 +62,7 @@ async fn an_old_tablets_health_is_understood() {
     cloud.send(poll.request().unwrap()).await.unwrap();
     let device = &cloud.call("GET /v1/status", json!({})).await.unwrap()["devices"][0];
     assert_eq!(device["pending"], PENDING.count() + DELETED_OFFLINE.len());
-    assert_eq!(device["build"], "0.1.0");
+    assert_eq!(device["build"], BUILD);
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,19 +80,6 @@ async fn the_old_folder_syncs_with_the_old_store_when_both_are_upgraded() {
     sync(&tablet).await;
     assert_holds(&tablet, &after_sync());
     assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is taken for a retry")]
-async fn a_multiple_of_a_record_that_an_earlier_release_coded_is_a_conflict() {
-    let (dir, cloud) = (tempfile::tempdir().unwrap(), RELEASE.cloud("store").await);
-    let reimaged = RELEASE.tablet(&dir, Arc::new(Recorder::to(cloud)));
-    sync(&reimaged).await;
-    let (id, payload) = (id(PROMOTED), payload(PROMOTED).to_string());
-    let double = Vec::from_iter(vector(PROMOTED, DIM).iter().map(|value| 2.0 * value));
-    let capture = Capture::new(&double).key(id.split_once('/').unwrap().1).payload(&payload);
-    let is_dropped = reimaged.add(&[capture]).is_ok() && reimaged.status().pending == 0;
-    assert!(!is_dropped, "it is taken for a retry");
 }
 
 /// Answers only the requests that were recorded, each with its recorded replies in turn.

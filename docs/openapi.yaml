@@ -601,7 +601,8 @@ paths:
       summary: Makes devices follow a store that was put back from a backup
       description: |
         It is 409 without `accept_loss`. To carry over what was revoked and deleted after the backup,
-        run `cellsync restore --store NEW --lost-store OLD` instead.
+        run `cellsync restore --store NEW --lost-store OLD` instead. A copy that `cellsync backup`
+        made serves no device until one of the two has finished.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:

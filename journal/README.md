@@ -327,6 +327,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Mending a damaged identity stopped the running nodes](damaged-identity-stopped-nodes.md)
 - [A repeat of a request that had taken effect got a plain refusal](done-request-refused.md)
 - [An enrolment could answer with a token that was never issued](enrolment-across-a-format-switch.md)
+- [A delete for a region that a restore has forgotten ends a later record there](forgotten-repeat-ends-a-later-record.md)
 - [A poll that was dated in the future hid all later ones](future-poll-hid-later-ones.md)
 - [A node was healthy while its bucket didn't exist](healthy-without-a-bucket.md)
 - [A late repeat of an admin write took effect again](late-repeats-ran-again.md)

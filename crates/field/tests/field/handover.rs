@@ -815,8 +815,8 @@ async fn a_key_is_free_once_its_capture_has_left_with_its_region_and_not_before(
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_repeat_fails_no_sync_once_the_store_has_forgotten_its_region() {
+/// A tablet that has repeated a delete in `s`, and whose store has gone back to before it was there.
+async fn with_forgotten_repeat() -> (Site, Tablet) {
     let (mut site, tablet) = split("share").await;
     let backup = site.store.fork();
     for region in ["s", "r"] {
@@ -828,7 +828,25 @@ async fn a_repeat_fails_no_sync_once_the_store_has_forgotten_its_region() {
     let tablet = tablet.restart(|_, _| {});
     upload(&tablet).await;
     tablet.sync().await;
+    (site, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_fails_no_sync_once_the_store_has_forgotten_its_region() {
+    let (site, _tablet) = with_forgotten_repeat().await;
     assert_eq!(count(&site, "r").await, 50);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later record is ended")]
+async fn nor_does_it_end_a_later_record_when_the_tablet_moves_there() {
+    let (site, tablet) = with_forgotten_repeat().await;
+    site.upsert("s", [("t/100".into(), 102)]).await;
+    assert_eq!(count(&site, "s").await, 2);
+    assign(&site, &["s"]).await;
+    tablet.sync().await;
+    tablet.sync().await;
+    assert_eq!(count(&site, "s").await, 2, "the later record is ended");
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,3 +61,6 @@ Before format 3 the store keeps no gaps: `an_old_disk_sends_a_capture_that_was_p
 
 **Cost.** The state keeps up to 64 gaps for each device, and drops the oldest stream's beyond that. Each write that is logged again takes about 15 bytes more in its frame. A few requests for the questions, and a version for each stand-in in a region that holds.
 A backup's delete is left out if the back office has since overwritten its id. Until the store has format 3 there are no gaps.
+
+**Still open: the poll that wins.** An independent tester of the last fixes restored a backup that owed a correction. In 3 of 60 runs, and always with uploads held up by 0.4 s, the first poll was answered first and the correction reached the feed twice. In a region that holds, the capture also left its tablet. Earlier builds do the same.
+It was found in the last check before the release, is not traced beyond that race, and no fix was tried. `nor_does_it_if_its_first_poll_is_answered_before_its_first_upload` is expected to fail.

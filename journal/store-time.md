@@ -77,3 +77,6 @@ Until the store has format 3, each start reads the end of every log.
 Time in which no node runs counts only if it is under an hour, or [a second clock agrees](outage-put-erasure-off.md). So an outage of a cloud on a folder, or the age of a restored backup, puts erasure off by that long. One
 machine can't tell such a gap from a wrong calendar, and keeping is the safe side. A slot is 7 bytes longer, which earlier releases ignore. Each node makes one more read and
 write each half hour. The first start on a store without a mark reads the end of every region's log. A node of an earlier release still sweeps by its own calendar.
+
+**Still open: one wrong calendar that dates an old node's write.** An independent tester of the last fixes had an old node write while its machine's calendar was 40 days ahead, and upgraded it then. A day later a fresh capture had left the feed. The write's date and the new node's calendar pass for two clocks, though they are one.
+It was found in the last check before the release, and no fix was tried. `an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_nothing` is expected to fail.

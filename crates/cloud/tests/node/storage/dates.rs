@@ -217,3 +217,25 @@ async fn nodes_agree_on_what_came_last_though_one_started_with_a_wrong_calendar(
         }
     }
 }
+
+/// A known bug: the old node's date and the new node's calendar pass for two clocks.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is erased early")]
+async fn an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_nothing() {
+    let cluster = cluster();
+    start_old_node(&cluster, 2, seconds(3600)).await.abort();
+    let node = cluster.start_idle().await;
+    Tablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
+    node.calendar.set_error_days(40);
+    node.upsert("north", &["by the old node"]).await;
+    cluster.kill(&node);
+    backdate_last_slot(&cluster).await;
+
+    let node = cluster.start_misdated(40).await;
+    assert_eq!(node.captured("south").await, ["t/1"]);
+    node.calendar.set_error_days(0);
+    cluster.kill(&node);
+    let node = cluster.start().await;
+    tokio::time::sleep(2 * DAY).await;
+    assert_eq!(node.captured("south").await, ["t/1"], "it is erased early");
+}

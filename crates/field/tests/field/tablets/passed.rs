@@ -767,3 +767,34 @@ async fn a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_ove
         assert_eq!((site.feed("r").await, tablet.found()), (feed, found), "{mode}, {corrects}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it arrives twice")]
+async fn nor_does_it_if_its_first_poll_is_answered_before_its_first_upload() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let tablet = tablet.restart(|_, _| {});
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 200).unwrap();
+    let paths = newest_files(&tablet);
+    let tablet = restart_without(tablet, &paths);
+    tablet.add([101]);
+    sync_past(&tablet).await;
+    let backup = tablet.disk.copy(7);
+    let tablet = restart_with(tablet, &paths);
+    tablet.sync().await;
+    let feed = site.feed("r").await;
+
+    let tablet = restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths);
+    let mut uploads = 0..3;
+    tablet.link.intercept(move |request| {
+        match request.uri().path().ends_with("/upload") && uploads.next().is_some() {
+            true => Delivery::Ignored,
+            false => Delivery::Passes,
+        }
+    });
+    tablet.sync().await;
+    super::assert_arrives_once(&site.feed("r").await, &feed);
+}

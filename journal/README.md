@@ -189,6 +189,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Captures that came back during a request counted as confirmed](returned-writes-taken-for-confirmed.md)
 - [A capture that a restore revived was a hit twice](revived-capture-was-a-hit-twice.md)
 - [A second header line of numbers became a record](second-header-row.md)
+- [Eight simulator seeds fail at release 0.2.0](seeds-that-fail-at-the-release.md)
 - [A thin shell's probes missed its crowd](shell-probes-missed-the-crowd.md)
 - [A second of read errors made a running tablet drop its sound records](short-outage-dropped-sound-records.md)
 - [Two plot coordinates were imported in place of an embedding that NumPy had shortened](shortened-embedding-was-no-rival.md)

@@ -1,6 +1,6 @@
 //! The wrapper around each value that is stored or sent.
 //!
-//! It is a *tag* that says what the value is, a little-endian 32-bit length, the value in postcard
+//! It is a *tag* that says what the value is, a little-endian 32-bit length, the encoded value
 //! and a checksum. The tags and checksums differ from format to format, and belong to the callers.
 
 use serde::Serialize;
@@ -19,7 +19,7 @@ pub struct Envelope<const TAG: usize, const SUM: usize> {
 pub struct Parts<'a, const TAG: usize, const SUM: usize> {
     /// What the value is.
     pub tag: [u8; TAG],
-    /// The value in postcard, with any padding.
+    /// The encoded value, with any padding.
     pub body: &'a [u8],
     /// All that comes before the checksum.
     pub covered: &'a [u8],
@@ -41,7 +41,7 @@ impl<const TAG: usize, const SUM: usize> Envelope<TAG, SUM> {
         if self.length_is_whole { 0 } else { self.header_bytes() + SUM }
     }
 
-    /// Appends a value of under 4 GiB to `out`, and returns its checksum. `checksum` is given all
+    /// Appends a value of under 4 GiB to `out` in postcard, and returns its checksum. `checksum` is given all
     /// that comes before it.
     pub fn seal_onto(
         &self,
@@ -50,9 +50,23 @@ impl<const TAG: usize, const SUM: usize> Envelope<TAG, SUM> {
         value: &impl Serialize,
         checksum: impl FnOnce(&[u8]) -> [u8; SUM],
     ) -> [u8; SUM] {
+        let write_body = |out: &mut Vec<u8>| {
+            postcard::to_io(value, out).expect("writing to memory can't fail");
+        };
+        self.seal_body_onto(out, tag, write_body, checksum)
+    }
+
+    /// Like [`Envelope::seal_onto`], for a body in any encoding, which `write_body` appends.
+    pub fn seal_body_onto(
+        &self,
+        out: &mut Vec<u8>,
+        tag: [u8; TAG],
+        write_body: impl FnOnce(&mut Vec<u8>),
+        checksum: impl FnOnce(&[u8]) -> [u8; SUM],
+    ) -> [u8; SUM] {
         let start = out.len();
         out.extend(tag.into_iter().chain([0; size_of::<u32>()]));
-        postcard::to_io(value, &mut *out).expect("writing to memory can't fail");
+        write_body(out);
         let covered = (out.len() - start).next_multiple_of(self.alignment);
         out.resize(start + covered, 0);
         let len =

@@ -1,14 +1,14 @@
 //! The wrapper around every message: `CSYN`, format, kind, body length (u32), body, xxh3 (u64).
 //!
-//! Bodies are postcard, and integers in the wrapper are little-endian. Nothing else passes for a
-//! message, so a login page that answers 200 confirms nothing.
+//! Bodies are postcard in format 1, and CBOR in [format 2](crate::v2). Integers in the wrapper are
+//! little-endian. Nothing else passes for a message, so a login page that answers 200 confirms nothing.
 
 use cellsync_codec::envelope::Envelope;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of the protocol.
-pub const FORMAT: u8 = 1;
+/// The newest format of a message.
+pub const FORMAT: u8 = 2;
 /// The bytes that [`sealed_len`] needs.
 pub const HEADER_BYTES: usize = ENVELOPE.header_bytes();
 const ENVELOPE: Envelope<6, 8> = Envelope::PLAIN;
@@ -35,6 +35,12 @@ pub enum Kind {
     WipeOrder = 15,
     Deferred = 16,
     OvertakenHead = 17,
+    PollV2 = 18,
+    PollReplyV2 = 19,
+    UploadHeadV2 = 20,
+    FrameV2 = 21,
+    UploadReplyV2 = 22,
+    ReceiptsV2 = 23,
 }
 
 /// Something that travels in an envelope.
@@ -59,7 +65,7 @@ pub enum WireError {
     #[error("the data is not a cellsync message")]
     Foreign,
     /// They are of another protocol version.
-    #[error("the message has format {0}, and this build speaks format {FORMAT}")]
+    #[error("the message has format {0}, and this build speaks up to format {FORMAT}")]
     Format(u8),
     /// They end early.
     #[error("the message is cut off")]
@@ -74,8 +80,15 @@ pub enum WireError {
 
 /// Encodes a message, which must be under 4 GiB.
 pub fn seal<M: Message>(message: &M) -> Vec<u8> {
+    let write_body = |out: &mut Vec<u8>| {
+        postcard::to_io(message, out).expect("writing to memory can't fail");
+    };
+    seal_body(1, M::KIND, write_body)
+}
+
+pub(crate) fn seal_body(format: u8, kind: Kind, write_body: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let ([a, b, c, d], mut bytes) = (MAGIC, Vec::new());
-    ENVELOPE.seal_onto(&mut bytes, [a, b, c, d, FORMAT, M::KIND as u8], message, checksum);
+    ENVELOPE.seal_body_onto(&mut bytes, [a, b, c, d, format, kind as u8], write_body, checksum);
     bytes
 }
 
@@ -85,7 +98,7 @@ pub fn sealed_len(bytes: &[u8]) -> Result<usize, WireError> {
         return Err(WireError::Foreign);
     }
     let ([.., format, _], len) = ENVELOPE.header(bytes).ok_or(WireError::Cut)?;
-    if format == FORMAT { Ok(len) } else { Err(WireError::Format(format)) }
+    if (1..=FORMAT).contains(&format) { Ok(len) } else { Err(WireError::Format(format)) }
 }
 
 /// Checks that `bytes` are one whole envelope, and returns its kind's number and its body.
@@ -112,9 +125,14 @@ pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
 
 /// Decodes the one message that `bytes` hold.
 pub fn open<'a, M: Message + Deserialize<'a>>(bytes: &'a [u8]) -> Result<M, WireError> {
-    let (kind, body) = unseal(bytes)?;
-    if kind != M::KIND as u8 {
-        return Err(WireError::Malformed("it is of another kind"));
+    postcard::from_bytes(body_of(M::KIND, bytes)?).map_err(|_| UNPARSED)
+}
+
+pub(crate) const UNPARSED: WireError = WireError::Malformed("its body doesn't parse");
+
+pub(crate) fn body_of(expected: Kind, bytes: &[u8]) -> Result<&[u8], WireError> {
+    match unseal(bytes)? {
+        (kind, body) if kind == expected as u8 => Ok(body),
+        _ => Err(WireError::Malformed("it is of another kind")),
     }
-    postcard::from_bytes(body).map_err(|_| WireError::Malformed("its body doesn't parse"))
 }

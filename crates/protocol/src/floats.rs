@@ -6,8 +6,8 @@
 use std::cell::RefCell;
 
 use half::f16;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
@@ -20,11 +20,20 @@ thread_local! {
 }
 
 /// Some vectors' values, end to end.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub struct PackedVectors {
     /// One compressed plane for each byte of a value, lowest first.
-    planes: Vec<ByteBuf>,
+    planes: Vec<Plane>,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+struct Plane(
+    #[serde(with = "serde_bytes")]
+    #[cbor(with = "minicbor::bytes")]
+    Vec<u8>,
+);
 
 impl PackedVectors {
     /// Packs `values` at the precision of `dtype`.
@@ -36,7 +45,7 @@ impl PackedVectors {
         };
         let plane = |byte: usize| {
             let bytes: Vec<u8> = words.iter().map(|word| (word >> (8 * byte)) as u8).collect();
-            ByteBuf::from(entropy_code(&bytes))
+            Plane(entropy_code(&bytes))
         };
         PackedVectors { planes: (0..value_bytes(dtype)).map(plane).collect() }
     }
@@ -50,7 +59,7 @@ impl PackedVectors {
 
         let mut words = vec![0u32; count];
         let mut bytes = vec![0u8; count];
-        for (byte, plane) in self.planes.iter().enumerate() {
+        for (byte, Plane(plane)) in self.planes.iter().enumerate() {
             let unpacked = DECOMPRESSOR
                 .with_borrow_mut(|zstd| zstd.decompress_to_buffer(plane, &mut bytes[..]));
             if unpacked.ok() != Some(count) {

@@ -22,6 +22,7 @@ mod receipts;
 pub mod routes;
 mod token;
 mod upload;
+pub mod v2;
 
 pub use briefing::{Briefing, Gap};
 pub use collection::{

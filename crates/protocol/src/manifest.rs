@@ -4,11 +4,26 @@ use std::fmt;
 use std::str::FromStr;
 
 use cellsync_codec::{Cell, CellSum};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// The first 128 bits of a BLAKE3 hash. As text it is hexadecimal.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 16]);
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(transparent)]
+pub struct Digest(#[cbor(with = "minicbor::bytes")] pub [u8; 16]);
 
 impl Digest {
     /// Hashes bytes.
@@ -63,30 +78,39 @@ pub fn content_digest(cells: impl IntoIterator<Item = CellState>, anchors: u64) 
 }
 
 /// One published version of a region. The default is version 0, where every region starts.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Manifest {
     /// It covers every write that answered this version or a lower one, and no other.
+    #[n(0)]
     pub version: u64,
     /// The centroids that its cells follow. In epoch 0 there is one cell.
+    #[n(1)]
     pub epoch: u32,
     /// How many records it has.
+    #[n(2)]
     pub count: u64,
     /// Its [`content_digest`].
+    #[n(3)]
     pub content: Digest,
     /// The digest of the manifest published before it.
+    #[n(4)]
     pub parent: Digest,
     /// The node that published it.
+    #[n(5)]
     pub writer: String,
     /// When, by that node's clock.
+    #[n(6)]
     pub unix_ms: u64,
 }
 
 /// Names a manifest, and with it the whole history before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Held {
     /// [`Manifest::version`].
+    #[n(0)]
     pub version: u64,
     /// [`Manifest::digest`].
+    #[n(1)]
     pub digest: Digest,
 }
 

@@ -4,6 +4,7 @@
 //! envelope. If the link drops, the cloud keeps the frames that arrived whole. A body with no
 //! frames only asks how far the cloud has got.
 
+use minicbor::{Decode, Encode};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,8 +24,11 @@ const OVERTAKEN: [u8; 4] = *b"late";
 
 /// Names the writes that a device makes to one region while it is open. It is random, so a
 /// restored or copied folder can't reuse a number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StreamId(pub [u8; 12]);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct StreamId(#[cbor(with = "minicbor::bytes")] pub [u8; 12]);
 
 /// Names one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

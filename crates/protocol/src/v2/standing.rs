@@ -1,0 +1,79 @@
+//! What every reply tells a device about the cloud and about itself.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+/// Names a history of the store. Each restore begins a new one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+pub struct HistoryId {
+    /// The version that the restore moved every region up to, or 0 in a store's first history.
+    #[n(0)]
+    pub version: u64,
+    /// Tells two restores of one backup apart.
+    #[n(1)]
+    pub random: u64,
+}
+
+/// One slot of one of the store's logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct LogPosition {
+    /// The slot's number, or 0 for an empty log.
+    #[n(0)]
+    pub slot: u64,
+    /// The slot's digest, which covers the whole log before it.
+    #[n(1)]
+    pub digest: Digest,
+}
+
+/// The cloud's signed word on how far its logs had got.
+///
+/// A device keeps the newest for each region and sends it back. One that names a position which the
+/// store lacks proves that the store has gone back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Witness {
+    /// It says nothing of any other history.
+    #[n(0)]
+    pub history: HistoryId,
+    /// The end of the control log.
+    #[n(1)]
+    pub control: LogPosition,
+    /// The region whose log `position` is in.
+    #[n(2)]
+    pub region: String,
+    /// The end of that log.
+    #[n(3)]
+    pub position: LogPosition,
+    /// A keyed hash of the other fields, which only the cloud can make or check.
+    #[n(4)]
+    pub signature: Digest,
+}
+
+/// How a device stands with the cloud.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Standing {
+    /// When this changes, the device asks which of its writes the cloud has.
+    #[n(0)]
+    pub history: HistoryId,
+    /// One for each region whose log the reply rests on.
+    #[n(1)]
+    pub witnesses: Vec<Witness>,
+    /// The device's regions now. It adds to the first.
+    #[n(2)]
+    pub regions: Vec<String>,
+    /// The other regions that have been its first. With the first, they are its *write regions*.
+    #[n(3)]
+    pub former_regions: Vec<String>,
+    /// The device's highest time in the regions of `witnesses`, and at least the history's floor.
+    #[n(4)]
+    pub highest_time: u64,
+    /// The store's own time, which no wrong calendar moves ahead.
+    #[n(5)]
+    pub store_ms: u64,
+    /// Whether the device lets go of its old regions before it downloads new ones.
+    #[n(6)]
+    pub drop_first: bool,
+}

@@ -1,0 +1,144 @@
+//! Sending a device's writes, and asking which of them the cloud has.
+//!
+//! An upload's body is an [`UploadHead`] and then any number of [`Frame`]s, each in its own
+//! envelope. If the link drops, the cloud keeps the frames that arrived whole. A body with no
+//! frames only asks, and changes nothing.
+
+use minicbor::{Decode, Encode};
+
+use super::write::list;
+use super::{Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId};
+use crate::{Collection, Kind, PackedVectors, StreamId, WireError};
+
+/// The start of an upload. No list in it is longer than [`crate::MAX_UPLOAD_STREAMS`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct UploadHead {
+    /// Random, and echoed, so that a stale or replayed reply is recognised.
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub nonce: [u8; 8],
+    /// The streams that the reply should report on.
+    #[n(1)]
+    pub questions: Vec<Question>,
+    /// For some streams, the last write whose time is final. This is logged with the frames, so an
+    /// older copy of the device's folder learns not to lift those writes above later ones.
+    #[n(2)]
+    pub announced: Vec<WriteId>,
+    /// Whether the reply must rest on every write region, and not only on those that the upload concerns.
+    #[n(3)]
+    pub survey: bool,
+    /// What the device has seen of the store.
+    #[n(4)]
+    pub witnesses: Vec<Witness>,
+}
+
+impl Message for UploadHead {
+    const KIND: Kind = Kind::UploadHeadV2;
+}
+
+/// Asks which of a stream's writes the cloud has.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Question {
+    /// Which stream.
+    #[n(0)]
+    pub stream: StreamId,
+    /// The one region where its writes belong. There is none for [`Scope::WriteRegions`].
+    #[n(1)]
+    pub home: Option<String>,
+}
+
+/// Where a frame's writes belong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Scope {
+    /// In the region that they are sent to.
+    #[n(0)]
+    Home,
+    /// In every write region of the device. Such a frame has only deletes.
+    #[n(1)]
+    WriteRegions,
+}
+
+/// Consecutive writes of one stream. The cloud logs those that it lacks, whatever came before.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Frame {
+    /// The first write's id.
+    #[n(0)]
+    pub first: WriteId,
+    /// It is the same for all of a stream's frames.
+    #[n(1)]
+    pub scope: Scope,
+    /// From 1 to [`crate::MAX_FRAME_WRITES`].
+    #[cbor(n(2), with = "list")]
+    pub writes: Vec<Write>,
+    /// One vector for each add.
+    #[n(3)]
+    pub vectors: PackedVectors,
+}
+
+impl Message for Frame {
+    const KIND: Kind = Kind::FrameV2;
+}
+
+impl Frame {
+    /// Checks the frame's shape, and returns its adds' vectors, end to end.
+    pub fn unpack_vectors(&self, collection: &Collection) -> Result<Vec<f32>, WireError> {
+        if !(1..u64::MAX / 2).contains(&self.first.seq) || self.writes.is_empty() {
+            return Err(WireError::Malformed("its writes are none or misnumbered"));
+        }
+        match self.writes.iter().filter(|write| write.payload.is_some()).count() {
+            0 => Ok(Vec::new()),
+            _ if self.scope == Scope::WriteRegions => {
+                Err(WireError::Malformed("an add belongs in one region"))
+            }
+            adds => self.vectors.unpack(adds * collection.dim, collection.dtype),
+        }
+    }
+
+    /// The timestamp of one of its writes.
+    pub fn timestamp(&self, write: &Write) -> Timestamp {
+        Timestamp::of_device(write.time, self.first.stream)
+    }
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct StreamStatus {
+    /// The writes that every region where they belong has logged.
+    #[n(0)]
+    pub logged: SeqSet,
+    /// The last write that was logged or announced in any region that the reply rests on, or 0.
+    #[n(1)]
+    pub announced: u64,
+}
+
+/// A write that the cloud will never take.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Refusal {
+    /// Which.
+    #[n(0)]
+    pub write: WriteId,
+    /// Why.
+    #[n(1)]
+    pub reason: String,
+}
+
+/// The answer to an upload, sent once what it logged is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct UploadReply {
+    /// [`UploadHead::nonce`].
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub nonce: [u8; 8],
+    /// Its write regions are those that `streams` was judged by.
+    #[n(1)]
+    pub standing: Standing,
+    /// One for each of [`UploadHead::questions`].
+    #[n(2)]
+    pub streams: Vec<StreamStatus>,
+    /// Where the cloud stopped reading.
+    #[n(3)]
+    pub refused: Option<Refusal>,
+}
+
+impl Message for UploadReply {
+    const KIND: Kind = Kind::UploadReplyV2;
+}

@@ -1,0 +1,82 @@
+//! The messages of format 2.
+
+use cellsync_protocol::v2::{
+    self, Frame, Message, Receipt, Receipts, Scope, SeqSet, Timestamp, UploadHead, VectorHash,
+    Write, WriteId,
+};
+use cellsync_protocol::{Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, StreamId, WireError};
+use minicbor::{Decode, Encode};
+use proptest::prelude::*;
+
+const STREAM: StreamId = StreamId([7; 12]);
+
+fn deletes(times: impl IntoIterator<Item = u64>) -> Frame {
+    let write = |time| Write { key: "k".into(), time, payload: None };
+    Frame {
+        first: WriteId { stream: STREAM, seq: 1 },
+        scope: Scope::WriteRegions,
+        writes: times.into_iter().map(write).collect(),
+        vectors: PackedVectors::default(),
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_frame_keeps_times_in_any_order(times in prop::collection::vec(any::<u64>(), 1..=64)) {
+        let frame = deletes(times);
+        prop_assert_eq!(v2::open(&v2::seal(&frame)), Ok(frame));
+    }
+
+    #[test]
+    fn a_set_of_sequence_numbers_agrees_with_a_list(bounds: Vec<(u8, u8)>) {
+        let ranges = Vec::from_iter(bounds.iter().map(|&(a, b)| u64::from(a)..u64::from(b)));
+        let set: SeqSet = minicbor::decode(&minicbor::to_vec(SeqSet::from_iter(ranges.clone()))?)?;
+        let missing = Vec::from_iter(set.missing(0..256).into_iter().flatten());
+        for seq in 0..256 {
+            let is_listed = ranges.iter().any(|seqs| seqs.contains(&seq));
+            prop_assert_eq!((set.contains(seq), missing.contains(&seq)), (is_listed, !is_listed));
+        }
+    }
+}
+
+#[test]
+fn a_frame_with_too_many_writes_is_malformed() {
+    let sealed = v2::seal(&deletes(0..=MAX_FRAME_WRITES as u64));
+    assert!(matches!(v2::open::<Frame>(&sealed), Err(WireError::Malformed(_))));
+}
+
+#[test]
+fn a_field_of_a_later_release_is_skipped_and_a_missing_one_is_an_error() {
+    #[derive(Encode, Decode)]
+    struct Later(#[n(0)] Vec<Receipt>, #[n(5)] String);
+    impl Message for Later {
+        const KIND: Kind = Kind::ReceiptsV2;
+    }
+    #[derive(Encode, Decode)]
+    struct Short(#[cbor(n(0), with = "minicbor::bytes")] [u8; 8]);
+    impl Message for Short {
+        const KIND: Kind = Kind::UploadHeadV2;
+    }
+
+    let receipts = vec![Receipt::Cleared { timestamp: Timestamp::of_cloud(9) }];
+    let later = v2::seal(&Later(receipts.clone(), "news".into()));
+    assert_eq!(v2::open(&later), Ok(Receipts { receipts, of_format_1: None }));
+    assert!(v2::open::<UploadHead>(&v2::seal(&Short([1; 8]))).is_err());
+}
+
+#[test]
+fn the_cloud_beats_a_device_at_the_same_time_and_loses_to_its_next() {
+    let (cloud, stream) = (Timestamp::of_cloud(5), StreamId([255; 12]));
+    assert!(cloud.beats(Timestamp::of_device(5, stream)) && cloud.beats(cloud));
+    assert!(!Timestamp::of_device(5, stream).beats(cloud));
+    assert!(Timestamp::of_device(6, STREAM).beats(cloud));
+    assert!(!Timestamp::of_device(0, stream).beats(Timestamp::NONE));
+}
+
+#[test]
+fn a_vector_hashes_as_it_is_uploaded() {
+    let (vector, near) = ([0.1, 0.2], [0.1, 0.200_000_1]);
+    assert_ne!(VectorHash::of(&vector, Dtype::F32), VectorHash::of(&near, Dtype::F32));
+    let uploaded = PackedVectors::pack(&vector, Dtype::F16).unpack(2, Dtype::F16).unwrap();
+    assert_eq!(VectorHash::of(&vector, Dtype::F16), VectorHash::of(&uploaded, Dtype::F16));
+}

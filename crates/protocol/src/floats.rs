@@ -9,9 +9,12 @@ use half::f16;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::CParameter;
+use zstd::zstd_safe::{CParameter, MAGICNUMBER};
 
 use crate::{Dtype, WireError};
+
+/// How a compressed plane starts.
+const ZSTD_MAGIC: [u8; 4] = MAGICNUMBER.to_le_bytes();
 
 thread_local! {
     // Making either asks the processor for its features, which is slow in a virtual machine.
@@ -23,7 +26,7 @@ thread_local! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct PackedVectors {
-    /// One compressed plane for each byte of a value, lowest first.
+    /// One plane for each byte of a value, lowest first. It is compressed if it starts with `ZSTD_MAGIC`.
     planes: Vec<Plane>,
 }
 
@@ -36,17 +39,28 @@ struct Plane(
 );
 
 impl PackedVectors {
-    /// Packs `values` at the precision of `dtype`.
+    /// Packs `values` at the precision of `dtype`, with every plane compressed.
     pub fn pack(values: &[f32], dtype: Dtype) -> PackedVectors {
+        PackedVectors::pack_with(values, dtype, |plane| entropy_code(&plane))
+    }
+
+    /// Packs `values` for a [frame of format 2](crate::v2::Frame). A plane of noise stays as it is,
+    /// which saves about ten bytes, and which 0.2.0 can't read.
+    pub fn pack_tightly(values: &[f32], dtype: Dtype) -> PackedVectors {
+        PackedVectors::pack_with(values, dtype, |plane| {
+            let coded = entropy_code(&plane);
+            if coded.len() < plane.len() || plane.starts_with(&ZSTD_MAGIC) { coded } else { plane }
+        })
+    }
+
+    fn pack_with(values: &[f32], dtype: Dtype, code: fn(Vec<u8>) -> Vec<u8>) -> PackedVectors {
         let words: Vec<u32> = match dtype {
             // With the sign moved to the bottom, the top byte is exactly the exponent.
             Dtype::F32 => values.iter().map(|x| x.to_bits().rotate_left(1)).collect(),
             Dtype::F16 => values.iter().map(|&x| f16::from_f32(x).to_bits().into()).collect(),
         };
-        let plane = |byte: usize| {
-            let bytes: Vec<u8> = words.iter().map(|word| (word >> (8 * byte)) as u8).collect();
-            Plane(entropy_code(&bytes))
-        };
+        let plane =
+            |byte| Plane(code(words.iter().map(|word| (word >> (8 * byte)) as u8).collect()));
         PackedVectors { planes: (0..value_bytes(dtype)).map(plane).collect() }
     }
 
@@ -60,12 +74,16 @@ impl PackedVectors {
         let mut words = vec![0u32; count];
         let mut bytes = vec![0u8; count];
         for (byte, Plane(plane)) in self.planes.iter().enumerate() {
-            let unpacked = DECOMPRESSOR
-                .with_borrow_mut(|zstd| zstd.decompress_to_buffer(plane, &mut bytes[..]));
-            if unpacked.ok() != Some(count) {
+            let mut plane = &plane[..];
+            if plane.starts_with(&ZSTD_MAGIC) {
+                let unpacked = DECOMPRESSOR
+                    .with_borrow_mut(|zstd| zstd.decompress_to_buffer(plane, &mut bytes[..]));
+                plane = &bytes[..unpacked.map_err(|_| MISFIT)?];
+            }
+            if plane.len() != count {
                 return Err(MISFIT);
             }
-            for (word, &value) in words.iter_mut().zip(&bytes) {
+            for (word, &value) in words.iter_mut().zip(plane) {
                 *word |= u32::from(value) << (8 * byte);
             }
         }

@@ -4,9 +4,15 @@ use cellsync_protocol::v2::{
     self, Frame, Message, Receipt, Receipts, Scope, SeqSet, Timestamp, UploadHead, VectorHash,
     Write, WriteId,
 };
-use cellsync_protocol::{Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, StreamId, WireError};
+use cellsync_protocol::{
+    self as format_1, Action, Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, Position, StreamId,
+    WireError,
+};
 use minicbor::{Decode, Encode};
 use proptest::prelude::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
 
 const STREAM: StreamId = StreamId([7; 12]);
 
@@ -22,9 +28,21 @@ fn deletes(times: impl IntoIterator<Item = u64>) -> Frame {
 
 proptest! {
     #[test]
-    fn a_frame_keeps_times_in_any_order(times in prop::collection::vec(any::<u64>(), 1..=64)) {
-        let frame = deletes(times);
+    fn a_frame_keeps_times_in_any_order(times in prop::collection::vec(any::<u64>(), 1..=64), shift in 0..12) {
+        let frame = deletes(times.into_iter().map(|time| time << shift));
         prop_assert_eq!(v2::open(&v2::seal(&frame)), Ok(frame));
+    }
+
+    #[test]
+    fn tightly_packed_floats_arrive_bit_for_bit(mut bits: Vec<u32>, looks_compressed: bool) {
+        if looks_compressed {
+            bits.splice(0..0, [0x28, 0xb5, 0x2f, 0xfd].map(|byte: u32| byte.rotate_right(1)));
+        }
+        let values = Vec::from_iter(bits.iter().copied().map(f32::from_bits));
+        let packed = PackedVectors::pack_tightly(&values, Dtype::F32);
+        let back = packed.unpack(values.len(), Dtype::F32)?;
+        prop_assert_eq!(Vec::from_iter(back.into_iter().map(f32::to_bits)), bits);
+        prop_assert!(packed.unpack(values.len() + 1, Dtype::F32).is_err());
     }
 
     #[test]
@@ -37,6 +55,31 @@ proptest! {
             prop_assert_eq!((set.contains(seq), missing.contains(&seq)), (is_listed, !is_listed));
         }
     }
+}
+
+#[test]
+fn a_frame_of_eight_captures_is_no_longer_than_it_was_without_timestamps() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let values = Vec::from_iter((0..8 * 384).map(|_| rng.sample::<f32, _>(StandardNormal) / 20.));
+    let (key, payload, seq) = ("k".repeat(16), "p".repeat(80), 9000);
+    let old_write =
+        format_1::Write { key: key.clone(), action: Action::Add { payload: payload.clone() } };
+    let old = format_1::seal(&format_1::Frame {
+        first: Position { stream: STREAM, seq },
+        after: Some(Position { stream: STREAM, seq: seq - 1 }),
+        writes: vec![old_write; 8],
+        vectors: PackedVectors::pack(&values, Dtype::F32),
+    });
+    let time = |second: u64| (1_800_000_000 + second) * 1000 * v2::TIME_UNITS_PER_MS;
+    let write =
+        |second| Write { key: key.clone(), time: time(second), payload: Some(payload.clone()) };
+    let new = v2::seal(&Frame {
+        first: WriteId { stream: STREAM, seq },
+        scope: Scope::Home,
+        writes: (0..8).map(write).collect(),
+        vectors: PackedVectors::pack_tightly(&values, Dtype::F32),
+    });
+    assert!(new.len() <= old.len(), "{} bytes against {}", new.len(), old.len());
 }
 
 #[test]

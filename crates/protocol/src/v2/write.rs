@@ -73,23 +73,34 @@ pub struct Write {
     pub payload: Option<String>,
 }
 
-/// A frame's writes, each with its time as a step from the one before.
+/// A frame's writes as one flat array: each key, its time as a step from the one before, and its payload.
+///
+/// A step of whole milliseconds, as a calendar makes, is written as minus their number, which is shorter.
 pub(super) mod list {
     use minicbor::decode::{self, Decoder};
     use minicbor::encode::{self, Encoder};
 
-    use super::Write;
+    use super::{TIME_UNITS_PER_MS, Write};
     use crate::MAX_FRAME_WRITES;
+
+    const FIELDS: u64 = 3;
 
     pub fn encode<C, W: encode::Write>(
         writes: &[Write],
         encoder: &mut Encoder<W>,
         _: &mut C,
     ) -> Result<(), encode::Error<W::Error>> {
-        encoder.array(writes.len() as u64)?;
+        encoder.array(FIELDS * writes.len() as u64)?;
         let mut previous = 0;
         for Write { key, time, payload } in writes {
-            encoder.encode((key, time.wrapping_sub(previous), payload))?;
+            encoder.str(key)?;
+            match time.wrapping_sub(previous) {
+                step if step % TIME_UNITS_PER_MS == 0 => {
+                    encoder.i64(-((step / TIME_UNITS_PER_MS) as i64))
+                }
+                step => encoder.u64(step),
+            }?
+            .encode(payload)?;
             previous = *time;
         }
         Ok(())
@@ -97,15 +108,19 @@ pub(super) mod list {
 
     /// Stops at the limit, as a short write takes twenty times its bytes in memory.
     pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Write>, decode::Error> {
-        let (mut writes, mut time) = (Vec::new(), 0u64);
-        for write in decoder.array_iter()? {
-            if writes.len() == MAX_FRAME_WRITES {
-                return Err(decode::Error::message("too many writes"));
-            }
-            let (key, step, payload) = write?;
-            time = time.wrapping_add(step);
-            writes.push(Write { key, time, payload });
-        }
-        Ok(writes)
+        let fits =
+            |len: &u64| len.is_multiple_of(FIELDS) && len / FIELDS <= MAX_FRAME_WRITES as u64;
+        let len = decoder.array()?.filter(fits);
+        let len = len.ok_or_else(|| decode::Error::message("too many writes, or a part of one"))?;
+        let mut time = 0u64;
+        let write = |_| {
+            let key = decoder.decode()?;
+            time = time.wrapping_add(match i128::from(decoder.int()?) {
+                step @ 0.. => step as u64,
+                minus_ms => (-minus_ms as u64).wrapping_mul(TIME_UNITS_PER_MS),
+            });
+            Ok(Write { key, time, payload: decoder.decode()? })
+        };
+        (0..len / FIELDS).map(write).collect()
     }
 }

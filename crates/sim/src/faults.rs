@@ -34,7 +34,6 @@ faults! {
     RequestRepeated: "a tablet's request arrives again later",
     BitFlippedInFlight: "a bit of a tablet's request or reply flips",
     LoginPage: "a login page answers 200",
-    FeaturesIgnored: "a node ignores the features that a tablet names",
     TabletOffline: "a tablet's request finds its link down",
     TabletKilled: "a tablet is killed during a write",
     TabletPowerLost: "a tablet loses power during a write",

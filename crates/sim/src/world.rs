@@ -18,7 +18,7 @@ use tokio::sync::RwLock;
 use crate::admin::Answered;
 use crate::env::balancer::Balancer;
 use crate::env::network::Network;
-use crate::faults::{Fault, Mix};
+use crate::faults::Mix;
 use crate::model::{Mode, Model, Tag};
 use crate::payload::tag_in;
 use crate::sim::Sim;
@@ -36,8 +36,6 @@ pub(crate) struct World {
     pub urls: Vec<String>,
     /// If there is one, tablets know only its URL.
     pub balancer: Option<Arc<Balancer>>,
-    /// To tablets these are as nodes of 0.1.0, and tablets are as old to them.
-    pub nodes_without_features: BTreeSet<String>,
     pub dim: usize,
     pub metric: Metric,
     /// Whether the cloud and the tablets forget captures within seconds, or never.
@@ -72,11 +70,6 @@ impl World {
         let short_retention = sim.chance(0.5);
         World {
             balancer: sim.chance(0.3).then(|| Balancer::start(&sim, &network, &urls)),
-            nodes_without_features: urls
-                .iter()
-                .filter(|_| sim.chance(0.15) && sim.allows(Fault::FeaturesIgnored))
-                .cloned()
-                .collect(),
             network,
             urls,
             dim: sim.range(2..20) as usize,

@@ -14,6 +14,7 @@ use super::KeyId;
 use crate::api::Action;
 use crate::context::{Context, Moment};
 use crate::log::{Coalesced, Log, State};
+use crate::store::stored::same_layout;
 use crate::store::{Format, stored};
 use crate::{Error, Result};
 
@@ -39,8 +40,7 @@ pub(crate) struct Event {
 #[derive(Serialize, Deserialize)]
 struct Note {
     event: Event,
-    /// Earlier releases neither write nor read it.
-    #[serde(deserialize_with = "stored::appended")]
+    /// Releases before 0.2.0 didn't say.
     store_ms: Option<u64>,
 }
 
@@ -52,7 +52,6 @@ pub(crate) struct Copied {
     /// Oldest first.
     notes: Vector<Digest>,
     /// The least of the rounds'.
-    #[serde(deserialize_with = "stored::appended")]
     common_slot: Option<u64>,
 }
 
@@ -64,9 +63,10 @@ pub(crate) struct Round {
     pub notes: Vec<Digest>,
     pub events: Vec<Event>,
     /// If a restore wrote it: a lost history may have had other slots after this one.
-    #[serde(deserialize_with = "stored::appended")]
     pub common_slot: Option<u64>,
 }
+
+same_layout!(Copied, Round);
 
 impl State for Copied {
     type Entry = Round;
@@ -88,7 +88,7 @@ pub(crate) struct Cursor {
     slot: u64,
     event: usize,
     /// The start of that slot's digest. After a restore, the same numbers mean other events.
-    /// Earlier releases neither give it nor take it.
+    /// Cursors from before 0.2.0 have none.
     check: Option<u32>,
 }
 
@@ -215,7 +215,6 @@ impl AuditLog {
                 let check = check_of(slot.digest);
                 // A cursor without a check for such a slot may be of another history.
                 let needs_check = slot.format >= Some(Format::Third) || slot.number > common_slot;
-                let gives_check = needs_check || self.context.store.format() >= Format::Third;
                 let is_foreign = slot.number == after.slot
                     && after.check.map_or(needs_check, |own| own != check);
                 if is_foreign || first > slot.entry.events.len() {
@@ -224,11 +223,7 @@ impl AuditLog {
                 let unread = slot.entry.events.iter().enumerate().skip(first);
                 for (at, event) in unread.take(limit - events.len()) {
                     events.push(event.clone());
-                    next = Cursor {
-                        slot: slot.number,
-                        event: at + 1,
-                        check: gives_check.then_some(check),
-                    };
+                    next = Cursor { slot: slot.number, event: at + 1, check: Some(check) };
                 }
             }
         }

@@ -24,9 +24,9 @@ use crate::Result;
 use crate::store::{Format, date_ms};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
-/// On a ping, the URL of the node that sends it. Release 0.1.0 doesn't say.
+/// On a ping, the URL of the node that sends it.
 const SENDER: &str = "cellsync-node";
-/// On a ping, its [`Question`]. On the answer, a [`Report`]. Earlier releases have neither.
+/// On a ping, its [`Question`]. On the answer, a [`Report`].
 const DETAILS: &str = "cellsync-ping";
 /// How long a steady answer holds, and how long a node is steady after it has last kept watch.
 const BEATS_TO_DOUBT: u32 = 2;
@@ -85,7 +85,7 @@ impl Cluster {
     }
 
     /// No silent node holds up the pings of the rest.
-    async fn ping_each_beat(&self) {
+    pub async fn ping_each_beat(&self) {
         let (mut beats, mut pings) = (interval(self.beats(1)), FuturesUnordered::new());
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let ping = |peer: Arc<Peer>| async move { self.ping(&peer).await };
@@ -186,22 +186,13 @@ impl Cluster {
         (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
     }
 
-    /// A ping that names no sender may be from any node of 0.1.0, so all of those must be known to live.
     fn knows_sender(&self, headers: &HeaderMap) -> bool {
-        let peers = self.peers();
-        let lives = |url: &[u8]| {
-            let mut runs = peers.iter().filter(|peer| peer.info.url.as_bytes() == url);
-            runs.any(|peer| {
-                // An earlier release mustn't rest unless pings reach it, or a switch would shut it out.
-                let is_heard = peer.format == Format::NEWEST || self.is_steady(peer);
-                is_heard && peer.is_alive() && peer.liveness.lock().proven
-            })
-        };
-        if let Some(url) = headers.get(SENDER) {
-            return lives(url.as_bytes());
-        }
-        let mut unnamed = peers.iter().filter(|peer| peer.format == Format::First).peekable();
-        unnamed.peek().is_some() && unnamed.all(|peer| lives(peer.info.url.as_bytes()))
+        let is_sender = |peer: &Peer| headers.get(SENDER).is_some_and(|url| *url == peer.info.url);
+        self.peers().iter().filter(|peer| is_sender(peer)).any(|peer| {
+            // An earlier release mustn't rest unless pings reach it, or a switch would shut it out.
+            let is_heard = peer.format == Format::NEWEST || self.is_steady(peer);
+            is_heard && peer.is_alive() && peer.liveness.lock().proven
+        })
     }
 
     async fn ping(&self, peer: &Peer) {

@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::context::Context;
 use crate::log::Coalesced;
-use crate::store::{Format, Store, stored};
+use crate::store::{Format, Store};
 use crate::{Error, Result};
 use absence::Absence;
 pub(crate) use crowds::Crowds;
@@ -63,7 +63,6 @@ struct Heartbeat {
     /// Random, so that each one changes the object.
     change: [u8; 8],
     /// The newest store format that the node reads. Release 0.1.0 doesn't say.
-    #[serde(deserialize_with = "stored::appended")]
     format: u8,
 }
 
@@ -140,8 +139,8 @@ pub(crate) struct Cluster {
     has_left: AtomicBool,
     /// When this node started, or last had a reason to doubt which nodes are alive.
     doubted: Mutex<Instant>,
-    /// When this node started, or last saw a live one that can't read each format.
-    last_lacked: Mutex<BTreeMap<Format, Instant>>,
+    /// When this node started, or last saw a live one that can't read the newest format.
+    last_lacked: Mutex<Instant>,
     fitness: Mutex<Fitness>,
     /// The number of the next request that this node relays. Each run starts at its own.
     next_relay: AtomicU64,
@@ -166,7 +165,7 @@ impl Cluster {
             has_newcomer: AtomicBool::default(),
             has_left: AtomicBool::default(),
             doubted: Mutex::new(Instant::now()),
-            last_lacked: Mutex::new(Format::ALL.map(|format| (format, Instant::now())).into()),
+            last_lacked: Mutex::new(Instant::now()),
             fitness: Mutex::default(),
             in_hand: Mutex::default(),
         }
@@ -235,7 +234,7 @@ impl Cluster {
         let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
         let peers = try_join_all(observe).await?.into_iter().flatten().collect();
         *self.peers.lock() = Some(peers);
-        self.note_lacked_formats();
+        self.note_older_nodes();
         Ok(())
     }
 

@@ -17,16 +17,6 @@ impl Cluster {
         alive.map(|peer| peer.format).min().unwrap_or(Format::NEWEST)
     }
 
-    /// Whether a node that can't read `format` is running, or has died a short while ago.
-    pub fn knows_node_lacking(&self, format: Format) -> bool {
-        self.peers().iter().any(|peer| peer.format < format)
-    }
-
-    /// Whether `region` should be written by a node that can't read `format`.
-    pub fn writer_lacks(&self, region: &str, format: Format) -> bool {
-        self.writer(region).is_some_and(|peer| peer.format < format)
-    }
-
     /// The URL of a live node that can't read `format`, by the store's heartbeats. One that was
     /// killed a moment ago, or that came with a copy of the store, gets time to show it.
     pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {
@@ -43,16 +33,14 @@ impl Cluster {
         Ok(self.lacking(format).next().map(|peer| peer.info.url.clone()))
     }
 
-    /// How long this node has run since it last saw a live one that can't read `format`.
-    pub fn time_shared(&self, format: Format) -> Duration {
-        self.last_lacked.lock()[&format].elapsed()
+    /// How long this node has run since it last saw a live one that can't read the newest format.
+    pub fn time_without_older_nodes(&self) -> Duration {
+        self.last_lacked.lock().elapsed()
     }
 
-    pub(super) fn note_lacked_formats(&self) {
-        let shared = self.shared_format();
-        let mut last_lacked = self.last_lacked.lock();
-        for (_, time) in last_lacked.iter_mut().filter(|(format, _)| **format > shared) {
-            *time = Instant::now();
+    pub(super) fn note_older_nodes(&self) {
+        if self.shared_format() < Format::NEWEST {
+            *self.last_lacked.lock() = Instant::now();
         }
     }
 

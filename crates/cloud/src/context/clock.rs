@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Tuning;
-use crate::store::stored::appended;
 
 impl Tuning {
     /// A mark is one interval old at most when the last node stops. The rest covers a restart.
@@ -33,10 +32,8 @@ pub(crate) struct Mark {
     /// The date by the calendar of the node that left it.
     pub unix_ms: u64,
     /// How much of the store's time rests on one calendar's word, and so may never have passed.
-    #[serde(deserialize_with = "appended")]
     pub unproven_ms: u64,
     /// The boot of that node's machine.
-    #[serde(deserialize_with = "appended")]
     pub boot: Option<BootTime>,
 }
 

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::{JobLimits, RateLimiter};
-use crate::store::{Format, Store};
+use crate::store::Store;
 use crate::{Error, Result};
 pub(crate) use clock::{BootTime, Mark, Moment, StoreClock};
 pub(crate) use metrics::Metrics;
@@ -67,18 +67,9 @@ impl Context {
         Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.host.clock.unix_ms() }
     }
 
-    /// Takes in when another node wrote something. An earlier release gives no `store_ms`.
-    ///
-    /// While such a node may be running, the store's time keeps up with its dates, as far as this
-    /// node's calendar agrees. Otherwise what it writes would be in the future, and age late. That
-    /// is the lesser harm once it is far behind, as a jump ages all that this release has written.
+    /// Takes in when another node wrote something. Releases before 0.2.0 gave no `store_ms`.
     pub fn note_time(&self, unix_ms: u64, store_ms: Option<u64>) -> Moment {
-        let is_shared = store_ms.is_none() && self.store.format() < Format::Third;
-        let own_ms = self.host.clock.unix_ms();
-        let lag = Duration::from_millis(own_ms.saturating_sub(self.steady_unix_ms()));
-        let keeps_up = is_shared && lag <= self.tuning.longest_restart();
-        let agreed_ms = keeps_up.then(|| unix_ms.min(own_ms));
-        self.clock.reach(store_ms.or(agreed_ms).unwrap_or(0));
+        self.clock.reach(store_ms.unwrap_or(0));
         let is_past = unix_ms <= self.steady_unix_ms() + CALENDAR_SKEW_MS;
         Moment { store_ms: store_ms.or(is_past.then_some(unix_ms)), unix_ms }
     }

@@ -11,7 +11,6 @@ use super::{Control, Entry};
 use crate::audit::Author;
 use crate::node::Cloud;
 use crate::region::Ticket;
-use crate::store::Format;
 use crate::{Error, Result};
 
 /// The newest request to delete a region, which may have ended long ago.
@@ -46,7 +45,6 @@ impl Cloud {
     pub async fn delete_region(&self, control: &Control, name: &str, ticket: Ticket) -> Result<()> {
         self.existing_region(control, name).await?;
         control.check_no_tablets(name)?;
-        self.require_format(Format::Second).await?;
         let region = self.region(name);
         let is_own = |deletion: &Deletion| deletion.request == ticket.request;
         if !control.deletions.get(name).is_some_and(is_own) {

@@ -113,11 +113,11 @@ impl Control {
     }
 
     /// The secret of a new token, made of one that was `derived` from its request. It is marked,
-    /// unless it `is_plain` or an earlier copy of the request has issued it as it is.
-    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32], is_plain: bool) -> [u8; 32] {
+    /// unless a release before 0.2.0 has answered an earlier copy of the request with it as it is.
+    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32]) -> [u8; 32] {
         let plain = Digest::of(&derived);
         let is_issued = self.devices.get(name).is_some_and(|device| device.secret == Some(plain));
-        if !is_plain && !is_issued && !self.has_retired(name, plain) {
+        if !is_issued && !self.has_retired(name, plain) {
             *derived.last_chunk_mut().expect("it is longer") = *REMEMBERED;
         }
         derived
@@ -265,15 +265,6 @@ mod tests {
         let asked = Enrolment { name: "t".into(), regions: vec![region.into()], replace: true };
         let edit = control.enroll(&asked, &[secret], Digest::of(&[secret])).unwrap();
         apply(control, Vec::from_iter(edit));
-    }
-
-    #[test]
-    fn a_checkpoint_of_an_earlier_release_keeps_that_tokens_may_be_lacking() {
-        let mut control = Control::default();
-        apply(&mut control, vec![Edit::Key(LACKED_TOKENS, None)]);
-        let Control { embedding, collection_id, regions, devices, keys, .. } = control;
-        let saved = postcard::to_stdvec(&(embedding, collection_id, regions, devices, keys));
-        assert!(postcard::from_bytes::<Control>(&saved.unwrap()).unwrap().may_lack_tokens());
     }
 
     #[test]

@@ -8,11 +8,9 @@ use crate::log::ATTEMPTS;
 use crate::node::Cloud;
 use crate::region::Ticket;
 use crate::requests::{Attempt, Fate, Remembers, Verdict, refused_before, search};
-use crate::store::Format;
 
 /// Why an entry was not appended.
 enum Hold {
-    Lacks(Format),
     /// The state may have forgotten the request's verdict.
     Unsearched,
     Settled(Fate),
@@ -100,13 +98,10 @@ impl Cloud {
                     return Ok(entry.verdict.is_some().then_some(entry));
                 }
                 Caller::check_current(control)?;
-                let format = entry.edits.iter().map(Edit::format).max();
-                hold = format.filter(|&format| !self.has_format(format)).map(Hold::Lacks);
-                Ok(hold.is_none().then_some(entry))
+                Ok(Some(entry))
             };
             let tip = self.control.update(entry).await?;
             match (hold, &mut ticket) {
-                (Some(Hold::Lacks(format)), _) => self.require_format(format).await?,
                 (Some(Hold::Settled(fate)), _) => return Ok((tip.state.clone(), Some(fate))),
                 (Some(Hold::Unsearched), Some(ticket)) => {
                     if let Some(fate) = search(&self.control, &tip, ticket).await? {

@@ -8,6 +8,7 @@ mod collection;
 mod deletions;
 mod devices;
 mod edit;
+mod history;
 mod keys;
 
 use cellsync_protocol::Digest;
@@ -18,13 +19,13 @@ use crate::api::{CaptureMode, Role};
 use crate::audit::{Author, KeyId};
 use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
-use crate::store::Format;
-use crate::store::stored::appended;
+use crate::store::stored::same_layout;
 pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
 use deletions::Deletion;
 use devices::RetiredToken;
 pub(crate) use devices::{Device, LACKED_TOKENS};
+pub(crate) use history::History;
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;
@@ -41,16 +42,15 @@ pub(crate) struct Control {
     /// By the hash of the key. One that is revoked has no role, even where a node was started with it.
     pub keys: OrdMap<Digest, Option<Role>>,
     /// By device, oldest first. A checkpoint that 0.1.0 wrote has none.
-    #[serde(deserialize_with = "appended")]
     retired_tokens: OrdMap<String, Vec<RetiredToken>>,
-    #[serde(deserialize_with = "appended")]
     key_names: OrdMap<KeyId, String>,
     /// The capture mode of new regions, if one was set.
-    #[serde(deserialize_with = "appended")]
     pub default_captures: Option<CaptureMode>,
     /// By region.
-    #[serde(deserialize_with = "appended")]
     deletions: OrdMap<String, Deletion>,
+    /// There is none before store format 4.
+    #[serde(default)]
+    history: Option<History>,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -60,30 +60,37 @@ pub(crate) struct Control {
 pub(crate) struct Entry {
     pub edits: Vec<Edit>,
     /// There is none if 0.1.0 wrote it, or if it only prepares for another write.
-    #[serde(deserialize_with = "appended")]
     pub author: Option<Author>,
     /// There is one for each request that has an `Idempotency-Key`.
-    #[serde(deserialize_with = "appended")]
     pub verdict: Option<Verdict>,
-    /// A region whose deletion it announces. As no edit, this needs no later format.
-    #[serde(deserialize_with = "appended")]
+    /// A region whose deletion it announces.
     deletion: Option<(String, Deletion)>,
     /// What its request has decided, even if that needed no edit.
-    #[serde(deserialize_with = "appended")]
     subject: Option<Subject>,
+}
+
+impl Entry {
+    pub fn of(edits: Vec<Edit>) -> Entry {
+        Entry { edits, ..Entry::default() }
+    }
 }
 
 /// One change to [`Control`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Edit {
     Embedding(Embedding),
-    Fix { id: u64, dim: usize },
+    Fix {
+        id: u64,
+        dim: usize,
+    },
     Region(String),
     Device(String, Device),
     Key(Digest, Option<Role>),
     RetiredTokens(String, Vec<RetiredToken>),
     KeyName(KeyId, String),
     DefaultCaptures(CaptureMode),
+    /// It needs store format 4.
+    History(History),
 }
 
 impl Edit {
@@ -91,21 +98,9 @@ impl Edit {
     pub fn device(&self) -> Option<&String> {
         if let Edit::Device(name, _) = self { Some(name) } else { None }
     }
-
-    /// The first store format that has this kind of edit.
-    pub fn format(&self) -> Format {
-        match self {
-            Edit::Embedding(_)
-            | Edit::Fix { .. }
-            | Edit::Region(_)
-            | Edit::Device(..)
-            | Edit::Key(..) => Format::First,
-            Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_) => {
-                Format::Second
-            }
-        }
-    }
 }
+
+same_layout!(Control, Entry);
 
 impl State for Control {
     type Entry = Entry;
@@ -128,6 +123,7 @@ impl State for Control {
                 }
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
+                Edit::History(history) => self.history = Some(*history),
             }
         }
     }

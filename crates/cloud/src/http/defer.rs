@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::relay::MAX_SYNC_BYTES;
-use super::sync::{features, reply};
+use super::sync::reply;
 use super::{Shared, apart};
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
@@ -39,8 +39,7 @@ impl BodyEnd {
 /// Turns an answer that is slow to come into a [`Deferred`] one.
 pub(super) async fn defer(State(cloud): Shared, mut request: Request, next: Next) -> Response {
     // A node that relays it must see its true status, and defers the answer itself.
-    let understands =
-        features(request.headers()).defer && !request.headers().contains_key(PEER_KEY);
+    let is_from_device = !request.headers().contains_key(PEER_KEY);
     let body_end = BodyEnd::default();
     request.extensions_mut().insert(body_end.clone());
     let mut answering = Box::pin(next.run(request));
@@ -51,7 +50,7 @@ pub(super) async fn defer(State(cloud): Shared, mut request: Request, next: Next
     tokio::select! {
         biased;
         response = &mut answering => return response,
-        () = is_slow, if understands => {}
+        () = is_slow, if is_from_device => {}
     }
     let answering = apart(&cloud, answering);
     let message = async { seal_response(answering.await?).await };

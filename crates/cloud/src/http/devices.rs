@@ -23,7 +23,6 @@ use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoke
 use crate::control::{Control, Device, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};
-use crate::store::Format;
 
 /// Far more than any poll takes. This much is read before the token is known to be good.
 const POLL_BYTES: usize = 4 << 10;
@@ -44,12 +43,9 @@ pub(super) async fn enroll(
     }
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
-    // An earlier release would answer a repeat with the unmarked token.
-    let is_plain =
-        !cloud.has_format(Format::Third) && cloud.cluster.shared_format() < Format::Third;
-    let secret = |control: &Control, device: &Enrolment, is_plain| {
+    let secret = |control: &Control, device: &Enrolment| {
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-        control.secret_to_issue(&device.name, derived, is_plain)
+        control.secret_to_issue(&device.name, derived)
     };
     let enroll = async |attempt| {
         let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
@@ -60,7 +56,7 @@ pub(super) async fn enroll(
         let edits = |control: &Control| {
             let enrolled = devices
                 .iter()
-                .map(|device| control.enroll(device, &secret(control, device, is_plain), request));
+                .map(|device| control.enroll(device, &secret(control, device), request));
             enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
         };
         let unmoved = devices.iter().filter(|device| device.regions.is_empty());
@@ -85,8 +81,7 @@ pub(super) async fn enroll(
         let kept = &control.devices[&device.name].regions;
         let regions = if device.regions.is_empty() { kept } else { &device.regions };
         let (collection, regions) = (collection.clone(), regions.clone());
-        // The one that was logged, which another copy may have chosen under another format.
-        let secret = secret(&control, device, false);
+        let secret = secret(&control, device);
         Token { collection, device: device.name.clone(), regions, secret }.expose()
     };
     tracing::info!(devices = devices.len(), "enrolled");
@@ -213,13 +208,13 @@ pub(super) async fn watch_poll(
         Err(_) => {}
     }
     let (parts, body) = request.into_parts();
-    let (headers, body) = (parts.headers.clone(), read_body(body, POLL_BYTES).await?);
+    let body = read_body(body, POLL_BYTES).await?;
     let response = next.run(Request::from_parts(parts, body.clone().into())).await;
     if response.status() != StatusCode::UNAUTHORIZED {
         return Ok(response);
     }
     let control = &cloud.control.refresh().await?.state;
-    let order = control.orders_wipe(&token).then(|| sync::wipe_order(&headers, &body)).flatten();
+    let order = control.orders_wipe(&token).then(|| sync::wipe_order(&body)).flatten();
     // Only those who have held a token know the collection's id, so a stranger leaves no mark.
     if control.devices.contains_key(&token.device)
         && control.collection().is_some_and(|collection| collection.id == token.collection.id)

@@ -109,8 +109,7 @@ async fn cacheable(
     // nothing that says `no-cache`, and has a header of its own for that: an expiry in the past.
     // Before version 1.23 it heeds that only if it comes first.
     let caching = CacheControl::new().with_public().with_no_cache();
-    let for_nginx =
-        asked.contains_key(routes::FEATURES_HEADER).then_some([("x-accel-expires", "@1")]);
+    let for_nginx = [("x-accel-expires", "@1")];
     let headers = (
         for_nginx,
         TypedHeader(tag.clone()),

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::auth::{Access, Need};
 use super::defer::UNBUFFERED;
 use super::relay::MAX_SYNC_BYTES;
-use super::sync::{Freshness, answer, features, reply};
+use super::sync::{Freshness, answer, reply};
 use super::{Answer, RegionName, Shared, apart};
 use crate::cluster::PEER_KEY;
 use crate::control::Control;
@@ -35,7 +35,7 @@ pub(super) const MAX_HELD_POLLS: usize = 64;
 /// For how long a poll asks to be held.
 pub(super) fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
     let seconds: u64 = headers.get(routes::HOLD_HEADER)?.to_str().ok()?.parse().ok()?;
-    features(headers).hold.then(|| Duration::from_secs(seconds.min(routes::MAX_HOLD_SECONDS)))
+    Some(Duration::from_secs(seconds.min(routes::MAX_HOLD_SECONDS)))
 }
 
 /// Lets a poll go on once memory no longer says that its device is in step, or its hold is over.

@@ -33,7 +33,6 @@ use super::{Answer, Shared, refuse, request_id};
 use crate::api::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
 use crate::context::stopped;
 use crate::node::{CLOUD_WIDE, Cloud};
-use crate::store::Format;
 
 /// How long a request waits for its job before it gets 202.
 const HOLD: Duration = Duration::from_millis(500);
@@ -97,10 +96,6 @@ pub(super) async fn relay_to_one_node(
     request: Request,
     next: Next,
 ) -> Answer<Response> {
-    // An older release would run the command again for a repeat.
-    if cloud.cluster.writer_lacks(CLOUD_WIDE, Format::Third) {
-        return Ok(next.run(request).await);
-    }
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let forwarded = relay::forward(&cloud, CLOUD_WIDE, &parts, || body.clone()).await;

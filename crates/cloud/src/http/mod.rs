@@ -7,6 +7,7 @@ mod bulk;
 mod defer;
 mod devices;
 mod download;
+mod features;
 mod feed;
 mod hold;
 mod intake;

@@ -15,18 +15,15 @@ use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, bearer, read_body};
 
 use super::auth::{Access, Need};
-use super::sync::features;
 use super::{Answer, RegionName, Shared, request_id};
 use crate::admission::Reservation;
 use crate::api::{Action, IDEMPOTENCY_KEY, Role};
 use crate::cluster::{Forwarded, PEER_KEY};
 use crate::node::Cloud;
-use crate::requests::{Arrival, Once, Scope};
-use crate::store::Format;
+use crate::requests::{Once, Scope};
 
-/// What a relayed write says of its [`Arrival`].
+/// When a relayed write reached the cloud, by the store's time.
 const ARRIVED_MS: &str = "cellsync-arrived";
-const SINCE_SLOT: &str = "cellsync-since-slot";
 /// The longest body of a poll or a fetch.
 pub(super) const MAX_SYNC_BYTES: usize = 256 << 10;
 
@@ -40,17 +37,11 @@ pub(super) async fn relay(
     let limit = if matches!(need, Need::Token) { MAX_SYNC_BYTES } else { MAX_BODY_BYTES };
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, limit).await?;
-    // A 0.1.0 node lacks the newer calls and checks, and no older release claims a write's request.
     let writes = matches!(need, Need::Role(Role::Admin));
-    let format = if writes { Format::Third } else { Format::Second };
     if writes {
         name_request(&cloud, &mut parts);
     }
-    let Forwarded { answer, in_doubt } =
-        match matches!(need, Need::Role(_)) && cloud.cluster.writer_lacks(&region, format) {
-            true => Forwarded::default(),
-            false => forward(&cloud, &region, &parts, || body.clone()).await,
-        };
+    let Forwarded { answer, in_doubt } = forward(&cloud, &region, &parts, || body.clone()).await;
     if in_doubt {
         parts.extensions.remove::<SoleCopy>();
     }
@@ -74,8 +65,7 @@ pub(super) async fn name_writer(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_crowded = features(request.headers()).spread
-        && cloud.control.seen().is_some_and(|tip| cloud.crowds.has(&tip.state, &region));
+    let is_crowded = cloud.control.seen().is_some_and(|tip| cloud.crowds.has(&tip.state, &region));
     let token = bearer(request.headers()).ok().filter(|_| is_crowded);
     let ranked_by =
         token.and_then(|token| token.parse::<Token>().ok()).map_or(region, |token| token.device);
@@ -199,9 +189,8 @@ impl Repeats {
 
     pub fn named<'a>(&self, id: Digest, action: Action, scope: Scope<'a>) -> Once<'a> {
         let author = self.access.author(action);
-        let number = |name: &str| self.headers.get(name)?.to_str().ok()?.parse().ok();
-        let arrival = Arrival { store_ms: number(ARRIVED_MS), slot: number(SINCE_SLOT) };
-        Once { id, author, scope, is_repeatable: self.is_repeatable, arrival }
+        let arrived_ms = self.headers.get(ARRIVED_MS).and_then(|ms| ms.to_str().ok()?.parse().ok());
+        Once { id, author, scope, is_repeatable: self.is_repeatable, arrived_ms }
     }
 }
 

@@ -33,7 +33,6 @@ use crate::audit::KeyId;
 use crate::node::{Cloud, Served};
 use crate::publisher::Published;
 use crate::region::history::RawRecord;
-use crate::store::Format;
 use crate::{Error, Result};
 
 /// How many streams a node makes at once. Each takes about 10 MB.
@@ -45,8 +44,6 @@ const SPARE_STREAMS: usize = 8;
 const CHUNK_BYTES: usize = 64 << 10;
 /// How long a reader may take for one chunk.
 const READER_PATIENCE: Duration = Duration::from_secs(60);
-/// An older client resumes a download within this long of its node's end.
-const LONGEST_RESUME: Duration = Duration::from_secs(300);
 
 pub(super) async fn export(
     State(cloud): Shared,
@@ -111,7 +108,6 @@ pub(super) async fn bundle(
     let version = manifest.version;
     let collection = served.replay.collection.clone();
     let sections = Bundle::sections(collection, region, manifest, served.publication.clone());
-    let is_resumed = offset > 0;
     let mut sections = sections.map_err(Error::from).boxed();
     let head = sections.try_next().await?.unwrap_or_default();
     let layout = Digest::of(&head).to_string();
@@ -121,14 +117,7 @@ pub(super) async fn bundle(
         offset -= skipped;
         section.slice(skipped as usize..)
     });
-    // An older client would join these bytes to an older node's. Without a version it gives up.
-    let follows_older_node = is_resumed
-        && headers.contains_key(CHECKED_END_HEADER)
-        && !cloud.has_format(Format::Third)
-        && cloud.cluster.time_shared(Format::Third) < LONGEST_RESUME;
-    let may_resume = headers.contains_key(LAYOUT_HEADER)
-        || !(follows_older_node || cloud.cluster.knows_node_lacking(Format::Third));
-    let version = may_resume.then(|| [(VERSION_HEADER, version.to_string())]);
+    let version = [(VERSION_HEADER, version.to_string())];
     let described = [(CONTENT_TYPE.as_str(), BUNDLE_TYPE), (LAYOUT_HEADER, &layout)];
     Ok((described, version, send(&cloud, &headers, rest.boxed())?).into_response())
 }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, middleware};
 use bytes::Bytes;
 use cellsync_protocol::{
-    Briefing, Features, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
+    Briefing, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
 };
 use cellsync_server::ApiError;
 
@@ -19,7 +19,6 @@ use super::{Answer, RegionName, Shared};
 use crate::Error;
 use crate::node::Cloud;
 use crate::node::health::Report;
-use crate::store::Format;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
@@ -31,27 +30,10 @@ pub(super) fn reply(bytes: impl Into<Body>) -> Response {
     ([(CONTENT_TYPE, routes::CONTENT_TYPE)], bytes.into()).into_response()
 }
 
-/// What the device that sent a request understands.
-pub(super) fn features(headers: &HeaderMap) -> Features {
-    let named = headers.get(routes::FEATURES_HEADER);
-    named.map(|names| Features::parse(names.as_bytes())).unwrap_or_default()
-}
-
-/// The order to wipe, as the answer to the poll in `body`, if its device would understand that.
-pub(super) fn wipe_order(headers: &HeaderMap, body: &[u8]) -> Option<Response> {
-    let Poll { nonce, .. } = open(body).ok().filter(|_| features(headers).wipe)?;
+/// The order to wipe, as the answer to the poll in `body`.
+pub(super) fn wipe_order(body: &[u8]) -> Option<Response> {
+    let Poll { nonce, .. } = open(body).ok()?;
     Some(reply(seal(&WipeOrder { nonce })))
-}
-
-/// Tells a device that names its features which the cloud has. Others get 0.1.0's very reply.
-pub(super) async fn name_features(request: Request, next: middleware::Next) -> Response {
-    let asked = request.headers().contains_key(routes::FEATURES_HEADER);
-    let mut response = next.run(request).await;
-    if asked {
-        let names = Features::ALL.to_string().try_into().expect("the names are plain");
-        response.headers_mut().insert(routes::FEATURES_HEADER, names);
-    }
-    response
 }
 
 pub(super) async fn poll(
@@ -62,6 +44,7 @@ pub(super) async fn poll(
     body: Bytes,
 ) -> Answer<Response> {
     let poll = open(&body).map_err(ApiError::invalid)?;
+    super::features::check_release(&headers)?;
     Ok(reply(seal(&answer(&cloud, &access, &region, &headers, poll, Freshness::Now).await?)))
 }
 
@@ -107,8 +90,7 @@ pub(super) async fn answer(
     (answer.head, answer.keep_captures) = (head.state.version, head.state.keep_captures);
     if let Some(wanted) = headers.get(Briefing::HEADER) {
         let mut briefing = Briefing { gaps: head.state.gaps(name), ..Briefing::default() };
-        // In an earlier format, the device's deletes would make a deleted region exist again.
-        if wanted == Briefing::WITH_REGIONS && cloud.has_format(Format::Third) {
+        if wanted == Briefing::WITH_REGIONS {
             briefing.write_regions = Some(write_regions(access));
         }
         answer.briefing = Some(briefing).filter(|briefing| *briefing != Briefing::default());
@@ -127,8 +109,7 @@ pub(super) async fn answer(
         {
             published?;
         }
-        let next =
-            served.publication.next_towards(name, &poll, features(headers), answer.head, goal);
+        let next = served.publication.next_towards(name, &poll, answer.head, goal);
         answer.next = next.await?;
         // A comparison keeps what the last one has fetched, so starting again once costs little.
         if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =

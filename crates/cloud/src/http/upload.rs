@@ -27,13 +27,12 @@ use tokio::time::{Instant, sleep};
 use super::auth::{Access, Need, revoked};
 use super::defer::BodyEnd;
 use super::relay::{admit, forward, relayed, unknown_outcome};
-use super::sync::{features, reply, write_regions};
+use super::sync::{reply, write_regions};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::{Caller, Exchange, Permit};
 use crate::cluster::Forwarded;
 use crate::node::Cloud;
 use crate::region::{Checked, Upload};
-use crate::store::Format;
 use envelopes::{Envelopes, weight};
 pub(super) use referral::log_reference;
 use referral::{Referral, Standing};
@@ -70,7 +69,6 @@ pub(super) async fn upload(
     let dim = access.control().collection().map_or(0, |collection| collection.dim);
     let device = { access }.device;
     let (parts, body) = request.into_parts();
-    let spreads = features(&parts.headers).spread;
     let receiver = Receiver { cloud: cloud.clone(), region, parts, body_end, _permit: permit };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
     let receive =
@@ -78,11 +76,9 @@ pub(super) async fn upload(
     let received = cloud.context.detach(caller.asks_for(receive));
     let (answer, last_read) = received.await??;
 
-    let logging_ms =
-        spreads.then(|| [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())]);
+    let logging_ms = [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())];
     // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
-    let upload_to = (spreads && cloud.has_format(Format::Second))
-        .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
+    let upload_to = [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))];
     Ok((logging_ms, upload_to, reply(seal(&answer))).into_response())
 }
 
@@ -207,7 +203,6 @@ impl Receiver {
         let (cloud, region, headers) = (&self.cloud, &self.region, &self.parts.headers);
         if total_bytes(frames) < cloud.context.tuning.shared_upload_bytes
             || cloud.cluster.stands_aside()
-            || !cloud.has_format(Format::Second)
         {
             return Ok(None);
         }
@@ -250,11 +245,11 @@ impl Receiver {
         let (access, has_frames) = (self.authorize().await?, !frames.is_empty());
         let (UploadHead { nonce, streams, generation }, is_overtaken) = self.open_head(head)?;
         if is_overtaken && generation.is_none() {
-            return Err(ApiError::invalid("overtaken adds need a generation, and store format 3"));
+            return Err(ApiError::invalid("overtaken adds need a generation"));
         }
         let (mut checked, refused) = self.check(&access, frames).await?;
         (checked.generation, checked.is_overtaken) = (generation, is_overtaken);
-        checked.leaves_deleted = !checked.has_adds() && self.cloud.has_format(Format::Third);
+        checked.leaves_deleted = !checked.has_adds();
         if has_frames
             && !(checked.leaves_deleted && access.control().regions.contains(&self.region))
         {
@@ -275,7 +270,7 @@ impl Receiver {
 
     /// It also says whether the upload is of overtaken adds.
     fn open_head(&self, sealed: &[u8]) -> Answer<(UploadHead, bool)> {
-        let (mut head, is_overtaken) = match open(sealed) {
+        let (head, is_overtaken): (UploadHead, _) = match open(sealed) {
             Ok(OvertakenHead(head)) => (head, true),
             Err(_) => (open(sealed).map_err(ApiError::invalid)?, false),
         };
@@ -284,8 +279,6 @@ impl Receiver {
                 "it may name {MAX_UPLOAD_STREAMS} streams at most"
             )));
         }
-        // A node of an earlier release would log any generation's frames.
-        head.generation.take_if(|_| !self.cloud.has_format(Format::Third));
         Ok((head, is_overtaken))
     }
 

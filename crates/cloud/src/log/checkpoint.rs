@@ -5,7 +5,7 @@ use std::sync::Arc;
 use object_store::path::Path;
 
 use super::{Log, State, Tip};
-use crate::store::{Store, numbered, stored};
+use crate::store::{Store, numbered};
 use crate::{Error, Result};
 
 /// The spare is for a newest one that is damaged.
@@ -37,7 +37,7 @@ impl<S: State> Log<S> {
             self.floor.search_from_start();
         }
         for slot in saved.into_iter().rev() {
-            match store.get_value(&numbered(&folder, slot)).await {
+            match store.get_versioned(&numbered(&folder, slot)).await {
                 Ok(Some(tip)) if self.is_stored(&tip).await? => return Ok(Arc::new(tip)),
                 Ok(_) => {}
                 Err(error @ Error::Damaged(_)) => tracing::error!(%error, "skipped a checkpoint"),
@@ -50,7 +50,7 @@ impl<S: State> Log<S> {
 
 /// Saves `tip`, and removes the checkpoints before it that are no longer needed.
 pub(super) async fn save<S: State>(store: &Store, folder: &Path, tip: &Tip<S>) -> Result<()> {
-    store.put(&numbered(folder, tip.slot), stored::seal_as(store.format(), tip).0).await?;
+    store.put_versioned(&numbered(folder, tip.slot), tip).await?;
     let saved = store.list_numbers(folder).await?;
     for slot in saved.into_iter().rev().filter(|&slot| slot <= tip.slot).skip(KEPT) {
         store.delete(&numbered(folder, slot)).await?;

@@ -29,13 +29,13 @@ use cellsync_protocol::Digest;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::context::Context;
-use crate::store::{Format, stored};
+use crate::store::Format;
+use crate::store::stored::{self, Layout};
 use crate::{Error, Result};
 pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
@@ -52,11 +52,9 @@ const ABANDONED_READS: usize = 2;
 const READ_AHEAD: u64 = 16;
 
 /// What a log's entries add up to. It is cloned for each commit.
-pub(crate) trait State:
-    Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static
-{
+pub(crate) trait State: Clone + Default + Layout + Send + Sync + 'static {
     /// What a slot holds.
-    type Entry: Serialize + DeserializeOwned + Send + Sync + 'static;
+    type Entry: Layout + Send + Sync + 'static;
 
     /// Takes in the entry of slot number `slot`.
     fn apply(&mut self, slot: u64, entry: &Self::Entry);
@@ -74,6 +72,18 @@ pub(crate) struct Tip<S> {
     /// That slot's digest, which stands for the whole history.
     pub digest: Digest,
     pub state: S,
+}
+
+impl<S: Layout> Layout for Tip<S> {
+    type Old = Tip<S::Old>;
+
+    fn from_old(Tip { slot, digest, state }: Tip<S::Old>) -> Tip<S> {
+        Tip { slot, digest, state: S::from_old(state) }
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        Some(Tip { slot: self.slot, digest: self.digest, state: self.state.to_old()? })
+    }
 }
 
 impl<S: State> Tip<S> {
@@ -158,17 +168,17 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
-        self.append_as(self.context.store.format(), tip, entry, body).await
+        self.append_as(self.context.store.format_to_write(), tip, entry, body).await
     }
 
-    /// Appends an `empty` entry in `format`, unless the store has that or a later one already.
-    pub async fn switch_to(&self, format: Format, empty: impl Fn() -> S::Entry) -> Result<()> {
+    /// Appends an `entry` in `format`, unless the store has that or a later one already.
+    pub async fn switch_to(&self, format: Format, entry: impl Fn() -> S::Entry) -> Result<()> {
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
             if self.context.store.format() >= format {
                 return Ok(());
             }
-            self.append_as(format, &tip, empty(), Body::default()).await?;
+            self.append_as(format, &tip, entry(), Body::default()).await?;
         }
         Err(self.contended())
     }
@@ -181,7 +191,7 @@ impl<S: State> Log<S> {
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
         let (slot, bytes, stripes) =
-            Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body);
+            Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body)?;
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
         if slot.number < floor {

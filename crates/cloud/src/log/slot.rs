@@ -17,12 +17,12 @@ use futures::future::try_join_all;
 use object_store::PutPayload;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::body::{Body, Piece};
 use crate::context::{Context, Moment};
-use crate::store::{Format, Store, leading_number, numbered, stored};
+use crate::store::stored::{self, Layout};
+use crate::store::{Format, Store, leading_number, numbered};
 use crate::{Error, Result};
 
 /// The first read of a slot. A longer entry takes a second.
@@ -47,9 +47,7 @@ pub(crate) struct Slot<E> {
     /// The length of its body's stripes. Without any, the body follows in the same object.
     stripe_bytes: Option<NonZero<u64>>,
     pub entry: E,
-    /// When, by the store's time. Earlier releases neither write nor read it. As it follows the
-    /// entry, an entry can gain no further field at its end without a new format.
-    #[serde(deserialize_with = "stored::appended")]
+    /// When, by the store's time. Releases before 0.2.0 didn't say.
     store_ms: Option<u64>,
     /// Covers all of the above, and the body through the entry's [`Piece`]s.
     #[serde(skip)]
@@ -73,10 +71,6 @@ impl<E> Slot<E> {
         Written { unix_ms: self.unix_ms, store_ms: self.store_ms }
     }
 
-    pub fn is_from_earlier_release(&self) -> bool {
-        self.store_ms.is_none()
-    }
-
     pub fn moment(&self) -> Moment {
         Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.unix_ms }
     }
@@ -87,7 +81,37 @@ impl<E> Slot<E> {
     }
 }
 
-impl<E: Serialize> Slot<E> {
+impl<E: Layout> Layout for Slot<E> {
+    type Old = Slot<E::Old>;
+
+    fn from_old(old: Slot<E::Old>) -> Slot<E> {
+        let Slot { number, parent, writer, unix_ms, nonce, stripe_bytes, entry, store_ms, .. } =
+            old;
+        let (entry, digest, sealed_bytes, format) =
+            (E::from_old(entry), Digest::default(), 0, None);
+        Slot {
+            number,
+            parent,
+            writer,
+            unix_ms,
+            nonce,
+            stripe_bytes,
+            entry,
+            store_ms,
+            digest,
+            sealed_bytes,
+            format,
+        }
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        let Slot { number, parent, writer, unix_ms, nonce, stripe_bytes, entry, store_ms, .. } =
+            self;
+        Some((number, parent, writer, unix_ms, nonce, stripe_bytes, entry.to_old()?, store_ms))
+    }
+}
+
+impl<E: Layout> Slot<E> {
     /// A new slot, the object that holds it, and the stripes of its body if that is too long to fit.
     pub(super) fn seal(
         context: &Context,
@@ -95,7 +119,7 @@ impl<E: Serialize> Slot<E> {
         (number, parent): (u64, Digest),
         entry: E,
         body: Body,
-    ) -> (Slot<E>, PutPayload, Vec<PutPayload>) {
+    ) -> Result<(Slot<E>, PutPayload, Vec<PutPayload>)> {
         let stripe_bytes = context.tuning.stripe_bytes as u64;
         let mut slot = Slot {
             number,
@@ -110,12 +134,12 @@ impl<E: Serialize> Slot<E> {
             sealed_bytes: 0,
             format: Some(format),
         };
-        let (sealed, digest) = stored::seal_as(format, &slot);
+        let (sealed, digest) = stored::seal_as(format, &slot)?;
         (slot.digest, slot.sealed_bytes) = (digest, sealed.len() as u64);
-        match slot.stripe_bytes {
+        Ok(match slot.stripe_bytes {
             Some(bytes) => (slot, sealed.into(), body.into_stripes(bytes.get() as usize)),
             None => (slot, [sealed].into_iter().chain(body.chunks).collect(), Vec::new()),
-        }
+        })
     }
 }
 
@@ -128,7 +152,7 @@ pub(super) struct Slots<E> {
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
 }
 
-impl<E: DeserializeOwned> Slots<E> {
+impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
         Slots { store: context.store.clone(), context, folder, stripes, newest: Mutex::default() }
@@ -187,7 +211,7 @@ impl<E: DeserializeOwned> Slots<E> {
             };
             bytes = whole;
         }
-        let (slot, digest): (Slot<E>, _) = stored::open(&path, &bytes)?;
+        let (slot, digest): (Slot<E>, _) = stored::open_as(&path, &bytes)?;
         if slot.number != number {
             return Err(stored::damaged(&path, "belongs under another name"));
         }

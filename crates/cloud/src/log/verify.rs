@@ -28,7 +28,7 @@ impl<S: State> Log<S> {
     ) -> Result<(Arc<Tip<S>>, u64)> {
         let (store, check_more) = (&self.context.store, &check_more);
         for slot in store.list_numbers(&self.checkpoints()).await? {
-            store.get_value::<Tip<S>>(&numbered(&self.checkpoints(), slot)).await?;
+            store.get_versioned::<Tip<S>>(&numbered(&self.checkpoints(), slot)).await?;
         }
         // A view of its own has nothing in memory that could hide a loss.
         let log = &Log::<S>::new(self.context.clone(), self.folder.clone());

@@ -15,7 +15,6 @@ use crate::control::Control;
 use crate::log::ATTEMPTS;
 use crate::publisher::Goal;
 use crate::region::{Batch, Ticket, Write, fault};
-use crate::store::Format;
 use crate::{Error, Result};
 
 /// How long a write waits for its turn before it is refused. Proxies give up after a minute.
@@ -80,7 +79,6 @@ impl Cloud {
         // Before anything is prepared, as a refusal must not fix the collection.
         if !batch.patched.is_empty() {
             self.check_patched(control, region, batch).await?;
-            self.require_format(Format::Second).await?;
         }
         let control = match draft {
             Some(_) => &self.prepare(control, region, draft).await?,

@@ -7,7 +7,7 @@ use super::Cloud;
 use crate::context::{BootTime, Mark};
 use crate::log::Written;
 use crate::region::Region;
-use crate::store::{Format, numbered};
+use crate::store::numbered;
 use crate::{Error, Result};
 
 pub(super) const MARK: &str = "clock";
@@ -18,32 +18,16 @@ const PARALLEL_LOGS: usize = 16;
 impl Cloud {
     /// Sets this node's copy of the store's time. It writes nothing.
     pub async fn read_clock(&self) -> Result<()> {
-        let (context, stored) = (&self.context, self.stored_mark().await?);
-        let is_shared = unless_damaged(self.control.refresh().await.map(Some))?.is_some()
-            && !self.has_format(Format::Third);
-        let writes = if stored.is_none() || is_shared { self.last_writes().await? } else { vec![] };
-        let mark = stored.unwrap_or_else(|| self.mark_from(&writes));
+        let context = &self.context;
+        let mark = match self.stored_mark().await? {
+            Some(mark) => mark,
+            None => self.mark_from(&self.last_writes().await?),
+        };
         // If the mark was left on this machine since its boot, no more than that time has passed.
         let boots = BootTime::now(&*context.host.clock).zip(mark.boot);
         let seen_ms = boots.and_then(|(now, then)| now.ms_since(then)).unwrap_or(u64::MAX);
         context.clock.set(mark, context.host.clock.unix_ms(), seen_ms);
-        if is_shared {
-            self.catch_up_with_earlier_releases(mark, &writes);
-        }
         Ok(())
-    }
-
-    /// Counts the time that nodes of earlier releases have run since `mark`, by their last `writes`,
-    /// as far as this node's calendar agrees.
-    ///
-    /// The store's time stays as far behind the calendars as it was at the mark. Making that up
-    /// would age what this release has written.
-    fn catch_up_with_earlier_releases(&self, mark: Mark, writes: &[Written]) {
-        let theirs = writes.iter().filter(|written| written.store_ms.is_none());
-        let date_ms = theirs.map(|written| written.unix_ms).max().unwrap_or(0);
-        let agreed_ms = date_ms.min(self.context.host.clock.unix_ms());
-        let lag_ms = mark.latest_unix_ms.saturating_sub(mark.store_ms);
-        self.context.clock.reach(agreed_ms.saturating_sub(lag_ms));
     }
 
     /// Counts the time since the last mark, as far as both this node's calendar and a second

@@ -79,9 +79,8 @@ impl Node {
         cloud.read_clock().await?;
         cloud.count_outage(store_now_ms).await?;
         cloud.save_clock().await?;
-        cloud.control.refresh().await?;
+        cloud.prepare_format().await?;
         cloud.cluster.beat().await?;
-        cloud.start_new_store_in_current_format().await?;
         cloud.begin_audit().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })
     }

@@ -3,7 +3,6 @@
 use super::Cloud;
 use crate::control::Control;
 use crate::region::{Ticket, Write};
-use crate::store::Format;
 use crate::{Error, Result};
 
 impl Cloud {
@@ -32,7 +31,6 @@ impl Cloud {
             }
             served.log().check_version(&head, to).await?;
             publication.check_rollback(to, history).await?;
-            self.require_format(Format::Second).await?;
         }
         let version = served.log().write(Write::Rollback { ticket, to }).await?;
         // The log holds only the version's number, so a rollback is confirmed by its publication.

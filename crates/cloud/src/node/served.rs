@@ -28,8 +28,6 @@ pub(crate) struct Served {
     /// The publishing that is under way. Callers wait for it together, and may give up.
     job: Mutex<Option<Job>>,
     pub(super) backlog: Backlog,
-    /// The slot up to which this node has seen to claims for an earlier release's requests.
-    pub claimed_slot: tokio::sync::Mutex<Option<u64>>,
 }
 
 impl Served {
@@ -47,7 +45,6 @@ impl Served {
             replay,
             publication: vectors.publisher.region(name),
             job: Mutex::default(),
-            claimed_slot: Default::default(),
         }
     }
 

@@ -15,6 +15,7 @@ use super::snapshot::floats;
 use super::storage::{Blobs, Tree};
 use super::{Publisher, Shared};
 use crate::log::{Body, Piece, State, Tip};
+use crate::store::stored::same_layout;
 use crate::{Error, Result};
 
 /// How many records are sampled for each centroid.
@@ -43,6 +44,8 @@ pub(crate) struct Epoch {
     records: u64,
     centres: Piece,
 }
+
+same_layout!(Epoch, Option<Epoch>);
 
 /// The newest entry of the log of epochs, whose slots are their numbers.
 impl State for Option<Epoch> {

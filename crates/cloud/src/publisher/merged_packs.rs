@@ -1,7 +1,7 @@
 //! The packs that devices download, each made on demand of the packs of a few versions.
 
 use bytes::Bytes;
-use cellsync_protocol::{Digest, Features, Manifest, Pack, Route};
+use cellsync_protocol::{Digest, Manifest, Pack, Route};
 use object_store::path::Path;
 
 use super::Publication;
@@ -32,21 +32,16 @@ pub(super) struct Span {
 
 impl Publication {
     /// Makes sure that the store has one pack for `span`. All who ask at once share the work.
-    pub(super) async fn offer_pack(
-        &self,
-        snapshot: &Snapshot,
-        span: &Span,
-        features: Features,
-    ) -> Result<Route> {
+    pub(super) async fn offer_pack(&self, snapshot: &Snapshot, span: &Span) -> Result<Route> {
         let (cache, context) = (&self.shared.cache, &self.shared.context);
-        let name = (&self.name, span.from, span.target.digest(), features.patch);
+        let name = (&self.name, span.from, span.target.digest());
         let check_or_store = async {
             if let Some(route @ Route::Pack { digest, .. }) = cache.get(&name)
                 && context.store.get_range(&self.pack_path(digest), 0..1).await?.is_some()
             {
                 return Ok((route, 0));
             }
-            let route = self.store_pack(snapshot, span, features).await?;
+            let route = self.store_pack(snapshot, span).await?;
             cache.insert(&name, route, 0);
             Ok((route, 0))
         };
@@ -54,12 +49,7 @@ impl Publication {
         cache.get_or_load(&(name, period), check_or_store).await
     }
 
-    async fn store_pack(
-        &self,
-        snapshot: &Snapshot,
-        span: &Span,
-        features: Features,
-    ) -> Result<Route> {
+    async fn store_pack(&self, snapshot: &Snapshot, span: &Span) -> Result<Route> {
         let shared = &self.shared;
         let is_jump = span.begins_epoch && span.count > 1;
         let turns = (MOST_TURNS * span.bytes).div_ceil(shared.tuning.step_bytes);
@@ -74,7 +64,7 @@ impl Publication {
         }
         let held = if is_jump { Some(self.epoch_end(snapshot, span.from).await?) } else { None };
         let make = move || {
-            let pack = combined(&packs, features.patch, |mut packs| match held {
+            let pack = combined(&packs, |mut packs| match held {
                 Some(held) => compose(held, &packs),
                 None if packs.len() == 1 => packs.pop(),
                 None => Pack::merge(&packs),

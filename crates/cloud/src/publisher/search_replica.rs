@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_host::Disk;
-use cellsync_protocol::{Features, Next, Poll, Resource, Route, Step};
+use cellsync_protocol::{Next, Poll, Resource, Route, Step};
 use cellsync_replica::{Provenance, Replica, Sink, Source};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -164,7 +164,7 @@ impl Publication {
                 continue;
             };
             let poll = Poll { holds, ..Poll::default() };
-            match self.next(NO_DEVICE, &poll, Features::ALL, version).await? {
+            match self.next(NO_DEVICE, &poll, version).await? {
                 Next::Step(step) => self.take_step(replica, &writer, step).await?,
                 next => return Err(broken(format!("it can't follow the region: {next:?}"))),
             }

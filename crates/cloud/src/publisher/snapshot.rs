@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::storage::{Extent, Tree};
 use crate::log::State;
 use crate::region::history::RawRecord;
-use crate::store::stored::appended;
+use crate::store::stored::same_layout;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
@@ -56,13 +56,10 @@ pub struct Snapshot {
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
     /// The last version in which a rollback brought back a record under a capture's id, or 0.
-    #[serde(deserialize_with = "appended")]
     pub revived_at: u64,
     /// The [`Savings::known_codes`] of all packs, since an earlier release last published.
-    #[serde(deserialize_with = "appended")]
     pub known_codes: u64,
     /// The last few in that time, oldest first.
-    #[serde(deserialize_with = "appended")]
     pub rollbacks: Vec<Rollback>,
 }
 
@@ -128,6 +125,8 @@ impl Snapshot {
         self.epoch_ends.retain(|&(end, _)| end >= version);
     }
 }
+
+same_layout!(Snapshot);
 
 impl State for Snapshot {
     type Entry = Snapshot;
@@ -210,7 +209,6 @@ pub struct Link {
     /// Whether the target is the first version of an epoch.
     pub begins_epoch: bool,
     /// [`Snapshot::known_codes`] before. Earlier releases neither write nor read it.
-    #[serde(deserialize_with = "appended")]
     pub known_codes: u64,
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cellsync_protocol::{Digest, Features, Held, Manifest, Next, Poll, Route, Step};
+use cellsync_protocol::{Digest, Held, Manifest, Next, Poll, Route, Step};
 
 use super::merged_packs::Span;
 use super::snapshot::{Link, Rollback, Snapshot};
@@ -22,15 +22,9 @@ const LINK_BLOCKS: usize = 16;
 type Hop = (u64, Link);
 
 impl Publication {
-    /// What a device with these `features` should do, when the log is at version `head`.
-    pub async fn next(
-        &self,
-        device: &str,
-        poll: &Poll,
-        features: Features,
-        head: u64,
-    ) -> Result<Next> {
-        self.next_towards(device, poll, features, head, None).await
+    /// What a device should do, when the log is at version `head`.
+    pub async fn next(&self, device: &str, poll: &Poll, head: u64) -> Result<Next> {
+        self.next_towards(device, poll, head, None).await
     }
 
     /// The same for a device that may have a `goal`: a version at which a step by packs should end.
@@ -38,14 +32,13 @@ impl Publication {
         &self,
         device: &str,
         poll: &Poll,
-        features: Features,
         head: u64,
         goal: Option<u64>,
     ) -> Result<Next> {
         let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
         self.reading(head.max(claimed), |snapshot| async move {
             let is_behind = snapshot.manifest.version < head;
-            Ok(match self.decide(&snapshot, device, poll, features, goal).await? {
+            Ok(match self.decide(&snapshot, device, poll, goal).await? {
                 // What is yet to be published may be a restore, or the region's first records.
                 Next::InStep | Next::Forked if is_behind => Next::Wait,
                 Next::Step(_) if is_behind && snapshot.manifest.version == 0 => Next::Wait,
@@ -78,7 +71,6 @@ impl Publication {
         snapshot: &Snapshot,
         device: &str,
         poll: &Poll,
-        features: Features,
         goal: Option<u64>,
     ) -> Result<Next> {
         let newest = &snapshot.manifest;
@@ -104,12 +96,6 @@ impl Publication {
             return Ok(Next::Forked);
         }
 
-        // A revived record comes with no receipt. Release 0.1.0 then sees that one of its held
-        // captures has the same id only if it compares cells.
-        let must_compare = features == Features::default()
-            && poll.confirmed.is_some()
-            && held_version < snapshot.revived_at;
-
         let (target, route) = match poll.holds {
             Some(held) if !restored && poll.damaged => {
                 (self.kept_manifest(held.version).await?, Route::Compare)
@@ -117,12 +103,9 @@ impl Publication {
             Some(held) if !restored && held.version == newest.version => {
                 (newest.clone(), Route::Stay)
             }
-            Some(held) if !restored && !must_compare && held.version >= snapshot.bridged_from => {
+            Some(held) if !restored && held.version >= snapshot.bridged_from => {
                 let goal = goal.filter(|goal| (held.version + 1..newest.version).contains(goal));
-                match self
-                    .bridge(snapshot, held.version..goal.unwrap_or(newest.version), features)
-                    .await
-                {
+                match self.bridge(snapshot, held.version..goal.unwrap_or(newest.version)).await {
                     Err(error @ Error::Damaged(_)) => {
                         tracing::error!(region = self.name, %error, "a device must do without packs");
                         (newest.clone(), Route::Compare)
@@ -174,29 +157,18 @@ impl Publication {
     }
 
     /// The first step of a `way` whose start packs lead on from.
-    async fn bridge(
-        &self,
-        snapshot: &Snapshot,
-        way: Range<u64>,
-        features: Features,
-    ) -> Result<(Manifest, Route)> {
+    async fn bridge(&self, snapshot: &Snapshot, way: Range<u64>) -> Result<(Manifest, Route)> {
         let state = (snapshot.manifest.digest(), snapshot.epoch_ends.len());
-        let name = (&self.name, way.clone(), state, features.patch);
-        let plan =
-            async { Ok((self.next_span(snapshot, way, features).await?, size_of::<Span>())) };
+        let name = (&self.name, way.clone(), state);
+        let plan = async { Ok((self.next_span(snapshot, way).await?, size_of::<Span>())) };
         Ok(match self.shared.cache.get_or_load(&name, plan).await? {
-            Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span, features).await?),
+            Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span).await?),
             None => (snapshot.manifest.clone(), Route::Compare),
         })
     }
 
     /// The versions of the first step of a `way`, unless comparing cells costs less.
-    async fn next_span(
-        &self,
-        snapshot: &Snapshot,
-        way: Range<u64>,
-        features: Features,
-    ) -> Result<Option<Span>> {
+    async fn next_span(&self, snapshot: &Snapshot, way: Range<u64>) -> Result<Option<Span>> {
         let version = way.start;
         let mut scan =
             snapshot.trees.links.scan(version.into(), LINK_BLOCKS * self.shared.tuning.block_bytes);
@@ -204,7 +176,7 @@ impl Publication {
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
         let hops: Vec<Hop> = hops.collect::<Result<_>>()?;
         let is_linked = hops.first().is_some_and(|hop| hop.0 == version);
-        if !is_linked || self.is_comparing_cheaper(snapshot, &hops[0], features) {
+        if !is_linked || self.is_comparing_cheaper(snapshot, &hops[0]) {
             return Ok(None);
         }
         let count = self.step_len(snapshot, &hops[..hops.partition_point(|hop| hop.0 < way.end)]);
@@ -214,7 +186,7 @@ impl Publication {
     }
 
     /// Whether a device at the start of `hop` gets to the newest version with fewer bytes so.
-    fn is_comparing_cheaper(&self, snapshot: &Snapshot, hop: &Hop, features: Features) -> bool {
+    fn is_comparing_cheaper(&self, snapshot: &Snapshot, hop: &Hop) -> bool {
         let (tuning, start) = (&self.shared.tuning, hop.1.pack_offset.0);
         let known_codes = snapshot.known_codes.saturating_sub(hop.1.known_codes);
         let mut cancelled = 0;
@@ -226,7 +198,7 @@ impl Publication {
             cancelled += savings.undone.min(ahead) + savings.restored.saturating_sub(taken);
         }
         let whole = snapshot.pack_offset - start;
-        let by_packs = whole - if features.patch { known_codes } else { 0 };
+        let by_packs = whole - known_codes;
         // Comparing fetches a list of members, and the records that differ: the region at most.
         // Packs are shared between devices, so it must save more than a little.
         let differing = whole.saturating_sub(cancelled) + tuning.milestone_bytes();

@@ -1,39 +1,45 @@
-//! A version's pack as the store keeps it, and the two forms in which devices get it.
+//! A version's pack as the store keeps it, and the form in which devices get it.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cellsync_codec::Key;
-use cellsync_protocol::{Kind, Message, Pack, open, seal};
+use cellsync_protocol::{Kind, Message, Pack, seal, unseal};
 use serde::{Deserialize, Serialize};
 
-use crate::store::stored::appended;
+use crate::store::stored::from_postcard;
 use crate::{Error, Result};
 
-/// A pack of whole records. Release 0.1.0 reads it as just that, and ignores what follows.
+/// A pack of whole records.
 #[derive(Serialize, Deserialize)]
 pub struct StoredPack<'a> {
     #[serde(borrow)]
     pub pack: Pack<'a>,
     /// The rising keys of the inserted records that have the code of the one that they replace.
-    #[serde(default, deserialize_with = "appended", skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub same_codes: Vec<Key>,
+}
+
+impl StoredPack<'_> {
+    fn open(bytes: &[u8]) -> Option<StoredPack<'_>> {
+        let (kind, body) = unseal(bytes).ok()?;
+        from_postcard(body).ok().filter(|_| kind == Kind::Pack as u8)
+    }
 }
 
 impl Message for StoredPack<'_> {
     const KIND: Kind = Kind::Pack;
 }
 
-/// The envelope of the one pack that `combine` makes of consecutive stored ones. With
-/// `omit_known_codes`, it leaves out each code that the device has already.
+/// The envelope of the one pack that `combine` makes of consecutive stored ones. It leaves
+/// out each code that the device has already.
 pub fn combined(
     stored: &[Bytes],
-    omit_known_codes: bool,
     combine: impl for<'a> FnOnce(Vec<Pack<'a>>) -> Option<Pack<'a>>,
 ) -> Result<Bytes> {
-    let opened = stored.iter().map(|bytes| open(bytes).map_err(|_| unusable_packs()));
+    let opened = stored.iter().map(|bytes| StoredPack::open(bytes).ok_or_else(unusable_packs));
     let stored: Vec<StoredPack> = opened.collect::<Result<_>>()?;
-    let known = if omit_known_codes { known_codes(&stored) } else { BTreeSet::new() };
+    let known = known_codes(&stored);
     let packs = stored.into_iter().map(|stored| stored.pack).collect();
     let mut pack = combine(packs).ok_or_else(unusable_packs)?;
     if !known.is_empty() {

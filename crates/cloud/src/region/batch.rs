@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Changes, Patch};
 use crate::region::history::{Change, RawRecord};
-use crate::store::stored::appended;
+use crate::store::stored::from_postcard;
 use crate::{Error, Result};
 
 /// Checked [`Changes`], encoded.
@@ -31,8 +31,8 @@ struct Stored {
     /// Id, payload and vector.
     upserts: Vec<(String, String, Vec<f32>)>,
     deletes: Vec<String>,
-    /// Id and payload. They need the current store format.
-    #[serde(default, deserialize_with = "appended", skip_serializing_if = "Vec::is_empty")]
+    /// Id and payload.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     patches: Vec<(String, String)>,
 }
 
@@ -104,7 +104,7 @@ impl Batch {
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
-        let Stored { upserts, deletes, patches } = postcard::from_bytes(bytes)
+        let Stored { upserts, deletes, patches } = from_postcard(bytes)
             .map_err(|_| Error::Damaged("a logged change doesn't parse".into()))?;
         let upsert = |(id, payload, vector)| Change::Upsert(RawRecord { id, payload, vector });
         let patches = patches.into_iter().map(|(id, payload)| Change::Patch { id, payload });

@@ -14,7 +14,6 @@ use super::state::{Entry, Op};
 use super::{Cursor, Head, Region, Ticket, Write};
 pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
-use crate::store::Format;
 use crate::{Error, Result};
 
 /// How a long search for held captures is split.
@@ -76,10 +75,8 @@ impl Region {
         Ok(())
     }
 
-    /// Empties the region, and returns the version that does so. The store must have the current
-    /// format.
+    /// Empties the region, and returns the version that does so.
     pub async fn delete(self: &Arc<Self>, ticket: Ticket) -> Result<u64> {
-        assert!(self.context.store.format() >= Format::Second, "the caller switches the format");
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
             if let Some(version) = head.state.answer_to(ticket.request) {

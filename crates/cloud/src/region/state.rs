@@ -17,7 +17,7 @@ use crate::api::{CaptureMode, RegionSettings};
 use crate::audit::Author;
 use crate::log::{Piece, State};
 use crate::requests::{Done, Fate, Remembers, Verdict, Verdicts};
-use crate::store::stored::appended;
+use crate::store::stored::same_layout;
 use crate::uploads::ObjectName;
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
@@ -35,13 +35,10 @@ pub(crate) struct Entry {
     pub recent_requests: usize,
     pub ops: Vec<Op>,
     /// Who asked for each of the back office's writes among them. Release 0.1.0 ignores these bytes.
-    #[serde(deserialize_with = "appended")]
     pub authors: Vec<Author>,
     /// What became of the requests that no op names. An entry may have nothing else.
-    #[serde(deserialize_with = "appended")]
     pub verdicts: Vec<Verdict>,
     /// How far the back office has the feed from here on. As no op, this needs no later format.
-    #[serde(deserialize_with = "appended")]
     pub acknowledged: Option<Cursor>,
 }
 
@@ -251,33 +248,23 @@ pub(crate) struct RegionState {
     /// The last slot with a write that `requests` has dropped.
     pub forgotten_slot: u64,
     /// The slot that last deleted the region, or 0.
-    #[serde(deserialize_with = "appended")]
     pub deleted_slot: u64,
-    #[serde(deserialize_with = "appended")]
     is_deleted: bool,
     /// The newest period whose objects of uploads the log no longer takes.
-    #[serde(deserialize_with = "appended")]
     pub uploads_fence: u64,
     /// For each period that kept slots refer to, the first and the last of them.
-    #[serde(deserialize_with = "appended")]
     pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
     /// How far each lost history has been carried over. It is never forgotten.
-    #[serde(deserialize_with = "appended")]
     pub carried: Vec<LogEnd>,
     /// Whether nothing has been written to the region yet.
-    #[serde(deserialize_with = "appended")]
     pub is_new: bool,
     /// No later slot holds a capture. After an older release's checkpoint, any slot up to that may.
-    #[serde(deserialize_with = "appended")]
     pub last_held_slot: Option<u64>,
     /// The generation of each device that has raised its own.
-    #[serde(deserialize_with = "appended")]
     pub generations: OrdMap<String, u64>,
     /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
-    #[serde(deserialize_with = "appended")]
     pub acknowledged: Cursor,
     /// The writes that each device's uploads have stepped over, oldest first.
-    #[serde(deserialize_with = "appended")]
     gaps: OrdMap<String, Vec<Gap>>,
     #[serde(skip)]
     pub verdicts: Verdicts,
@@ -451,6 +438,8 @@ impl RegionState {
         self.is_deleted
     }
 }
+
+same_layout!(RegionState, Entry);
 
 impl State for RegionState {
     type Entry = Entry;

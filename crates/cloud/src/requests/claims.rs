@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Scope;
 use crate::context::Context;
-use crate::log::{Log, Slot, State, Tip};
+use crate::log::{Log, State, Tip};
 use crate::node::with_retries;
 use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
@@ -24,7 +24,7 @@ const FOLDER: &str = "requests";
 pub(super) const RETENTION: Duration = Duration::from_hours(7 * 24);
 /// A claim is kept for one to two of these. The eighth day is slack.
 const PERIOD: Duration = Duration::from_hours(8 * 24);
-pub(super) const PARALLEL_CLAIMS: usize = 32;
+const PARALLEL_CLAIMS: usize = 32;
 
 /// A slot of the log that orders a request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -59,10 +59,6 @@ pub(super) enum Answer {
 impl Place {
     pub fn of<S>(tip: &Tip<S>) -> Place {
         Place { slot: tip.slot, digest: tip.digest }
-    }
-
-    pub fn before<E>(slot: &Slot<E>) -> Place {
-        Place { slot: slot.number - 1, digest: slot.parent }
     }
 
     /// Whether `tip` descends from it, as far as the kept slots show.

@@ -6,7 +6,6 @@
 //! verdict, and a log's state needs to remember only the newest.
 
 mod claims;
-mod unclaimed;
 mod verdicts;
 
 use cellsync_protocol::Digest;
@@ -42,16 +41,8 @@ pub(crate) struct Once<'a> {
     pub scope: Scope<'a>,
     /// Without an `Idempotency-Key` there is no other copy.
     pub is_repeatable: bool,
-    pub arrival: Arrival,
-}
-
-/// What the node that relayed a copy says of when that reached the cloud.
-#[derive(Clone, Copy)]
-pub(crate) struct Arrival {
-    /// By the store's time.
-    pub store_ms: Option<u64>,
-    /// The last slot of the region's log. An earlier release says this, and stores no claim.
-    pub slot: Option<u64>,
+    /// When the node that relayed the copy took it, by the store's time.
+    pub arrived_ms: Option<u64>,
 }
 
 /// What a copy needs in order to do its write.
@@ -112,9 +103,9 @@ impl Cloud {
         read: fn(&str) -> Option<T>,
         write: impl FnOnce(Attempt) -> F,
     ) -> Result<T> {
-        let Once { id, author, scope, is_repeatable, arrival } = request;
+        let Once { id, author, scope, is_repeatable, arrived_ms } = request;
         let since = self.place_now(scope).await?;
-        let waited_ms = arrival.store_ms.map(|ms| self.context.steady_unix_ms().saturating_sub(ms));
+        let waited_ms = arrived_ms.map(|ms| self.context.steady_unix_ms().saturating_sub(ms));
         if waited_ms > Some(claims::RETENTION.as_millis() as u64) {
             return Err(Error::Unavailable("the write waited too long to be logged".into()));
         }
@@ -135,7 +126,7 @@ impl Cloud {
         if let Some(outcome) = claim.answer.as_ref().and_then(|answer| answer.repeat(read)) {
             return outcome;
         }
-        let earlier = match self.fate(scope, claim.since, arrival, &mut ticket).await? {
+        let earlier = match self.fate(scope, claim.since, &mut ticket).await? {
             Some(Fate::Refused) => return Err(refused_before()),
             Some(Fate::Done(done)) => Some(done),
             None if claim.is_from_lost => return Err(verdicts::before_restore()),
@@ -176,11 +167,7 @@ impl Cloud {
                 Some(tip) => Place::of(&tip),
                 None => Place::of(&*self.control.refresh().await?),
             },
-            Scope::Region(region) => {
-                let head = self.region(region).head().await?;
-                Box::pin(self.claim_unclaimed(region, &head)).await?;
-                Place::of(&head)
-            }
+            Scope::Region(region) => Place::of(&*self.region(region).head().await?),
             Scope::Unlogged => Place::default(),
         })
     }
@@ -209,14 +196,11 @@ impl Cloud {
         &self,
         scope: Scope<'_>,
         since: Place,
-        arrival: Arrival,
         ticket: &mut Ticket,
     ) -> Result<Option<Fate>> {
         match scope {
-            Scope::Control => fate_since(&self.control, since, arrival, ticket).await,
-            Scope::Region(region) => {
-                fate_since(self.region(region).log(), since, arrival, ticket).await
-            }
+            Scope::Control => fate_since(&self.control, since, ticket).await,
+            Scope::Region(region) => fate_since(self.region(region).log(), since, ticket).await,
             Scope::Unlogged => Ok(None),
         }
     }
@@ -238,7 +222,6 @@ impl Cloud {
 async fn fate_since<S: Remembers>(
     log: &Log<S>,
     since: Place,
-    arrival: Arrival,
     ticket: &mut Ticket,
 ) -> Result<Option<Fate>> {
     let is_first = since.slot == ticket.since_slot;
@@ -249,6 +232,6 @@ async fn fate_since<S: Remembers>(
     if tip.state.recall(ticket.request).is_none() && !since.is_in(log, &tip).await? {
         return Err(verdicts::before_restore());
     }
-    ticket.since_slot = since.slot.min(arrival.slot.unwrap_or(u64::MAX));
+    ticket.since_slot = since.slot;
     search(log, &tip, ticket).await
 }

@@ -43,7 +43,6 @@ impl StoreAt<'_> {
     /// and this one lacks. It only reads that store.
     pub async fn restore_after(self, lost: StoreAt<'_>, restore: Restore) -> Result<Restored> {
         let restore = async |cloud: &Cloud| {
-            check_no_old_node_rests(cloud).await?;
             lost.as_lone_node(async |lost| restore_and_mark(cloud, restore, Some(lost)).await).await
         };
         self.as_lone_node(restore).await
@@ -80,17 +79,12 @@ impl StoreAt<'_> {
     }
 }
 
-/// Carrying a history over switches the format, which would shut such a node out for good.
+/// A restore switches the format, which would shut such a node out for good.
 async fn check_no_old_node_rests(cloud: &Cloud) -> Result<()> {
     cloud.control.refresh().await?;
-    if cloud.has_format(Format::Third) {
-        return Ok(());
-    }
-    match cloud.cluster.find_resting_node_lacking(Format::Third).await? {
-        Some(url) => Err(Error::Conflict(format!(
-            "the node {url} runs an earlier release on this store: stop or upgrade it first"
-        ))),
-        None => Ok(()),
+    match cloud.has_format(Format::NEWEST) {
+        true => Ok(()),
+        false => cloud.check_no_node_lacks(Format::NEWEST).await,
     }
 }
 
@@ -101,6 +95,7 @@ async fn restore_and_mark(
     restore: Restore,
     lost: Option<&Cloud>,
 ) -> Result<Restored> {
+    check_no_old_node_rests(cloud).await?;
     let restored = cloud.restore_without_key(restore, lost).await?;
     with_retries(|| cloud.save_clock()).await.map(|()| restored)
 }

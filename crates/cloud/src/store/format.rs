@@ -6,25 +6,25 @@
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
-/// The version in the wrapper of a stored value. Each after the first adds kinds of log entries,
-/// and fields at the end of states.
+/// The version in the wrapper of a stored value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Format {
-    /// All that release 0.1.0 reads.
+    /// Release 0.1.0's.
     First = 1,
+    /// Commit c35b7ec's.
     Second = 2,
+    /// Release 0.2.0's.
     Third = 3,
+    /// The first with tagged fields, a named history, and writes that have timestamps.
+    Fourth = 4,
 }
 
 impl Format {
     /// Oldest first.
-    pub const ALL: [Format; 3] = [Format::First, Format::Second, Format::Third];
-    pub const NEWEST: Format = Format::Third;
-
-    #[allow(dead_code)]
-    pub fn is_current(self) -> bool {
-        self >= Format::Second
-    }
+    const ALL: [Format; 4] = [Format::First, Format::Second, Format::Third, Format::Fourth];
+    /// That of the release before, which is the only one whose nodes may run beside this one's.
+    pub const OLDEST_WRITTEN: Format = Format::Third;
+    pub const NEWEST: Format = Format::Fourth;
 
     /// The newest that this build shares with a node that reads up to `number`.
     pub fn up_to(number: u8) -> Format {

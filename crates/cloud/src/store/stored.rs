@@ -1,28 +1,99 @@
-//! The wrapper around a value in the store: `CSOB`, format, length (u32), postcard, digest.
+//! The wrapper around a value in the store: `CSOB`, format, length (u32), body, digest.
+//!
+//! A body is postcard in formats 1 to 3. From format 4 on it is CBOR, whose fields have names, so a
+//! field that is added later only needs `#[serde(default)]`.
+
+mod old_layout;
 
 use bytes::Bytes;
 use cellsync_codec::envelope::{Envelope, Parts};
 use cellsync_protocol::Digest;
-pub(crate) use cellsync_protocol::appended;
 use object_store::path::Path;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::Format;
+use super::{Format, Store};
 use crate::{Error, Result};
+pub(crate) use old_layout::from_postcard;
 
 const MAGIC: [u8; 4] = *b"CSOB";
 const ENVELOPE: Envelope<5, { size_of::<Digest>() }> = Envelope::PLAIN;
 
-/// Wraps a value of under 4 GiB that every release may read.
+/// A value that is written in the store's current format, such as a log's entry or state.
+///
+/// Its own serde layout is that of format 4. Use [`same_layout`] if formats 1 to 3 had the same.
+pub(crate) trait Layout: Serialize + DeserializeOwned {
+    /// The frozen layout of formats 1 to 3.
+    type Old: DeserializeOwned;
+
+    fn from_old(old: Self::Old) -> Self;
+
+    /// Something with the layout of [`Layout::Old`], unless the value needs format 4.
+    fn to_old(&self) -> Option<impl Serialize>;
+}
+
+/// Gives types the same fields in every format.
+macro_rules! same_layout {
+    ($($name:ty),+) => {$(
+        impl $crate::store::stored::Layout for $name {
+            type Old = Self;
+
+            fn from_old(old: Self) -> Self {
+                old
+            }
+
+            fn to_old(&self) -> Option<impl serde::Serialize> {
+                Some(self)
+            }
+        }
+    )+};
+}
+pub(crate) use same_layout;
+
+impl Store {
+    /// The format that new slots and checkpoints get.
+    pub fn format_to_write(&self) -> Format {
+        self.format().max(Format::OLDEST_WRITTEN)
+    }
+
+    /// A value that [`Store::put_versioned`] wrote, in any format, if it exists.
+    pub async fn get_versioned<T: Layout>(&self, path: &Path) -> Result<Option<T>> {
+        self.get(path).await?.map(|bytes| Ok(open_as(path, &bytes)?.0)).transpose()
+    }
+
+    /// Writes a value in the store's current format.
+    pub async fn put_versioned(&self, path: &Path, value: &impl Layout) -> Result<()> {
+        self.put(path, seal_as(self.format_to_write(), value)?.0).await
+    }
+}
+
+/// Wraps a value whose layout is frozen, so that every release may read it.
 pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
-    seal_as(Format::First, value)
+    wrap(Format::First, value)
+}
+
+/// Wraps a value in the layout that it has in `format`.
+pub(crate) fn seal_as(format: Format, value: &impl Layout) -> Result<(Bytes, Digest)> {
+    if format >= Format::Fourth {
+        return Ok(wrap(format, value));
+    }
+    let too_new = || Error::Unavailable("the write needs store format 4".into());
+    Ok(wrap(format, &value.to_old().ok_or_else(too_new)?))
 }
 
 /// Wraps a value of under 4 GiB. The digest covers all the bytes before it.
-pub(crate) fn seal_as(format: Format, value: &impl Serialize) -> (Bytes, Digest) {
+fn wrap(format: Format, value: &impl Serialize) -> (Bytes, Digest) {
     let ([a, b, c, d], mut bytes) = (MAGIC, Vec::new());
+    let write_body = |out: &mut Vec<u8>| {
+        let is_written = match format >= Format::Fourth {
+            true => value.serialize(&mut minicbor_serde::Serializer::new(out)).is_ok(),
+            false => postcard::to_io(value, out).is_ok(),
+        };
+        assert!(is_written, "writing to memory can't fail");
+    };
     let checksum = |covered: &[u8]| Digest::of(covered).0;
-    let digest = ENVELOPE.seal_onto(&mut bytes, [a, b, c, d, format as u8], value, checksum);
+    let tag = [a, b, c, d, format as u8];
+    let digest = ENVELOPE.seal_body_onto(&mut bytes, tag, write_body, checksum);
     (bytes.into(), Digest(digest))
 }
 
@@ -40,16 +111,32 @@ pub(crate) fn header(path: &Path, bytes: &[u8]) -> Result<(Format, usize)> {
     Ok((format, len))
 }
 
-/// Unwraps the value that the object at `path` starts with.
-pub(crate) fn open<'a, T: Deserialize<'a>>(path: &Path, bytes: &'a [u8]) -> Result<(T, Digest)> {
-    header(path, bytes)?;
+/// Unwraps the value that the object at `path` starts with, which has the same fields in any format.
+pub(crate) fn open<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<(T, Digest)> {
+    unwrap(path, bytes, |same: T| same)
+}
+
+/// Unwraps a value that [`seal_as`] wrote.
+pub(crate) fn open_as<T: Layout>(path: &Path, bytes: &[u8]) -> Result<(T, Digest)> {
+    unwrap(path, bytes, T::from_old)
+}
+
+fn unwrap<T: DeserializeOwned, Old: DeserializeOwned>(
+    path: &Path,
+    bytes: &[u8],
+    from_old: impl FnOnce(Old) -> T,
+) -> Result<(T, Digest)> {
+    let (format, _) = header(path, bytes)?;
     let Parts { body, covered, checksum: digest, .. } =
         ENVELOPE.split(bytes).ok_or_else(|| damaged(path, "is cut off"))?;
     if Digest::of(covered) != Digest(digest) {
         return Err(damaged(path, "fails its checksum"));
     }
-    let value = postcard::from_bytes(body);
-    Ok((value.map_err(|_| damaged(path, "doesn't parse"))?, Digest(digest)))
+    let value = match format >= Format::Fourth {
+        true => minicbor_serde::from_slice(body).ok(),
+        false => from_postcard(body).map(from_old).ok(),
+    };
+    Ok((value.ok_or_else(|| damaged(path, "doesn't parse"))?, Digest(digest)))
 }
 
 /// Says what is wrong with the object at `path`.
@@ -66,8 +153,11 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_value_comes_back_whole_or_not_at_all(value: Vec<(u64, String)>, at: Index, flip in 1u8..) {
-            let (path, (bytes, digest)) = (Path::from("object"), seal(&value));
+        fn a_value_comes_back_whole_or_not_at_all(
+            value: Vec<(u64, String)>, is_tagged: bool, at: Index, flip in 1u8..
+        ) {
+            let format = if is_tagged { Format::Fourth } else { Format::First };
+            let (path, (bytes, digest)) = (Path::from("object"), wrap(format, &value));
             let read = |bytes: &[u8]| open::<Vec<(u64, String)>>(&path, bytes).ok();
             prop_assert_eq!(read(&[&bytes[..], b"a body"].concat()), Some((value, digest)));
 

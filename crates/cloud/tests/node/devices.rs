@@ -3,7 +3,7 @@
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Health, Poll, Token, routes, seal};
+use cellsync_protocol::{Health, Poll, Token, WipeOrder, routes, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -24,8 +24,9 @@ async fn poll_with(tablet: &Tablet, node: &Member, header: &str, value: &str) ->
 }
 
 pub async fn is_ordered_to_wipe(tablet: &Tablet, node: &Member) -> bool {
-    let status = poll_with(tablet, node, routes::FEATURES_HEADER, "wipe").await.status();
-    status == 200 && tablet.poll(node, &Poll::default()).await == Err(401)
+    let line = format!("POST {}", routes::poll("north"));
+    let answer = node.with_key(&tablet.token).send_bytes(&line, seal(&Poll::default())).await;
+    cellsync_protocol::open::<WipeOrder>(answer.body()).is_ok()
 }
 
 async fn replace(node: &Member, old: &Tablet) -> Tablet {
@@ -184,14 +185,14 @@ async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
 /// A known bug: that token is like any that an earlier release has forgotten.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is wiped before the restore")]
-async fn so_it_does_before_the_restore_if_that_was_enrolled_beside_an_old_node() {
+async fn a_snapshots_wipe_spares_an_unmarked_later_token_before_the_restore() {
     wipe_in_a_backup(true).await;
 }
 
 async fn wipe_in_a_backup(always_polls_early: bool) {
     for is_beside_old_node in [false, true] {
         let lost = Cluster::new(Tuning::default());
-        let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
+        let old = crate::upgrade::start_old_node(&lost, 3, seconds(1)).await;
         let first = lost.start_idle().await;
         old.abort();
         lost.kill(&first);

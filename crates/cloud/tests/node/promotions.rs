@@ -285,14 +285,13 @@ async fn a_correction_is_promoted_if_no_reader_is_known() {
     for has_old_node in [false, true] {
         let cluster = Cluster::new(Tuning::default());
         let old = match has_old_node {
-            true => Some(crate::upgrade::start_old_node(&cluster, 2, seconds(1)).await),
+            true => Some(crate::upgrade::start_old_node(&cluster, 3, seconds(1)).await),
             false => None,
         };
         cluster.kill(&cluster.start_idle().await);
         old.inspect(|old| old.abort());
         let (node, mut replace) = with_capture(&cluster).await;
         replace(&node).await;
-        // An old node may have handed out both, and notes none.
         assert_eq!(fate(&node, 1).await, "taken");
     }
 }

@@ -98,7 +98,7 @@ async fn of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds() {
             json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]}),
         ),
     ];
-    for (call, format) in moves.into_iter().flat_map(|call| [(call.clone(), 2), (call, 3)]) {
+    for (call, format) in moves.into_iter().flat_map(|call| [(call.clone(), 3), (call, 4)]) {
         let delete = (DELETE, Value::Null);
         let races = [(&delete, "regions/north/slots", &call), (&call, "control/slots", &delete)];
         for ((line, body), log, (quick_line, quick_body)) in races {

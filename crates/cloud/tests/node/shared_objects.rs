@@ -42,22 +42,20 @@ async fn a_regions_bytes_stay_with_the_nodes_that_receive_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn devices_that_ask_are_spread_over_the_live_nodes() {
+async fn devices_are_spread_over_the_live_nodes() {
     let cluster = Cluster::new(Tuning::default());
     let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
     nodes[0].hold("north").await;
-    let hint = async |tablet: &Tablet, features: &str| {
+    let hint = async |tablet: &Tablet| {
         let node = nodes[0].with_key(&tablet.token);
         let request = node.request(&format!("POST {}", routes::upload("north")));
-        let request = request.header(routes::FEATURES_HEADER, features);
         let answer = node.send(request.body(Body::from(Tablet::body(&[], &[]))).unwrap()).await;
         answer.headers().get(routes::UPLOAD_TO_HEADER).map(|url| url.to_str().unwrap().to_owned())
     };
     let mut hints = Vec::new();
     for n in 0..90 {
         let tablet = Tablet::enroll(&nodes[0], &format!("t{n}"), "north").await;
-        assert_eq!(hint(&tablet, "hold").await, None);
-        hints.extend(hint(&tablet, "hold,spread").await);
+        hints.extend(hint(&tablet).await);
     }
     for node in &nodes {
         assert!(hints.iter().filter(|url| **url == node.url).count() >= 20);

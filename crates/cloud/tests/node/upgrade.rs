@@ -5,7 +5,6 @@ use std::time::Duration;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::Digest;
 use object_store::ObjectStoreExt;
-use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use crate::rig::*;
@@ -56,7 +55,7 @@ async fn newest_format(cluster: &Cluster) -> u8 {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_store_starts_in_the_newest_format_that_every_node_reads() {
-    for format in [2, 3] {
+    for format in [3, 4] {
         let cluster = Cluster::new(Tuning::default());
         start_old_node(&cluster, format, Duration::from_millis(500)).await;
         cluster.start_idle().await;
@@ -65,75 +64,61 @@ async fn a_new_store_starts_in_the_newest_format_that_every_node_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_call_that_needs_format_2_works_beside_a_node_that_reads_no_more() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
-    let node = cluster.start().await;
-    node.hold("south").await;
-    old.abort();
-    start_old_node(&cluster, 2, Duration::from_millis(500)).await;
-    node.ok("DELETE /v1/regions/south", Value::Null).await;
-    assert_eq!(newest_format(&cluster).await, 2);
+async fn a_node_refuses_to_start_beside_one_from_before_the_last_release() {
+    for (format, rest) in [(1, seconds(1)), (2, seconds(1)), (2, seconds(120))] {
+        let cluster = Cluster::new(Tuning::default());
+        let old = start_old_node(&cluster, format, rest).await;
+        let refusal = cluster.start_on(cluster.link()).await.err().unwrap().to_string();
+        assert!(refusal.contains(OLD_URL) && refusal.contains("stop it first"), "{refusal}");
+        assert!(cluster.stored("control").await.is_empty());
+        old.abort();
+        cluster.start_idle().await.upsert("north", &["a"]).await;
+    }
+}
+
+/// A restore needs format 4.
+async fn call_that_switches(cluster: &Cluster, node: &Member) -> Result<(), String> {
+    let restored = node.node.restore_after(cluster.backup().objects, Default::default()).await;
+    restored.map(drop).map_err(|error| error.to_string())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_call_that_needs_format_2_is_refused_until_the_old_node_has_gone() {
-    let cluster = Cluster::new(Tuning { shared_upload_bytes: 1, ..Tuning::default() });
-    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
+async fn a_call_that_needs_format_4_is_refused_until_the_old_node_has_gone() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = start_old_node(&cluster, 3, Duration::from_millis(500)).await;
     let node = cluster.start().await;
-    node.hold("north").await;
-    node.hold("south").await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     tablet.capture(&node, 1).await;
-    let (status, answer) = node.ask("DELETE /v1/regions/south", Value::Null).await;
-    assert!(status == 409 && answer.to_string().contains(OLD_URL), "{answer}");
-    assert_eq!(newest_format(&cluster).await, 1);
-    assert!(cluster.stored("uploads").await.is_empty());
+    assert!(call_that_switches(&cluster, &node).await.unwrap_err().contains(OLD_URL));
+    assert_eq!(newest_format(&cluster).await, 3);
 
     old.abort();
-    node.ok("DELETE /v1/regions/south", Value::Null).await;
+    wait(150).await;
+    call_that_switches(&cluster, &node).await.unwrap();
     let (_, newest) = cluster.stored("control/slots").await.pop_last().unwrap();
-    assert_eq!(newest[4], 2, "0.1.0 can't read the control log");
+    assert_eq!(newest[4], 4, "0.2.0 can't read the control log");
     tablet.capture(&node, 2).await;
-    assert_eq!(cluster.stored("uploads").await.len(), 1);
     assert_eq!(cluster.start_idle().await.captured("north").await, ["t/1", "t/2"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_of_the_first_release_that_no_ping_reaches_is_told_to_beat() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
-    let (node, _other) = (cluster.start().await, cluster.start().await);
-    wait(5).await;
-    assert_eq!(cluster.ping_unnamed(&node).await, 503);
-    old.abort();
-    for rest in [20, 3600] {
-        wait(rest).await;
-        assert_eq!(cluster.ping_unnamed(&node).await, 503);
-    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_resting_node_whose_certificate_is_refused_holds_a_switch_back() {
     let cluster = Cluster::new(Tuning::default());
-    let beat = postcard::to_stdvec(&((UNTRUSTED_URL, "0.1.0", Digest::default()), [0u8; 8]));
+    let beat = postcard::to_stdvec(&((UNTRUSTED_URL, "0.2.0", Digest::default()), [0u8; 8], 3u8));
     cluster.objects.put(&"nodes/old".into(), sealed(1, &beat.unwrap()).into()).await.unwrap();
     let node = cluster.start().await;
-    node.hold("south").await;
     wait(60).await;
-    let (status, answer) = node.ask("DELETE /v1/regions/south", Value::Null).await;
-    assert!(status == 409 && answer.to_string().contains(UNTRUSTED_URL), "{answer}");
+    assert!(call_that_switches(&cluster, &node).await.unwrap_err().contains(UNTRUSTED_URL));
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is shut out")]
-async fn so_does_one_whose_address_is_closed_to_the_others() {
+async fn a_resting_node_whose_address_is_closed_to_the_others_holds_a_switch_back() {
     let cluster = Cluster::new(Tuning::default());
-    start_old_node(&cluster, 1, seconds(120)).await;
+    start_old_node(&cluster, 3, seconds(120)).await;
     let node = cluster.start().await;
-    node.hold("south").await;
     wait(20).await;
-    assert_eq!(node.ask("DELETE /v1/regions/south", Value::Null).await.0, 409, "it is shut out");
+    assert!(call_that_switches(&cluster, &node).await.is_err(), "it is shut out");
 }
 
 #[tokio::test(start_paused = true)]
@@ -141,39 +126,13 @@ async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     let interval = seconds(60);
     let tuning =
         Tuning { heartbeat_interval: interval, publish_interval: interval, ..Tuning::default() };
-    for format in [1, 2] {
-        let cluster = Cluster::new(tuning.clone());
-        let old = start_old_node(&cluster, format, interval).await;
-        cluster.start().await.hold("north").await;
-        wait(30 * 3600).await;
-        old.abort();
-        wait(23 * 3600).await;
-        assert_eq!(newest_format(&cluster).await, format);
-        wait(2 * 3600).await;
-        assert_eq!(newest_format(&cluster).await, 3);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn two_copies_of_an_enrolment_give_one_token_though_the_format_switches_between_them() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 2, seconds(1)).await;
-    let (paused, node) = (cluster.start_idle().await, cluster.start_idle().await);
+    let cluster = Cluster::new(tuning);
+    let old = start_old_node(&cluster, 3, interval).await;
+    cluster.start().await.hold("north").await;
+    wait(30 * 3600).await;
     old.abort();
-    node.upsert("north", &["a"]).await;
-    let enroll = async |node: &Member| {
-        let body = json!({"devices": [{"name": "t", "regions": ["north"]}]}).to_string();
-        let request = node.request("POST /v1/devices").header("idempotency-key", "1");
-        node.send(request.body(body.into()).unwrap()).await.into_body()
-    };
-    let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(25));
-    *paused.link.mishap.lock() = Some(("requests", pause));
-    let switch_and_enroll = async {
-        wait(1).await;
-        node.node.restore_after(cluster.backup().objects, Default::default()).await.unwrap();
-        enroll(&node).await
-    };
-    let (late, first) = tokio::join!(enroll(&paused), switch_and_enroll);
+    wait(23 * 3600).await;
     assert_eq!(newest_format(&cluster).await, 3);
-    assert_eq!(late, first);
+    wait(2 * 3600).await;
+    assert_eq!(newest_format(&cluster).await, 4);
 }

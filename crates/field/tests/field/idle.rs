@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cellsync_protocol::routes::FEATURES_HEADER;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -93,22 +92,6 @@ async fn surplus_captures_and_a_failed_syncs_error_do_not_outlast_a_held_poll() 
     tablet.link.heal();
     sleep(10 * SECOND).await;
     assert_eq!(tablet.engine.status().last_error, None);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cloud_that_holds_no_poll_is_asked_every_five_seconds() {
-    let site = Site::new("hold").await;
-    let as_of_old = |tablet: &Tablet| {
-        tablet.link.intercept(|request| {
-            request.headers_mut().remove(FEATURES_HEADER);
-            Delivery::Passes
-        });
-    };
-    let tablet = online(&site, &["r"], as_of_old).await;
-    let before = tablet.link.requests.lock().len();
-    sleep(10 * MINUTE).await;
-    assert!((100..140).contains(&(tablet.link.requests.lock().len() - before)));
-    assert!(slowest_delete(&site, &tablet).await < 9 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,9 +8,8 @@ use std::{fmt, io};
 
 use axum::body::Body;
 use bytes::Bytes;
-use cellsync_protocol::routes;
 use futures::{StreamExt, TryStreamExt, stream};
-use http::{Request, Response, StatusCode};
+use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -40,7 +39,7 @@ impl fmt::Debug for TabletLink {
 
 #[async_trait::async_trait]
 impl cellsync::Transport for TabletLink {
-    async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
         let (world, sim, _call) = (&self.world, &self.world.sim, self.process.call());
         self.process.wait_until_running().await;
         if self.offline.load(Relaxed) {
@@ -52,12 +51,6 @@ impl cellsync::Transport for TabletLink {
             Some(balancer) => self.connections.take().unwrap_or_else(|| balancer.choose_node()),
             None => format!("https://{}", request.uri().host().unwrap_or_default()),
         };
-        if world.nodes_without_features.contains(&node) {
-            sim.record(Fault::FeaturesIgnored);
-            for name in [routes::FEATURES_HEADER, routes::HOLD_HEADER, routes::SETTINGS_HEADER] {
-                request.headers_mut().remove(name);
-            }
-        }
         if sim.injects(Fault::RequestRepeated, ODDS) {
             self.repeat_later(node.clone(), request.clone());
         }
@@ -91,11 +84,6 @@ impl TabletLink {
     /// The node's own reply. It comes in one chunk, except for a held poll's.
     async fn deliver(&self, node: &str, request: Request<Bytes>) -> io::Result<Response<Chunks>> {
         let (world, path) = (&self.world, request.uri().path().to_owned());
-        if world.nodes_without_features.contains(node) && path.contains("/records/") {
-            let mut unknown = Response::new(one_chunk(Bytes::new()));
-            *unknown.status_mut() = StatusCode::NOT_FOUND;
-            return Ok(unknown);
-        }
         let is_held = !hold_of(&request).is_zero();
         let check = self.observer.reply_check(&path, request.body());
         let request =

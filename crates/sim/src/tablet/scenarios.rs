@@ -173,18 +173,13 @@ impl Tablet {
         if self.revoked_at.is_some() {
             return self.replace_token().await;
         }
-        if world.nodes_without_features.is_empty() {
-            let version = engine.status().versions[region];
-            world.model(region).covers(sent, version).context("a delete is slow to arrive")?;
-        }
+        let version = engine.status().versions[region];
+        world.model(region).covers(sent, version).context("a delete is slow to arrive")?;
         Ok(())
     }
 
     /// A wipe leaves nothing on the disk but the unconfirmed captures, which a new token uploads.
     pub async fn wipe(&mut self) -> Result<()> {
-        if !self.world.nodes_without_features.is_empty() {
-            return Ok(());
-        }
         self.world.sim.record(Fault::Wiped);
         self.revoke(true).await?;
         let (engine, first_unconfirmed) = (self.healthy_engine()?, self.world.new_tag());

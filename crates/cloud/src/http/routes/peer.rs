@@ -5,13 +5,13 @@ use axum::routing::{get, post};
 
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{defer, operate, regions, relay, sync, upload};
+use crate::http::{defer, features, operate, regions, relay, upload};
 use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let upload = serve
         .naming_writer(post(upload::upload))
-        .route_layer(from_fn(sync::name_features))
+        .route_layer(from_fn(features::name_features))
         .route_layer(from_fn_with_state(serve.0.clone(), defer::defer));
     vec![
         ("/sync/v1/regions/{region}/upload", upload),

@@ -4,7 +4,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
 use super::{Need, RouteBuilder, Table};
-use crate::http::{devices, download, hold, relay, sync};
+use crate::http::{devices, download, features, hold, relay, sync};
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let cloud = || serve.0.clone();
@@ -21,5 +21,5 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/sync/v1/regions/{region}/packs/{digest}", download(get(download::pack))),
         ("/sync/v1/regions/{region}/records/{name}", download(get(download::records))),
     ];
-    routes.map(|(path, route)| (path, route.route_layer(from_fn(sync::name_features)))).into()
+    routes.map(|(path, route)| (path, route.route_layer(from_fn(features::name_features)))).into()
 }

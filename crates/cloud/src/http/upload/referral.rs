@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
-use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId, appended};
+use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
 use cellsync_server::{ApiError, bearer, read_body};
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +14,12 @@ use crate::http::auth::check_peer;
 use crate::http::{Answer, RegionName, Shared};
 use crate::node::Cloud;
 use crate::region::{Reference, Upload};
-use crate::store::Format;
 
 /// The request. Its answer is a [`Standing`] with the marks of `streams`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Referral {
     pub reference: Reference,
     pub streams: Vec<StreamId>,
-    #[serde(deserialize_with = "appended")]
     pub generation: Option<u64>,
 }
 
@@ -29,7 +27,6 @@ pub(super) struct Referral {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
     pub marks: Vec<u64>,
-    #[serde(deserialize_with = "appended")]
     pub generation: Option<u64>,
 }
 
@@ -46,8 +43,6 @@ impl Referral {
     }
 
     pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Standing> {
-        // A node that hasn't yet seen the store's new format would log it in the old.
-        cloud.require_format(Format::Second).await?;
         if let Some(control) = cloud.control.seen() {
             cloud.prepare(&control.state, region, None).await?;
         }
@@ -57,8 +52,8 @@ impl Referral {
     }
 }
 
-/// The node that asks has checked the device's token and its frames. Unless it is of an older release,
-/// it sends the token along, which may be revoked while the reference waits for its commit.
+/// The node that asks has checked the device's token and its frames. It sends the
+/// token along, which may be revoked while the reference waits for its commit.
 pub(in crate::http) async fn log_reference(
     State(cloud): Shared,
     RegionName(region): RegionName,
@@ -68,11 +63,9 @@ pub(in crate::http) async fn log_reference(
     check_peer(&headers)?;
     let body = read_body(body, 2 * MAX_UPLOAD_BYTES).await?;
     let referral: Referral = postcard::from_bytes(&body).map_err(ApiError::invalid)?;
-    let log = referral.log(&cloud, &region);
-    let standing = match bearer(&headers).ok().and_then(|token| token.parse().ok()) {
-        Some(token) => Caller::new(cloud.clone(), Credential::Token(token)).asks_for(log).await,
-        None => log.await,
-    };
+    let token = bearer(&headers)?.parse().map_err(ApiError::invalid)?;
+    let caller = Caller::new(cloud.clone(), Credential::Token(token));
+    let standing = caller.asks_for(referral.log(&cloud, &region)).await;
     Ok(encode(&standing?))
 }
 

@@ -65,10 +65,8 @@ pub(crate) struct DeviceReports {
     /// By device and region.
     pub reports: BTreeMap<(String, String), Report>,
     /// By device.
-    #[serde(deserialize_with = "stored::appended")]
     pub tokens: BTreeMap<String, TokenUses>,
     /// By device, the last few of its tokens that were answered with an order to wipe.
-    #[serde(deserialize_with = "stored::appended")]
     pub wiped: BTreeMap<String, Vec<TokenUse>>,
 }
 

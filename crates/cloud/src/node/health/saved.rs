@@ -4,13 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{DeviceReports, TokenUses};
 use crate::context::{Context, Moment};
-use crate::store::stored::appended;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Saved {
     heard: DeviceReports,
     /// The store's time of each of its [`moments`]. Earlier releases neither write nor read these.
-    #[serde(deserialize_with = "appended")]
     store_times: Vec<Option<u64>>,
 }
 

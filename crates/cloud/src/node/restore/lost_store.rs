@@ -81,7 +81,7 @@ impl Cloud {
         let highest_version = versions.max().unwrap_or(0);
 
         self.context.store.keep_unrestored().await?;
-        self.require_format(Format::Third).await?;
+        self.require_format(Format::Fourth).await?;
         // Before its tablets are let in, so that no capture reaches a region in the wrong mode.
         for (region, history) in histories.iter().filter(|(name, _)| !own.regions.contains(*name)) {
             self.region(region).carry_first_settings(history.settings()).await?;

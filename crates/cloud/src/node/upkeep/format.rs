@@ -1,5 +1,6 @@
 //! Switching a store to a later [`Format`], which shuts out the releases that can't read it.
 
+use crate::control::{Edit, Entry, History};
 use crate::node::Cloud;
 use crate::store::Format;
 use crate::{Error, Result};
@@ -22,21 +23,52 @@ impl Cloud {
         }
     }
 
-    /// A store that nothing was written to has no upgrade to take back.
-    pub async fn start_new_store_in_current_format(&self) -> Result<()> {
-        if self.control.seen().is_some_and(|tip| tip.slot == 0) {
-            self.control.switch_to(self.cluster.shared_format(), Default::default).await?;
+    /// Gives the store a format that this release writes, before a node's first write.
+    pub async fn prepare_format(&self) -> Result<()> {
+        let is_new = self.control.refresh().await?.slot == 0;
+        if self.has_format(Format::OLDEST_WRITTEN) {
+            return Ok(());
+        }
+        self.check_no_node_lacks(Format::OLDEST_WRITTEN).await?;
+        // A copy stays as `backup` left it until it is restored.
+        if self.unrestored().await?.is_some() {
+            return Ok(());
+        }
+        // A store that nothing was written to has no upgrade to take back.
+        let format = if is_new { self.cluster.shared_format() } else { Format::OLDEST_WRITTEN };
+        self.switch_to(format.max(Format::OLDEST_WRITTEN)).await
+    }
+
+    /// Fails if a node that can't read `format` is running. It is for a node or a command that has
+    /// not joined the cluster.
+    pub async fn check_no_node_lacks(&self, format: Format) -> Result<()> {
+        // A node at rest shows itself sooner if it is pinged.
+        let found = tokio::select! {
+            biased;
+            found = self.cluster.find_resting_node_lacking(format) => found?,
+            () = self.cluster.ping_each_beat() => None,
+        };
+        let Some(url) = found else { return Ok(()) };
+        Err(Error::Conflict(format!(
+            "the node {url} runs a release that can't read store format {}: stop it first. Nodes \
+             of this release run only beside those of 0.2.0",
+            format as u8
+        )))
+    }
+
+    pub(super) async fn switch_format_when_due(&self) -> Result<()> {
+        if self.cluster.time_without_older_nodes() >= self.context.tuning.format_switch_delay {
+            self.require_format(Format::NEWEST).await?;
         }
         Ok(())
     }
 
-    pub(super) async fn switch_format_when_due(&self) -> Result<()> {
-        let delay = self.context.tuning.format_switch_delay;
-        let is_due = |&format: &Format| self.cluster.time_shared(format) >= delay;
-        match Format::ALL.into_iter().rfind(is_due) {
-            Some(format) => self.require_format(format).await,
-            None => Ok(()),
-        }
+    async fn switch_to(&self, format: Format) -> Result<()> {
+        let entry = || {
+            let first_history = || Edit::History(History::new(&self.context.host, 0, 0));
+            Entry::of(Vec::from_iter((format >= Format::Fourth).then(first_history)))
+        };
+        self.control.switch_to(format, entry).await
     }
 
     /// Switches the store if need be, or else returns the URL of a node that couldn't follow.
@@ -46,7 +78,7 @@ impl Cloud {
         }
         let lacking = self.cluster.find_node_lacking(format).await?;
         if lacking.is_none() {
-            self.control.switch_to(format, Default::default).await?;
+            self.switch_to(format).await?;
         }
         Ok(lacking)
     }

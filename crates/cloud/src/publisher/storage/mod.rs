@@ -31,7 +31,7 @@ pub(super) fn encode(value: &impl Serialize) -> Bytes {
 
 /// Reads what [`encode`] wrote.
 pub(super) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(unreadable)
+    crate::store::stored::from_postcard(bytes).map_err(unreadable)
 }
 
 /// Reads values that were encoded one after another.

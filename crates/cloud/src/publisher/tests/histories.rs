@@ -30,7 +30,6 @@ async fn run(seed: u64, seen: &mut Seen) {
     let mut world = World::new(seed, PublishTuning::tiny());
     let mut nodes = [world.node(), world.node()];
     let mut tablets = TABLETS.map(|name| (Tablet::new(name), None));
-    tablets[seed as usize % TABLETS.len()].0.features = Features::default();
     for seq in 1..=250 {
         let which = world.rng.random_range(0..2);
         let (node, other) = (&nodes[which], &nodes[1 - which]);

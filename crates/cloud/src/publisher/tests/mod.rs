@@ -14,8 +14,7 @@ use std::sync::Arc;
 use cellsync_codec::{Key, Metric};
 use cellsync_host::{Host, MemoryDisk};
 use cellsync_protocol::{
-    Collection, Dtype, Features, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step,
-    StreamId,
+    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step, StreamId,
 };
 use cellsync_replica::{Part, Replica, Sink, Source};
 use object_store::ObjectStore;
@@ -225,7 +224,6 @@ fn logged(device: &str, stream: u8, seq: u64, shared: bool) -> Change {
 
 struct Tablet {
     name: String,
-    features: Features,
     replica: Replica,
     receipts: Vec<Receipt>,
     receipts_through: u64,
@@ -260,7 +258,6 @@ impl Tablet {
         let replica = Replica::open(MemoryDisk::new(0), Path::new("/region"), space).unwrap();
         Tablet {
             name: name.into(),
-            features: Features::ALL,
             replica,
             receipts: Vec::new(),
             receipts_through: 0,
@@ -274,10 +271,7 @@ impl Tablet {
     }
 
     async fn next(&self, world: &World, node: &Publisher) -> Next {
-        node.region(REGION)
-            .next(&self.name, &self.poll(), self.features, world.head())
-            .await
-            .unwrap()
+        node.region(REGION).next(&self.name, &self.poll(), world.head()).await.unwrap()
     }
 
     /// Takes a step, and checks all that it then holds. It fails if the step is no longer kept.

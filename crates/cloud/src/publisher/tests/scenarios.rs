@@ -129,10 +129,7 @@ async fn a_lost_history_is_left_only_after_a_restore() {
 
     // First the tablet is ahead of the backup, and then its version is used again.
     let node = backup.node();
-    assert_eq!(
-        node.region(REGION).next("bo", &wiped, Features::ALL, backup.head()).await.unwrap(),
-        Next::Forked
-    );
+    assert_eq!(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap(), Next::Forked);
     for number in 10..13 {
         assert_eq!(late.next(&backup, &node).await, Next::Forked);
         backup.churn(&node, number, 100 + number).await;
@@ -142,14 +139,10 @@ async fn a_lost_history_is_left_only_after_a_restore() {
     backup.publish(&node).await;
 
     let is_restored = |next| matches!(next, Next::Step(Step { restored: true, .. }));
-    assert!(is_restored(
-        node.region(REGION).next("bo", &wiped, Features::ALL, backup.head()).await.unwrap()
-    ));
+    assert!(is_restored(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap()));
     assert!(is_restored(late.next(&backup, &node).await));
     let reseeded = Poll { receipts_through: backup.head(), ..late.poll() };
-    assert!(is_restored(
-        node.region(REGION).next("bo", &reseeded, Features::ALL, backup.head()).await.unwrap()
-    ));
+    assert!(is_restored(node.region(REGION).next("bo", &reseeded, backup.head()).await.unwrap()));
     assert!(!is_restored(early.next(&backup, &node).await));
     assert_eq!(late.sync(&backup, &node).await, [Route::Compare]);
     early.sync(&backup, &node).await;
@@ -165,7 +158,7 @@ async fn a_stale_node_never_says_in_step_or_forked() {
     world.publish(&other).await;
     tablet.sync(&world, &other).await;
     assert_eq!(
-        stale.region(REGION).next("ada", &tablet.poll(), Features::ALL, old_head).await.unwrap(),
+        stale.region(REGION).next("ada", &tablet.poll(), old_head).await.unwrap(),
         Next::InStep
     );
 }
@@ -177,8 +170,7 @@ async fn damage_is_repaired_at_the_tablets_own_version_while_that_is_kept() {
     world.churn(&node, 0, 50).await;
     for (days, version) in [(0, held), (9, world.head())] {
         world.age(&node, days).await;
-        let Ok(Next::Step(step)) =
-            node.region(REGION).next("ada", &poll, Features::ALL, world.head()).await
+        let Ok(Next::Step(step)) = node.region(REGION).next("ada", &poll, world.head()).await
         else {
             panic!()
         };

@@ -18,10 +18,9 @@ fn all_records(world: &World) -> Vec<RawRecord> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_payload_comes_without_its_code_to_a_tablet_that_can_take_that() {
+async fn a_new_payload_comes_without_its_code() {
     let (mut world, node, mut new) = started(small(), RECORDS).await;
-    let mut old = Tablet { features: Features::default(), ..Tablet::new("bo") };
-    old.sync(&world, &node).await;
+    let stored_before = node.region(REGION).refresh().await.unwrap().pack_offset;
     let held = new.replica.view().snapshot;
     let code_bytes: usize = (0..100).map(|id| held.get(&id.to_string()).unwrap().code.len()).sum();
     let with_payload = |id: u32| RawRecord {
@@ -41,9 +40,10 @@ async fn a_new_payload_comes_without_its_code_to_a_tablet_that_can_take_that() {
     let moved = world.record("100".into());
     world.log([Change::Upsert(moved)]);
 
-    let (slim, whole) = (cost(&mut new, &world, &node).await, cost(&mut old, &world, &node).await);
-    assert_eq!(whole - slim, code_bytes);
-    assert_eq!(new.replica.view().manifest, old.replica.view().manifest);
+    let sent = cost(&mut new, &world, &node).await;
+    let stored = node.region(REGION).refresh().await.unwrap();
+    assert_eq!(stored.known_codes, code_bytes as u64);
+    assert!(sent + code_bytes <= (stored.pack_offset - stored_before) as usize);
     assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
 }
 

@@ -36,12 +36,6 @@ async fn delete_x_and_move_on(node: &Member) {
     }
 }
 
-async fn remove_claims(cluster: &Cluster) {
-    for name in cluster.stored("requests").await.into_keys() {
-        cluster.objects.delete(&name.into()).await.unwrap();
-    }
-}
-
 async fn has_x(node: &Member) -> bool {
     node.ask("GET /v1/regions/north/records/x", Value::Null).await.0 == 200
 }
@@ -89,22 +83,6 @@ async fn the_first_write_after_a_backup_does_not_run_again_after_a_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_an_earlier_release_relayed_is_looked_for_from_the_slot_that_it_names() {
-    let cluster = forgetful_cluster();
-    let node = cluster.start_idle().await;
-    node.upsert("north", &["a"]).await;
-    // That node gave up waiting for this one, and logged the write itself with no claim.
-    assert_eq!(send(&node, CHANGE, &upserts(&["x"])).await, 200);
-    remove_claims(&cluster).await;
-    delete_x_and_move_on(&node).await;
-
-    let copy = node.request(CHANGE).header("idempotency-key", "the same");
-    let copy = copy.header("cellsync-since-slot", 1).body(upserts(&["x"]).to_string().into());
-    assert_eq!(node.send(copy.unwrap()).await.status(), 200);
-    assert!(!has_x(&node).await);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_relayed_copy_that_has_outlasted_its_claim_is_refused() {
     let cluster = forgetful_cluster();
     let nodes = [cluster.start().await, cluster.start().await];
@@ -144,22 +122,6 @@ async fn a_repeat_whose_answer_has_been_collected_is_told_that_it_took_effect() 
     let answer = node.send(request.body(body.to_string().into()).unwrap()).await;
     let text = str::from_utf8(answer.body()).unwrap();
     assert!(answer.status() == 409 && text.contains("took effect already"), "{text}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_request_that_an_earlier_release_took_is_still_known_long_after_the_upgrade() {
-    let cluster = forgetful_cluster();
-    let old = cluster.start_idle().await;
-    old.upsert("north", &["a"]).await;
-    assert_eq!(send(&old, CHANGE, &upserts(&["x"])).await, 200);
-    cluster.kill(&old);
-    remove_claims(&cluster).await;
-    crate::upgrade::backdate_last_slot(&cluster).await;
-
-    let node = cluster.start_idle().await;
-    delete_x_and_move_on(&node).await;
-    assert_eq!(send(&node, CHANGE, &upserts(&["x"])).await, 200);
-    assert!(!has_x(&node).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,7 +62,7 @@ async fn so_does_one_from_before_a_first_write_that_an_earlier_release_took() {
     for name in lost.stored("control").await.into_keys() {
         lost.objects.delete(&name.into()).await.unwrap();
     }
-    crate::upgrade::start_old_node(&lost, 1, seconds(1)).await;
+    crate::upgrade::start_old_node(&lost, 3, seconds(1)).await;
     let node = lost.start_idle().await;
     node.upsert("north", &["a"]).await;
     let known = collection_id(&Tablet::enroll(&node, "t", "north").await);

@@ -252,7 +252,7 @@ async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_sinc
 #[tokio::test(start_paused = true)]
 async fn a_wipe_after_a_restore_spares_a_token_that_an_earlier_release_may_have_issued_since() {
     let cluster = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&cluster, 2, seconds(1)).await;
+    let old = crate::upgrade::start_old_node(&cluster, 3, seconds(1)).await;
     let node = cluster.start_idle().await;
     old.abort();
     let stolen = Tablet::enroll(&node, "t", "north").await;

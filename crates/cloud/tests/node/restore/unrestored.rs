@@ -128,28 +128,6 @@ async fn a_copy_that_an_earlier_release_has_written_to_is_open() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_that_this_release_had_written_to_before() {
-    let lost = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
-    let node = lost.start_idle().await;
-    old.abort();
-    node.upsert("north", &["a"]).await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    lost.kill(&node);
-    crate::upgrade::backdate_last_slot(&lost).await;
-    let copy = lost.backup_by_command(&lost.start_idle().await).await;
-
-    let early = copy.start_idle().await;
-    assert_eq!(early.ask("POST /v1/restore", json!({})).await.0, 409);
-    assert!(is_refused(&tablet, &copy.start_idle().await).await, "the copy's own slot counts");
-    early.upsert("north", &["b"]).await;
-    assert!(is_refused(&tablet, &copy.start_idle().await).await);
-    crate::upgrade::backdate_last_slot(&copy).await;
-    assert!(!is_refused(&tablet, &copy.start_idle().await).await);
-    assert!(!copy.stored("").await.keys().any(|name| name.contains("unrestored")));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_node_that_has_only_read_it_leaves_the_restore_no_need_of_dates() {
     let first = Cluster::new(Tuning::default());
     let node = first.start_idle().await;

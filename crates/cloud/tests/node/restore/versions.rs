@@ -1,6 +1,6 @@
 //! What versions and cursors mean after a restore, or once a deleted region's name is used again.
 
-use cellsync_protocol::{Next, Route};
+use cellsync_protocol::Next;
 
 use super::*;
 
@@ -99,84 +99,6 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
     for (cursor, status) in [(common, 200), (later, 410)] {
         let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
         assert_eq!(restored.ask(&line, Value::Null).await.0, status);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too() {
-    audit_cursor_of_an_earlier_format(true, false, true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format() {
-    audit_cursor_of_an_earlier_format(false, false, true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn so_it_is_if_an_earlier_run_of_a_node_has_written_to_a_copy_that_backup_made() {
-    audit_cursor_of_an_earlier_format(false, true, false).await;
-}
-
-/// A known bug: such a cursor names no history, and nothing says where a snapshot ended.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cursor should get 410")]
-async fn so_is_one_whose_place_an_earlier_run_of_a_node_has_taken() {
-    audit_cursor_of_an_earlier_format(false, true, true).await;
-}
-
-async fn audit_cursor_of_an_earlier_format(
-    has_lost_store: bool,
-    restarts: bool,
-    is_snapshot: bool,
-) {
-    let lost = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
-    let node = lost.start_idle().await;
-    old.abort();
-    node.upsert("north", &["a"]).await;
-    let common = node.get("/v1/audit").await["next"].take();
-    let backup = if is_snapshot { lost.backup() } else { lost.backup_by_command(&node).await };
-    node.upsert("north", &["b"]).await;
-    let later = node.get("/v1/audit").await["next"].take();
-    assert_eq!(later.as_str().unwrap().split('-').count(), 2);
-
-    let restored = backup.start_idle().await;
-    // It takes the lost cursor's place before the restore has run.
-    restored.upsert("north", &["early"]).await;
-    restored.get("/v1/audit").await;
-    let restored = if restarts { backup.start_idle().await } else { restored };
-    match has_lost_store {
-        true => drop(restore(&restored, &lost, false).await.unwrap()),
-        false => drop(restored.ok("POST /v1/restore", json!({"accept_loss": true})).await),
-    }
-    let newest = restored.get("/v1/audit").await["next"].take();
-    for (cursor, status) in [(common, 200), (later, 410), (newest, 200)] {
-        let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
-        let found = restored.ask(&line, Value::Null).await.0;
-        assert_eq!(found, status, "the cursor should get {status}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_tablet_of_the_first_release_compares_cells_once_a_rollback_revives_one_of_its_ids() {
-    let node = Cluster::lone().await;
-    node.hold("north").await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    for (seq, id, compares) in [(1, "a", false), (2, "t/2", true)] {
-        let version = node.upsert("north", &[id]).await;
-        node.region("north").await;
-        node.ok(CHANGE, json!({"delete": [id]})).await;
-        tablet.capture(&node, seq).await;
-        let step = async |poll| match tablet.poll(&node, &poll).await.unwrap().next {
-            Next::Step(step) => step,
-            next => panic!("{next:?}"),
-        };
-        let held = step(Poll::default()).await.target.held();
-        assert_eq!(roll_back(&node, version).await, 200);
-
-        let (holds, confirmed) = (Some(held), Some(Tablet::position((1, seq))));
-        let poll = Poll { holds, confirmed, receipts_through: held.version, ..Poll::default() };
-        assert_eq!(step(poll).await.route == Route::Compare, compares, "{id}");
     }
 }
 

@@ -15,6 +15,8 @@ use bytes::Bytes;
 pub use calendar::Calendar;
 use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
 use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::routes::FEATURES_HEADER;
+use cellsync_protocol::{Deferred, Features, open};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -205,13 +207,6 @@ impl Cluster {
         Ok(member)
     }
 
-    /// The status of a ping that names no sender, as one from 0.1.0 doesn't.
-    pub async fn ping_unnamed(&self, member: &Member) -> u16 {
-        let key = self.network.1.lock()[&member.url].clone();
-        let ping = member.request("GET /peer/v1/ping?new=false").header(PEER_KEY, key);
-        member.send(ping.body(Body::empty()).unwrap()).await.status().as_u16()
-    }
-
     pub fn kill(&self, member: &Member) {
         member.node.kill();
         self.set_reachable(member, false);
@@ -254,7 +249,11 @@ impl Member {
     pub fn request(&self, line: &str) -> request::Builder {
         let (method, path) = line.split_once(' ').unwrap();
         let key = format!("Bearer {}", self.key);
-        Request::builder().method(method).uri(path).header("authorization", key)
+        let request = Request::builder().method(method).uri(path).header("authorization", key);
+        match path.starts_with("/sync/v1/") {
+            true => request.header(FEATURES_HEADER, Features::ALL.to_string()),
+            false => request,
+        }
     }
 
     pub async fn send(&self, request: Request<Body>) -> Response<Bytes> {
@@ -262,8 +261,17 @@ impl Member {
         Response::from_parts(parts, to_bytes(body, usize::MAX).await.unwrap())
     }
 
+    /// The answer as a client sees it, which has unwrapped a deferred one.
     pub async fn send_bytes(&self, line: &str, body: impl Into<Body>) -> Response<Bytes> {
-        self.send(self.request(line).body(body.into()).unwrap()).await
+        let answer = self.send(self.request(line).body(body.into()).unwrap()).await;
+        if !answer.headers().contains_key(Deferred::HEADER) {
+            return answer;
+        }
+        let zeros = answer.body().iter().take_while(|&&byte| byte == 0).count();
+        let Deferred { status, headers, body } = open(&answer.body()[zeros..]).unwrap();
+        let answer = Response::builder().status(status);
+        let answer = headers.into_iter().fold(answer, |all, (name, value)| all.header(name, value));
+        answer.body(body.into()).unwrap()
     }
 
     /// The status and body of the answer.

@@ -83,86 +83,19 @@ async fn the_audit_lists_writes_in_their_order_whatever_the_calendar() {
     assert_eq!(Vec::from_iter(listed), writes.map(|(.., action)| action));
 }
 
-/// A node of this release may have run, and left its mark, since the idle weeks.
-async fn check_erased_after_idle_weeks(has_run_since: bool) {
-    let cluster = cluster();
-    let old = start_old_node(&cluster, 2, seconds(3600)).await;
-    let node = cluster.start_idle().await;
-    node.upsert("north", &["first"]).await;
-    cluster.kill(&node);
-    tokio::time::sleep(25 * DAY).await;
-
-    // The idle weeks haven't counted. The old node dates a write by its calendar, and leaves no mark.
-    let mark = cluster.stored("").await["clock"].clone();
-    let writer = cluster.start_idle().await;
-    writer.upsert("north", &["the deleted one"]).await;
-    cluster.kill(&writer);
-    backdate_last_slot(&cluster).await;
-    if !has_run_since {
-        cluster.objects.put(&"clock".into(), mark.into()).await.unwrap();
-    }
-
-    let node = cluster.start().await;
-    assert_eq!(node.region("north").await.1, 2);
-    node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
-    old.abort();
-    tokio::time::sleep(46 * DAY).await;
-    assert!(!cluster.has_stored("the deleted one").await, "kept past its date");
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_time() {
-    check_erased_after_idle_weeks(false).await;
-}
-
-/// A known bug: making up those weeks would age what this release has written since.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "kept past its date")]
-async fn so_is_one_that_follows_a_run_of_this_release_after_the_idle_time() {
-    check_erased_after_idle_weeks(true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn such_a_write_ages_nothing_that_this_release_has_written_there() {
-    let cluster = cluster();
-    let old = start_old_node(&cluster, 2, seconds(3600)).await;
-    let node = cluster.start_idle().await;
-    node.upsert("north", &["first"]).await;
-    cluster.kill(&node);
-    // As on a store that only an earlier release has had.
-    cluster.objects.delete(&"clock".into()).await.unwrap();
-    tokio::time::sleep(25 * DAY).await;
-
-    let node = cluster.start_idle().await;
-    let first = node.upsert("south", &["a"]).await;
-    Tablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
-    node.region("south").await;
-    node.upsert("north", &["by the old node"]).await;
-    cluster.kill(&node);
-    backdate_last_slot(&cluster).await;
-
-    let node = cluster.start().await;
-    assert_eq!(node.region("north").await.1, 2);
-    old.abort();
-    tokio::time::sleep(6 * DAY).await;
-    node.ok("POST /v1/regions/south/rollback", json!({"version": first})).await;
-    tokio::time::sleep(23 * DAY).await;
-    assert_eq!(node.captured("south").await, ["t/1"]);
-}
-
 #[tokio::test(start_paused = true)]
 async fn the_date_on_an_old_nodes_heartbeat_ages_nothing() {
     let mut cluster = cluster();
     let dates = cluster.give_store_a_clock();
-    start_old_node(&cluster, 2, seconds(3600)).await.abort();
-    dates.note_written("nodes/old-2");
+    start_old_node(&cluster, 3, seconds(3600)).await.abort();
+    dates.note_written("nodes/old-3");
     let node = cluster.start_idle().await;
     Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     cluster.kill(&node);
     cluster.objects.delete(&"clock".into()).await.unwrap();
     tokio::time::sleep(40 * DAY).await;
     // As when a snapshot is copied back.
-    dates.note_written("nodes/old-2");
+    dates.note_written("nodes/old-3");
 
     let node = cluster.start().await;
     tokio::time::sleep(DAY).await;
@@ -170,9 +103,9 @@ async fn the_date_on_an_old_nodes_heartbeat_ages_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_restart_after_an_upgrade_under_a_calendar_that_was_behind() {
+async fn a_restart_after_an_upgrade_under_a_calendar_that_was_behind_ages_nothing() {
     let cluster = cluster();
-    start_old_node(&cluster, 2, seconds(3600)).await.abort();
+    start_old_node(&cluster, 3, seconds(3600)).await.abort();
     let old = cluster.start_idle().await;
     old.upsert("north", &["first"]).await;
     cluster.kill(&old);
@@ -218,12 +151,10 @@ async fn nodes_agree_on_what_came_last_though_one_started_with_a_wrong_calendar(
     }
 }
 
-/// A known bug: the old node's date and the new node's calendar pass for two clocks.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is erased early")]
 async fn an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_nothing() {
     let cluster = cluster();
-    start_old_node(&cluster, 2, seconds(3600)).await.abort();
+    start_old_node(&cluster, 3, seconds(3600)).await.abort();
     let node = cluster.start_idle().await;
     Tablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
     node.calendar.set_error_days(40);

@@ -11,25 +11,20 @@ async fn post(
     node: &Member,
     tablet: &Tablet,
     path: &str,
-    features: Features,
     body: Vec<u8>,
 ) -> axum::http::Response<bytes::Bytes> {
     let device = node.with_key(&tablet.token);
-    let request = device.request(&format!("POST {path}"));
-    let request = request.header(routes::FEATURES_HEADER, features.to_string());
-    device.send(request.body(body.into()).unwrap()).await
+    device.send(device.request(&format!("POST {path}")).body(body.into()).unwrap()).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_slow_reply_is_deferred_and_only_for_a_device_that_understands() {
+async fn only_a_slow_reply_is_deferred() {
     let node = Cluster::lone().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
-    let older = Features { defer: false, ..Features::ALL };
-    let cases = [(Features::ALL, 100, 0), (Features::ALL, 1700, 3), (older, 1700, 0)];
-    for (seq, (features, delay_ms, zeros)) in (1..).zip(cases) {
+    for (seq, delay_ms, zeros) in [(1, 100, 0), (2, 1700, 3)] {
         *node.link.write_delay.lock() = Duration::from_millis(delay_ms);
         let body = Tablet::body(&[1], &[Tablet::frame((1, seq), None, &[add("a")])]);
-        let answer = post(&node, &tablet, &routes::upload("north"), features, body).await;
+        let answer = post(&node, &tablet, &routes::upload("north"), body).await;
         assert_eq!(answer.headers().contains_key(Deferred::HEADER), zeros > 0);
         assert_eq!(answer.body()[..zeros], vec![0; zeros]);
         let named = Features::ALL.to_string();
@@ -54,7 +49,7 @@ async fn a_node_that_has_lost_the_store_falls_silent_and_confirms_nothing() {
     let tablet = Tablet::enroll(&node, "t", "north").await;
     node.link.cut.send_replace(true);
     let body = Tablet::body(&[1], &[Tablet::frame((1, 1), None, &[add("a")])]);
-    let answer = post(&node, &tablet, &routes::upload("north"), Features::ALL, body).await;
+    let answer = post(&node, &tablet, &routes::upload("north"), body).await;
     let zeros = answer.body().iter().take_while(|&&byte| byte == 0).count();
     assert!(zeros <= 4, "{zeros}");
     assert_eq!(open::<Deferred>(&answer.body()[zeros..]).unwrap().status, 503);
@@ -64,10 +59,7 @@ async fn a_node_that_has_lost_the_store_falls_silent_and_confirms_nothing() {
 async fn only_a_crowded_region_has_its_devices_sent_to_several_nodes() {
     let cluster = Cluster::new(Tuning { crowded_region_devices: 12, ..Tuning::default() });
     let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
-    let older = Features { spread: false, ..Features::ALL };
-    let cases =
-        [("calm", 12, Features::ALL, 1), ("hot", 13, Features::ALL, 3), ("old", 13, older, 1)];
-    for (region, count, features, expected) in cases {
+    for (region, count, expected) in [("calm", 12, 1), ("hot", 13, 3)] {
         let (mut tablets, mut named) = (Vec::new(), std::collections::BTreeSet::new());
         for n in 0..count {
             tablets.push(Tablet::enroll(&nodes[0], &format!("{region}{n}"), region).await);
@@ -75,7 +67,7 @@ async fn only_a_crowded_region_has_its_devices_sent_to_several_nodes() {
         wait(11).await;
         for tablet in &tablets {
             let poll = seal(&Poll::default());
-            let answer = post(&nodes[0], tablet, &routes::poll(region), features, poll).await;
+            let answer = post(&nodes[0], tablet, &routes::poll(region), poll).await;
             named.insert(answer.headers()[routes::WRITER_HEADER].clone());
         }
         assert_eq!(named.len(), expected, "{region}");

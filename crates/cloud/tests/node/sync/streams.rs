@@ -3,13 +3,10 @@
 use axum::body::Body;
 use axum::http::Response;
 use cellsync_cloud::Tuning;
-use cellsync_cloud::api::{
-    CHECKED_END_HEADER, LAYOUT_HEADER, STREAM_END_BYTES, VERSION_HEADER, stream_end,
-};
+use cellsync_cloud::api::{CHECKED_END_HEADER, STREAM_END_BYTES, VERSION_HEADER, stream_end};
 use cellsync_host::MemoryDisk;
 use cellsync_replica::{Bundle, Replica};
 use futures::StreamExt;
-use object_store::ObjectStoreExt;
 use tower::ServiceExt;
 
 use crate::rig::*;
@@ -63,26 +60,6 @@ async fn a_bundle_resumes_in_its_own_version() {
     }
     assert_eq!(begin(&node, "bundle?offset=5").await.status(), 400);
     assert_eq!(begin(&node, "bundle?version=99").await.status(), 410);
-}
-
-#[tokio::test(start_paused = true)]
-async fn beside_an_older_node_only_a_client_that_compares_layouts_may_resume_a_bundle() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&cluster, 2, seconds(1) / 2).await;
-    let node = cluster.start().await;
-    node.upsert("north", &["a"]).await;
-    old.abort();
-    wait(10).await;
-    assert!(!begin(&node, "bundle").await.headers().contains_key(VERSION_HEADER));
-    // A node that has only just started has never known the older one.
-    cluster.objects.delete(&"nodes/old-2".into()).await.unwrap();
-    let resumed = begin(&cluster.start_idle().await, "bundle?version=1&offset=1").await;
-    assert!(resumed.status() == 200 && !resumed.headers().contains_key(VERSION_HEADER));
-    let request = node.request("GET /v1/regions/north/bundle").header(LAYOUT_HEADER, "1");
-    let answer = node.send(request.body(Body::empty()).unwrap()).await;
-    assert!(
-        [VERSION_HEADER, LAYOUT_HEADER].iter().all(|name| answer.headers().contains_key(*name))
-    );
 }
 
 #[tokio::test(start_paused = true)]

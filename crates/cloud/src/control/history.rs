@@ -1,0 +1,80 @@
+//! The store's present history. The switch to format 4 names the first, and each restore begins another.
+
+use std::sync::Arc;
+
+use cellsync_host::Host;
+use cellsync_protocol::v2::HistoryId;
+use serde::{Deserialize, Serialize};
+
+use super::{Control, Edit, Entry};
+use crate::Result;
+use crate::audit::Author;
+use crate::log::Tip;
+use crate::node::Cloud;
+use crate::store::Format;
+
+/// A stretch of the store's life in which no log goes back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub id: HistoryId,
+    /// Every device's highest time is at least this, so that a write which a restore has lost, and
+    /// which is sent again, beats nothing that is written afterwards.
+    pub time_floor: u64,
+    /// The key of its witnesses' signatures.
+    pub(super) secret: [u8; 32],
+}
+
+impl History {
+    /// A history with a new random name, whose regions' versions start at `version`.
+    pub fn new(host: &Host, version: u64, time_floor: u64) -> History {
+        let id = HistoryId { version, random: u64::from_le_bytes(host.random()) };
+        History { id, time_floor, secret: host.random() }
+    }
+}
+
+impl std::fmt::Debug for History {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let History { id, time_floor, secret: _ } = self;
+        f.debug_struct("History").field("id", id).field("time_floor", time_floor).finish()
+    }
+}
+
+impl Control {
+    /// There is none before store format 4.
+    #[allow(dead_code)]
+    pub fn history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+}
+
+impl Cloud {
+    /// A fresh control state that has a history. It switches the store to format 4 if need be.
+    #[allow(dead_code)]
+    pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
+        self.require_format(Format::Fourth).await?;
+        // A copy that was made during the switch may have only a region's slot in format 4.
+        let first = || Entry::of(vec![Edit::History(History::new(&self.context.host, 0, 0))]);
+        let entry = |control: &Control| Ok(control.history.is_none().then(first));
+        self.control.update(entry).await
+    }
+
+    /// Ends the present history, for a restore that moves every region up to `version`. The time's
+    /// floor never falls. Any `other_edits` take effect in the same slot.
+    #[allow(dead_code)]
+    pub async fn begin_history(
+        &self,
+        author: Author,
+        version: u64,
+        time_floor: u64,
+        other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        self.require_history().await?;
+        let edits = |control: &Control| {
+            let time_floor = time_floor.max(control.history.map_or(0, |last| last.time_floor));
+            let mut edits = other_edits(control)?;
+            edits.push(Edit::History(History::new(&self.context.host, version, time_floor)));
+            Ok(edits)
+        };
+        self.edit(Some(author), edits).await
+    }
+}

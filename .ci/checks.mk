@@ -30,7 +30,7 @@ endef
 packages:
 	$(begin)
 	apt-get -qq update
-	apt-get -qq install -y bubblewrap chromium debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
+	apt-get -qq install -y bubblewrap chromium curl debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
 	    libjna-java nginx qemu-user
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.

@@ -5,6 +5,8 @@
 
 #[path = "sockets/certificates.rs"]
 mod certificates;
+#[path = "sockets/clients.rs"]
+mod clients;
 #[path = "sockets/hostile.rs"]
 mod hostile;
 
@@ -424,49 +426,4 @@ async fn a_download_counts_against_the_budget_until_its_reader_has_it() {
     assert!(is_held().await, "{reply:?}");
     assert!(reply.bytes().await.unwrap().len() > 8_000_000);
     assert!(!is_held().await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs chromium on the PATH"]
-async fn the_fleet_page_shows_forty_thousand_tablets_in_a_browser_and_text_stays_text() {
-    const MARKUP: &str = "<img src=x onerror=alert(1)><b id=injected>";
-    let site = Site::new();
-    let node = site.start("a", Tls::Auto).await;
-    let client = node.client();
-    upsert(&client, "north", fresh_name()).await;
-    let mut tokens = Vec::new();
-    for batch in 0..4 {
-        let names = (0..10_000).map(|n| enrolment(format!("tablet-{batch}{n:04}")));
-        tokens = client.enroll(names.collect()).await.unwrap();
-    }
-    let health = Health { last_error: Some(MARKUP.into()), ..Default::default() };
-    let poll = seal(&Poll { health, ..Default::default() });
-    let request = reqwest::Client::new().post(node.url.clone() + &routes::poll("north"));
-    request.bearer_auth(&tokens[7]).body(poll).send().await.unwrap().error_for_status().unwrap();
-
-    let browse = async |key: &str, query: &str| {
-        let output = tokio::process::Command::new("chromium")
-            .args([
-                "--headless",
-                "--disable-gpu",
-                "--no-first-run",
-                "--disable-background-networking",
-            ])
-            .args(["--disable-component-update", "--disable-sync", "--dump-dom"])
-            .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
-            .arg(format!("--user-data-dir={}", site.dir.path().join(fresh_name()).display()))
-            .arg(format!("{}/fleet?{query}", node.url.replace("//", &format!("//anyone:{key}@"))))
-            .output();
-        String::from_utf8(output.await.unwrap().stdout).unwrap()
-    };
-    let key = client.create_key(Role::ReadOnly).await.unwrap().key;
-    let page = browse(&key, "").await;
-    assert!(page.contains("39,999</b>Never seen") && page.contains("Page 1 of 400"), "{page}");
-    assert!(page.find("tablet-30007") < page.find("tablet-00000"), "the failing tablet is first");
-    assert!(page.contains("&lt;img src=x") && !page.contains("<img") && page.len() < 100_000);
-
-    let page = browse(&key, "name=%22%3E%3Cb+id%3Dinjected%3E").await;
-    assert!(page.contains("No tablet matches") && !page.contains("<b id=\"injected\""));
-    assert!(browse(&key, "name=tablet-21234").await.contains("<th scope=\"row\">tablet-21234"));
-    assert!(!browse("wrong", "").await.contains("tablet-"));
 }

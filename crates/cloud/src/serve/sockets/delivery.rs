@@ -37,14 +37,17 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-/// The same reply, which is broken off if its client stalls or trickles, or is revoked.
+/// Wraps a reply so that it is broken off if its client stalls or trickles, or is revoked.
 pub(super) fn deliver(response: Response<Body>, exchange: Exchange) -> Response<Body> {
     let (mut parts, body) = response.into_parts();
     let length = body.size_hint().exact();
     if length == Some(0) {
         return Response::from_parts(parts, body);
     }
-    parts.headers.extend(length.map(|length| (CONTENT_LENGTH, length.into())));
+    if let Some(length) = length {
+        // The router may have set the header already, and HTTP/2 clients refuse a reply with two.
+        parts.headers.insert(CONTENT_LENGTH, length.into());
+    }
     let chunks = match length {
         Some(..=SHORT_BYTES) => {
             tokio::spawn(see_off(exchange.clone().follow(), LAST_BYTES_TIME));

@@ -41,7 +41,7 @@ impl Floor {
                 return Ok(());
             }
             let path = numbered(&self.folder, newest.number + 1);
-            self.store.create(&path, stored::seal(&floor).0).await?;
+            self.store.create_or_get(&path, stored::seal(&floor).0).await?;
         }
     }
 

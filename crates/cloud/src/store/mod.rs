@@ -10,6 +10,8 @@ mod identity;
 mod probe;
 mod progress;
 pub(crate) mod stored;
+#[cfg(test)]
+mod tests;
 mod trouble;
 mod unrestored;
 mod versions;
@@ -19,6 +21,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -27,7 +30,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Metrics;
 use crate::{Error, Result};
@@ -50,6 +53,11 @@ const LIST_PAGE: usize = 1000;
 const DELETE_BATCH: usize = 200;
 /// How often a create is sent again if its connection breaks. Some stores close one after each refusal.
 const CREATE_REPEATS: usize = 4;
+/// The pauses of a create that meets a rival under way, which come to 24 s.
+const CONFLICT_PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_secs(2))
+    .with_max_times(16);
 /// The cloud's own certificate authority.
 pub(crate) const AUTHORITY: &str = "tls/authority";
 /// Random bytes that go into each token and key.
@@ -159,7 +167,8 @@ impl Store {
         self.read(path, None).await
     }
 
-    /// What an object has of `range`, if it exists. The range must start inside it.
+    /// What an object has of `range`, if the object exists. One that was cut short gives too few bytes
+    /// or none, which fail the caller's checksum like any other damage.
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>> {
         self.read(path, Some(range)).await
     }
@@ -242,19 +251,34 @@ impl Store {
         self.write("create", bytes, create).await
     }
 
+    /// Creates an object unless its name is taken, and returns what the name holds for certain.
+    /// While the store refuses the write and has no such object either, it pauses and tries again.
+    pub async fn create_or_get(&self, path: &Path, bytes: Bytes) -> Result<Bytes> {
+        let mut pauses = CONFLICT_PAUSES.build();
+        loop {
+            if self.create(path, bytes.clone()).await? {
+                return Ok(bytes);
+            }
+            if let Some(taken) = self.get(path).await? {
+                return Ok(taken);
+            }
+            let contended =
+                || Error::Unavailable(format!("{path} can be neither created nor read"));
+            sleep(pauses.next().ok_or_else(contended)?).await;
+        }
+    }
+
     /// The value at `path`, which the first node to ask has made.
     pub async fn get_or_create<T: Serialize + DeserializeOwned>(
         &self,
         path: &Path,
         make: impl Fn() -> Result<T>,
     ) -> Result<T> {
-        loop {
-            if let Some(value) = self.get_value(path).await? {
-                return Ok(value);
-            }
-            let sealed = stored::seal(&make()?).0;
-            self.create(path, sealed).await?;
+        if let Some(value) = self.get_value(path).await? {
+            return Ok(value);
         }
+        let bytes = self.create_or_get(path, stored::seal(&make()?).0).await?;
+        Ok(stored::open(path, &bytes)?.0)
     }
 
     /// Removes an object. A missing one is no error.
@@ -345,7 +369,13 @@ impl Store {
         let expected = if asked > SHORT_BYTES { asked } else { 0 };
         let read = || async {
             let options = GetOptions::default().with_range(range.clone());
-            self.objects.get_opts(path, options).await?.bytes().await
+            match (self.objects.get_opts(path, options).await, &range) {
+                (Ok(found), _) => found.bytes().await,
+                (Err(error), Some(range)) if self.ends_before(path, range.start, &error).await => {
+                    Ok(Bytes::new())
+                }
+                (Err(error), _) => Err(error),
+            }
         };
         let (began, call) = (
             Instant::now(),
@@ -355,6 +385,13 @@ impl Store {
         self.progress.read(began);
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
         Ok(bytes)
+    }
+
+    /// Whether a read failed because the object has no byte at `offset`. Each kind of store has a
+    /// private error for that, so only the object's size tells it from an outage.
+    async fn ends_before(&self, path: &Path, offset: u64, error: &object_store::Error) -> bool {
+        matches!(error, object_store::Error::Generic { .. })
+            && Box::pin(self.objects.head(path)).await.is_ok_and(|object| object.size <= offset)
     }
 
     async fn send(

@@ -43,6 +43,13 @@ pub enum Kind {
     ReceiptsV2 = 23,
 }
 
+impl Kind {
+    /// Whether `bytes` start like an envelope of this kind. Their checksum is not looked at.
+    pub fn is_kind_of(self, bytes: &[u8]) -> bool {
+        ENVELOPE.header(bytes).is_some_and(|([.., kind], _)| kind == self as u8)
+    }
+}
+
 /// Something that travels in an envelope.
 pub trait Message: Serialize {
     /// Its kind.

@@ -61,7 +61,10 @@ impl Cloud {
             Ok(Entry { deletion, ..Entry::default() })
         };
         self.append_entry(None, announce).await?;
-        region.delete(ticket).await.map(drop)
+        let writers = control.devices.iter().filter(|(_, device)| device.writes(name));
+        let writers = Vec::from_iter(writers.map(|(device, _)| device));
+        let times = self.highest_times(control, writers, Some(name)).await?;
+        region.delete(ticket, times).await.map(drop)
     }
 
     /// After this, the deletion of a region that `control` announces has happened or never will.

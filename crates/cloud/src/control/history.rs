@@ -41,7 +41,6 @@ impl std::fmt::Debug for History {
 
 impl Control {
     /// There is none before store format 4.
-    #[allow(dead_code)]
     pub fn history(&self) -> Option<&History> {
         self.history.as_ref()
     }
@@ -49,7 +48,6 @@ impl Control {
 
 impl Cloud {
     /// A fresh control state that has a history. It switches the store to format 4 if need be.
-    #[allow(dead_code)]
     pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
         self.require_format(Format::Fourth).await?;
         // A copy that was made during the switch may have only a region's slot in format 4.

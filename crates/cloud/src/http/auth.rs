@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, bearer};
 
@@ -56,6 +57,10 @@ impl Access {
     /// The control log's state when the request was let in.
     pub fn control(&self) -> &Control {
         &self.tip.state
+    }
+
+    pub fn control_tip(&self) -> &Tip<Control> {
+        &self.tip
     }
 
     /// The key that asks, as the author of a write.
@@ -130,7 +135,7 @@ impl Access {
             },
             Need::Token => match bearer(headers)?.parse::<Token>() {
                 Ok(token) if tip.state.holder(&token).is_some() => (token.device, KeyId::default()),
-                _ => return Err(ApiError::unauthorized(routes::BAD_TOKEN)),
+                _ => return Err(bad_token(routes::BAD_TOKEN)),
             },
         };
         Ok(Access { tip, device, key })
@@ -166,6 +171,7 @@ pub(super) async fn guard(
     }
     match promptly(&cloud, caller.has_access()).await {
         Ok(true) => response,
+        Ok(false) if matches!(need, Need::Token) => token_revoked().into_response(),
         Ok(false) => revoked().into_response(),
         Err(error) => error.into_response(),
     }
@@ -173,6 +179,14 @@ pub(super) async fn guard(
 
 pub(super) fn revoked() -> ApiError {
     ApiError::unauthorized(routes::JUST_REVOKED)
+}
+
+pub(super) fn token_revoked() -> ApiError {
+    bad_token(routes::JUST_REVOKED)
+}
+
+fn bad_token(message: &str) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, codes::BAD_TOKEN, message)
 }
 
 pub(super) fn busy(limit: usize) -> ApiError {

@@ -9,6 +9,7 @@ use axum_extra::headers::{
     AcceptRanges, CacheControl, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range,
 };
 use bytes::Bytes;
+use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Receipts, Resource, open, routes};
 use cellsync_server::{ApiError, Path, Query, read_body};
 use serde::Deserialize;
@@ -94,7 +95,9 @@ fn named(
 fn check_reads(access: &Access, region: &str) -> Answer<()> {
     match access.enrolment().reads(region) {
         true => Ok(()),
-        false => Err(ApiError::forbidden(routes::NOT_ASSIGNED)),
+        false => {
+            Err(ApiError::new(StatusCode::FORBIDDEN, codes::NOT_ASSIGNED, routes::NOT_ASSIGNED))
+        }
     }
 }
 

@@ -12,8 +12,9 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cellsync_protocol::Token;
 use cellsync_protocol::routes::{self, KEEP_ALIVE_INTERVAL};
-use cellsync_protocol::{self as protocol, Poll, PollReply, Token, open};
+use cellsync_protocol::v2::HistoryId;
 use cellsync_server::{bearer, read_body};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -21,10 +22,10 @@ use tokio::time::timeout;
 use super::auth::{Access, Need};
 use super::defer::UNBUFFERED;
 use super::relay::MAX_SYNC_BYTES;
-use super::sync::{Freshness, answer, reply};
+use super::sync::{Answered, Freshness, answer, reply};
 use super::{Answer, RegionName, Shared, apart};
 use crate::cluster::PEER_KEY;
-use crate::control::Control;
+use crate::control::{Control, Device};
 use crate::node::Cloud;
 use crate::region::RegionState;
 
@@ -60,7 +61,8 @@ pub(super) async fn hold(
 /// What a device that has nothing to do knows already.
 struct Idle {
     token: Token,
-    assigned: Vec<String>,
+    enrolment: Device,
+    history: Option<HistoryId>,
     version: u64,
     keep_captures: u64,
 }
@@ -70,19 +72,29 @@ impl Idle {
     async fn check(cloud: &Cloud, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
         let access = Access::likely(cloud, Need::Token, headers).await.ok()?;
         let token = bearer(headers).ok()?.parse().ok()?;
-        let poll: Poll = open(body).ok()?;
-        let reply = answer(cloud, &access, region, headers, poll, Freshness::Seen).await.ok()?;
-        let settings = headers.get(routes::SETTINGS_HEADER);
-        let knows_settings = settings.is_none_or(|tag| *tag == reply.settings_tag());
-        let is_idle = reply.next == protocol::Next::InStep && !reply.lost_writes && knows_settings;
-        let PollReply { assigned, head: version, keep_captures, .. } = reply;
-        is_idle.then_some(Idle { token, assigned, version, keep_captures })
+        let Answered { is_in_step, settings_tag, version, keep_captures, .. } =
+            answer(cloud, &access, region, headers, body, Freshness::Seen).await.ok()?;
+        let knows_settings =
+            headers.get(routes::SETTINGS_HEADER).is_none_or(|tag| *tag == settings_tag);
+        let (enrolment, history) = (access.enrolment().clone(), history_id(access.control()));
+        (is_in_step && knows_settings).then_some(Idle {
+            token,
+            enrolment,
+            history,
+            version,
+            keep_captures,
+        })
     }
 
     fn is_over(&self, state: &RegionState, control: &Control) -> bool {
         (state.version, state.keep_captures) != (self.version, self.keep_captures)
-            || control.holder(&self.token).is_none_or(|device| device.regions != self.assigned)
+            || control.holder(&self.token) != Some(&self.enrolment)
+            || history_id(control) != self.history
     }
+}
+
+fn history_id(control: &Control) -> Option<HistoryId> {
+    control.history().map(|history| history.id)
 }
 
 /// Keeps the connection of a long hold from looking idle. It runs on the node that has the device's

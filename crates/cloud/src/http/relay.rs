@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
+use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, bearer, read_body};
 
@@ -119,9 +120,11 @@ pub(super) fn relayed(answer: Response<Bytes>) -> Answer<Bytes> {
     }
     let retry_after = answer.headers().get(RETRY_AFTER);
     let retry_after_s = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
-    let message = serde_json::from_slice::<ErrorBody>(answer.body())
-        .map_or_else(|_| "the region's writer failed".into(), |body| body.error.message);
-    Err(ApiError { retry_after_s, ..ApiError::new(answer.status(), "relayed", message) })
+    let error = serde_json::from_slice::<ErrorBody>(answer.body()).ok().map(|body| body.error);
+    let is_its_code = |code: &&str| error.as_ref().is_some_and(|error| error.code == *code);
+    let code = codes::ALL.into_iter().find(is_its_code).unwrap_or("relayed");
+    let message = error.map_or("the region's writer failed".into(), |error| error.message);
+    Err(ApiError { retry_after_s, ..ApiError::new(answer.status(), code, message) })
 }
 
 /// Some of the node's memory for a write, or the refusal that says to come back.

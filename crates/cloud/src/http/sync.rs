@@ -1,29 +1,29 @@
 //! A device's polls.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, middleware};
 use bytes::Bytes;
-use cellsync_protocol::{
-    Briefing, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
-};
-use cellsync_server::ApiError;
+use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
+use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, routes, seal};
+use cellsync_server::{ApiError, read_body};
 
-use super::auth::Access;
-use super::{Answer, RegionName, Shared};
+use super::auth::{Access, Need};
+use super::relay::MAX_SYNC_BYTES;
+use super::{Answer, RegionName, Shared, release_0_2, standing};
 use crate::Error;
-use crate::node::Cloud;
 use crate::node::health::Report;
+use crate::node::{Cloud, Served};
+use crate::region::Head;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
-/// The most former regions that a device is told of. It logs each delete once for each.
-const MAX_FORMER_REGIONS: usize = 32;
 
 /// A successful answer of the sync protocol.
 pub(super) fn reply(bytes: impl Into<Body>) -> Response {
@@ -32,8 +32,24 @@ pub(super) fn reply(bytes: impl Into<Body>) -> Response {
 
 /// The order to wipe, as the answer to the poll in `body`.
 pub(super) fn wipe_order(body: &[u8]) -> Option<Response> {
-    let Poll { nonce, .. } = open(body).ok()?;
+    let nonce = v2::open(body).ok().map(|poll: Poll| poll.nonce);
+    let nonce = nonce.or_else(|| release_0_2::poll_nonce(body))?;
     Some(reply(seal(&WipeOrder { nonce })))
+}
+
+/// Readies the store for a poll in format 2, before that is relayed to a node that may lack the format.
+pub(super) async fn require_history(
+    State(cloud): Shared,
+    request: Request,
+    next: middleware::Next,
+) -> Answer<Response> {
+    let (parts, body) = request.into_parts();
+    let body = read_body(body, MAX_SYNC_BYTES).await?;
+    if Kind::PollV2.is_kind_of(&body) {
+        Access::likely(&cloud, Need::Token, &parts.headers).await?;
+        standing::require_history(&cloud).await?;
+    }
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
 
 pub(super) async fn poll(
@@ -43,9 +59,7 @@ pub(super) async fn poll(
     headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Response> {
-    let poll = open(&body).map_err(ApiError::invalid)?;
-    super::features::check_release(&headers)?;
-    Ok(reply(seal(&answer(&cloud, &access, &region, &headers, poll, Freshness::Now).await?)))
+    Ok(reply(answer(&cloud, &access, &region, &headers, &body, Freshness::Now).await?.sealed))
 }
 
 /// Which state of the region's log a poll is judged by.
@@ -57,77 +71,133 @@ pub(super) enum Freshness {
     Seen,
 }
 
-/// The answer to a poll. It also notes the device's health.
+/// The reply to a poll, with what decides whether the poll may be held instead.
+pub(super) struct Answered {
+    pub sealed: Vec<u8>,
+    pub is_in_step: bool,
+    pub settings_tag: String,
+    pub version: u64,
+    pub keep_captures: u64,
+}
+
+/// What a device should do about a region.
+pub(super) struct Advice {
+    /// There is none for a region that the device neither reads nor has written.
+    pub head: Option<Head>,
+    pub version: u64,
+    pub keep_captures: u64,
+    pub next: Next,
+}
+
+/// Answers the poll in `body`.
 pub(super) async fn answer(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    headers: &HeaderMap,
+    body: &[u8],
+    freshness: Freshness,
+) -> Answer<Answered> {
+    if !Kind::PollV2.is_kind_of(body) {
+        let answer = release_0_2::answer_poll(cloud, access, region, headers, body, freshness);
+        return Box::pin(answer).await;
+    }
+    let poll: Poll = v2::open(body).map_err(ApiError::invalid)?;
+    standing::check_witnesses(cloud, &poll.witnesses).await?;
+    let nonce = poll.nonce;
+    let Advice { head, version, keep_captures, next } =
+        advise(cloud, access, region, headers, poll, freshness).await?;
+    let end = head.map(|head| {
+        let position = LogPosition { slot: head.slot, digest: head.digest };
+        (region, position, head.state.highest_own_time(&access.device))
+    });
+    let standing = standing::standing(cloud, access, end.into_iter())?;
+    let reply = PollReply { nonce, standing, head: version, keep_captures, next };
+    Ok(Answered {
+        sealed: v2::seal(&reply),
+        is_in_step: reply.next == Next::InStep,
+        settings_tag: reply.settings_tag(),
+        version,
+        keep_captures,
+    })
+}
+
+/// Decides a device's next step, and notes its health.
+pub(super) async fn advise(
     cloud: &Cloud,
     access: &Access,
     region: &str,
     headers: &HeaderMap,
     poll: Poll,
     freshness: Freshness,
-) -> Answer<PollReply> {
+) -> Answer<Advice> {
     let (name, device) = (&access.device, access.enrolment());
-    let mut answer = PollReply {
-        nonce: poll.nonce,
-        assigned: device.regions.clone(),
-        head: 0,
-        keep_captures: u64::MAX,
-        lost_writes: false,
-        next: Next::Unassigned,
-        briefing: None,
-    };
     if !device.reads(region) && matches!(freshness, Freshness::Now) {
         Box::pin(check_not_ahead(cloud, access, region, &poll)).await?;
     }
     if !device.reads(region) && !device.writes(region) {
-        return Ok(answer);
+        return Ok(Advice {
+            head: None,
+            version: 0,
+            keep_captures: u64::MAX,
+            next: Next::Unassigned,
+        });
     }
     let served = cloud.served(access.control(), region)?;
     let head = match freshness {
         Freshness::Now => served.log().head_in_turn().await?,
         Freshness::Seen => served.log().seen().await?,
     };
-    (answer.head, answer.keep_captures) = (head.state.version, head.state.keep_captures);
-    if let Some(wanted) = headers.get(Briefing::HEADER) {
-        let mut briefing = Briefing { gaps: head.state.gaps(name), ..Briefing::default() };
-        if wanted == Briefing::WITH_REGIONS {
-            briefing.write_regions = Some(write_regions(access));
-        }
-        answer.briefing = Some(briefing).filter(|briefing| *briefing != Briefing::default());
-    }
-    if let Some(confirmed) = poll.confirmed {
-        answer.lost_writes =
-            served.log().marks(head, name, &[confirmed.stream]).await?[0] < confirmed.seq;
-    }
+    let (version, keep_captures) = (head.state.version, head.state.keep_captures);
+    let mut next = Next::Unassigned;
     if device.reads(region) {
-        let version_in = |header| headers.get(header)?.to_str().ok()?.parse::<u64>().ok();
-        let (goal, pending) = (version_in(routes::GOAL_HEADER), version_in(routes::PENDING_HEADER));
-        // No step by packs goes past the goal, so waiting for the head would slow each one for nothing.
-        let is_ahead = |goal: &u64| poll.holds.is_some_and(|held| held.version < *goal);
-        let wanted = goal.filter(is_ahead).map_or(answer.head, |goal| goal.min(answer.head));
-        if let Ok(published) = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await
-        {
-            published?;
-        }
-        let next = served.publication.next_towards(name, &poll, answer.head, goal);
-        answer.next = next.await?;
-        // A comparison keeps what the last one has fetched, so starting again once costs little.
-        if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =
-            (pending, &answer.next)
-            && served.publication.has_rollback_from(pending..target.version).await?
-        {
-            answer.next = Next::Abandon;
-        }
+        next = next_step(&served, name, headers, &poll, version).await?;
+        let v2::Health { pending, free_bytes, build, last_error, .. } = poll.health;
         let report = Report {
             at: cloud.context.now(),
             holds: poll.holds.map(|held| held.version),
-            in_step: answer.next == Next::InStep,
-            forked: answer.next == Next::Forked,
-            health: poll.health,
+            in_step: next == Next::InStep,
+            forked: next == Next::Forked,
+            health: cellsync_protocol::Health { pending, free_bytes, build, last_error },
         };
         cloud.health.record(name, region, report);
     }
-    Ok(answer)
+    Ok(Advice { head: Some(head), version, keep_captures, next })
+}
+
+/// The way on for a device that reads a region whose log is at version `head`.
+async fn next_step(
+    served: &Arc<Served>,
+    device: &str,
+    headers: &HeaderMap,
+    poll: &Poll,
+    head: u64,
+) -> Answer<Next> {
+    let version_in = |header| headers.get(header)?.to_str().ok()?.parse::<u64>().ok();
+    let (goal, pending) = (version_in(routes::GOAL_HEADER), version_in(routes::PENDING_HEADER));
+    // No step by packs goes past the goal, so waiting for the head would slow each one for nothing.
+    let is_ahead = |goal: &u64| poll.holds.is_some_and(|held| held.version < *goal);
+    let wanted = goal.filter(is_ahead).map_or(head, |goal| goal.min(head));
+    if let Ok(published) = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await {
+        published?;
+    }
+    let Poll { holds, damaged, receipts_through, receipts_of, .. } = *poll;
+    let holdings = cellsync_protocol::Poll {
+        holds,
+        damaged,
+        receipts_through,
+        receipts_of,
+        ..Default::default()
+    };
+    let next = served.publication.next_towards(device, &holdings, head, goal).await?;
+    // A comparison keeps what the last one has fetched, so starting again once costs little.
+    if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =
+        (pending, &next)
+        && served.publication.has_rollback_from(pending..target.version).await?
+    {
+        return Ok(Next::Abandon);
+    }
+    Ok(next)
 }
 
 /// Refuses to send a device away from a region of which it holds a later version than the store has.
@@ -146,13 +216,4 @@ async fn check_not_ahead(cloud: &Cloud, access: &Access, region: &str, poll: &Po
         Ok(_) | Err(Error::Damaged(_)) => Ok(()),
         Err(error) => Err(error)?,
     }
-}
-
-/// The regions in which a device's deletes are to be made: its first, and the last that were before.
-pub(super) fn write_regions(access: &Access) -> Vec<String> {
-    let (device, named) = (access.enrolment(), &access.control().regions);
-    let first = &device.regions[0];
-    let is_former = |name: &&String| *name != first && named.contains(name.as_str());
-    let former = device.write_regions().iter().rev().filter(is_former).take(MAX_FORMER_REGIONS);
-    named.get(first.as_str()).into_iter().chain(former).cloned().collect()
 }

@@ -55,6 +55,7 @@ impl Cloud {
     ) -> Result<u64> {
         // The collection's mode has to be logged before anything makes the region again.
         batch.may_revive &= control.default_captures.is_none();
+        batch.times = self.highest_times(control, batch.times.keys(), Some(region)).await?;
         for _ in 0..ATTEMPTS {
             if let Some(version) = self.try_change(control, region, draft, ticket, &batch).await? {
                 return Ok(version);

@@ -121,7 +121,10 @@ impl Cloud {
 
             // Now, so that little is left to read while the region's other writes wait.
             watch.clone().check(served.log().seen().await?).await?;
+            // The log has only the parts' names, so any device's ids may be among them.
+            let times = self.highest_times(&control, control.devices.keys(), Some(region)).await?;
             let write = Write::Import {
+                times,
                 ticket,
                 parts: parts.into(),
                 checked_at: (!overwrite).then_some(head.state.version),

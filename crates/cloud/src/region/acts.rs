@@ -5,14 +5,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::{Action, Collection, Digest, Position, StreamId, Write, capture_id};
+use cellsync_protocol::v2::{Timestamp, Write};
+use cellsync_protocol::{Collection, Digest, Position, StreamId, capture_id};
 use futures::stream::{self, BoxStream, StreamExt};
 
 use super::carried::{Carried, Effect, Removal, Writer};
+use super::entry::{Entry, LoggedUpload, Op, Run};
+use super::frames::{self, first_frame, split_frame};
 use super::history::{Change, RawRecord};
-use super::replay::{WINDOW, first_frame};
-use super::state::{Entry, LoggedUpload, Op, Run};
-use super::{Batch, Region};
+use super::replay::WINDOW;
+use super::{Batch, Region, Timestamps};
 use crate::api::RegionSettings;
 use crate::log::Slot;
 use crate::{Error, Result};
@@ -41,6 +43,9 @@ pub(crate) struct LoggedAct {
     pub version: u64,
     /// The same in the history that first had it, if a restore has recorded that.
     pub origin: Option<u64>,
+    /// Those of the back office's write that it is part of.
+    #[allow(dead_code)]
+    pub timestamps: Timestamps,
 }
 
 impl LoggedAct {
@@ -82,18 +87,23 @@ pub(crate) struct SentRun {
     pub stream: StreamId,
     pub shared: bool,
     pub effect: Effect,
+    /// As in [`LoggedUpload`].
+    pub cloud_time: Option<u64>,
+    #[allow(dead_code)]
+    pub earlier_adds_up_to: u64,
     /// The write that had to be logged before it.
     pub after: Option<Position>,
     /// There is at least one.
     pub writes: Vec<SentWrite>,
-    /// As the device sealed them, each with the numbers of its writes.
-    pub(super) frames: Vec<(RangeInclusive<u64>, Bytes)>,
+    /// As the device sealed them, each with the numbers of its writes. Deletes alone may have none.
+    pub frames: Vec<(RangeInclusive<u64>, Bytes)>,
 }
 
 pub(crate) struct SentWrite {
     pub seq: u64,
     pub id: String,
     pub is_add: bool,
+    pub timestamp: Timestamp,
 }
 
 impl SentRun {
@@ -113,11 +123,10 @@ impl SentRun {
                 continue;
             }
             let frame = first_frame(sealed)?.0;
-            let damaged = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
-            let values = frame.unpack_vectors(collection).map_err(damaged)?;
+            let values = frame.unpack_vectors(collection).map_err(frames::unreadable)?;
             let mut vectors = values.chunks_exact(collection.dim);
-            for (seq, Write { key, action }) in numbers.clone().zip(frame.writes) {
-                let Action::Add { payload } = action else { continue };
+            for (seq, Write { key, payload, .. }) in numbers.clone().zip(frame.writes) {
+                let Some(payload) = payload else { continue };
                 if let Some(vector) = vectors.next().filter(|_| wanted.contains(&seq)) {
                     let id = capture_id(&self.device, &key);
                     found.push(RawRecord { id, payload, vector: vector.to_vec() });
@@ -129,21 +138,29 @@ impl SentRun {
 
     fn read(upload: &LoggedUpload, run: &Run, mut body: Bytes, op: &Op) -> Result<SentRun> {
         let (mut writes, mut frames, mut after) = (Vec::new(), Vec::new(), None);
+        let sent = |seq, key: &str, time, is_add| {
+            let (id, timestamp) = (capture_id(&upload.device, key), upload.timestamp(run, time));
+            SentWrite { seq, id, is_add, timestamp }
+        };
+        if run.frames.is_none() {
+            writes.extend(run.deletes.iter().map(|it| sent(it.seq, &it.key, it.time, false)));
+        }
         while !body.is_empty() {
-            let (frame, len) = first_frame(&body)?;
+            let (frame, sealed) = split_frame(&mut body)?;
             let numbers = frame.first.seq..=frame.first.seq + frame.writes.len() as u64 - 1;
             if frame.first.seq == run.first {
-                after = frame.after;
+                after = cellsync_protocol::open(&sealed)
+                    .ok()
+                    .and_then(|it: cellsync_protocol::Frame| it.after);
             } else if frame.first.seq < run.first {
                 after = Some(Position { stream: run.stream, seq: run.first - 1 });
             }
-            for (seq, write) in numbers.clone().zip(frame.writes) {
+            for (seq, Write { key, time, payload }) in numbers.clone().zip(frame.writes) {
                 if (run.first..=run.last).contains(&seq) {
-                    let id = capture_id(&upload.device, &write.key);
-                    writes.push(SentWrite { seq, id, is_add: write.action != Action::Delete });
+                    writes.push(sent(seq, &key, time, payload.is_some()));
                 }
             }
-            frames.push((numbers, body.split_to(len)));
+            frames.push((numbers, sealed));
         }
         if writes.len() as u64 != run.last - run.first + 1 {
             return Err(Error::Damaged("a logged upload lacks some of its writes".into()));
@@ -155,7 +172,18 @@ impl SentRun {
             Op::Carried(Carried::InFirstMode(_)) => Effect::InFirstMode,
             _ => Effect::Whole,
         };
-        Ok(SentRun { device, stream: run.stream, shared, effect, after, writes, frames })
+        let LoggedUpload { cloud_time, earlier_adds_up_to, .. } = *upload;
+        Ok(SentRun {
+            device,
+            stream: run.stream,
+            shared,
+            effect,
+            cloud_time,
+            earlier_adds_up_to,
+            after,
+            writes,
+            frames,
+        })
     }
 }
 
@@ -187,7 +215,12 @@ impl Region {
         let slot = match self.log.read(number, number).await {
             Ok(mut slots) => slots.remove(0),
             Err(error) => {
-                let acts = vec![LoggedAct { act: unreadable(error)?, version: 0, origin: None }];
+                let acts = vec![LoggedAct {
+                    act: unreadable(error)?,
+                    version: 0,
+                    origin: None,
+                    timestamps: Timestamps::default(),
+                }];
                 return Ok(SlotActs { acts, ..found });
             }
         };
@@ -211,14 +244,19 @@ impl Region {
                     }
                 },
             };
-            found.acts.extend(acts.into_iter().map(|act| LoggedAct { act, version, origin }));
+            found.acts.extend(acts.into_iter().map(|act| LoggedAct {
+                act,
+                version,
+                origin,
+                timestamps: op.timestamps(),
+            }));
             origin = if let &Op::Carried(Carried::Origin(first)) = op { Some(first) } else { None };
         }
         Ok(SlotActs { version, ..found })
     }
 
     /// The acts of each of a slot's writes. There are none for one that is not `chosen`.
-    pub(super) async fn acts_by_op(
+    pub async fn acts_by_op(
         &self,
         slot: &Arc<Slot<Entry>>,
         chosen: impl Fn(usize, &Op) -> bool,
@@ -251,8 +289,12 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         op => op.upload(),
     };
     if let Some(upload) = upload {
-        let read = |(run, body)| SentRun::read(upload, run, body, op).map(Act::Upload);
-        return upload.runs.iter().zip(bodies).map(read).collect();
+        let mut bodies = bodies.into_iter();
+        let read = |run: &Run| {
+            let body = run.frames.and_then(|_| bodies.next()).unwrap_or_default();
+            SentRun::read(upload, run, body, op).map(Act::Upload)
+        };
+        return upload.runs.iter().map(read).collect();
     }
     Ok(match op {
         Op::Change { .. } | Op::Carried(Carried::Repeated(_)) => {
@@ -285,7 +327,7 @@ fn listed_deletes(op: &Op) -> impl Iterator<Item = Act> {
     let uploads = op.upload().filter(|_| !matches!(op, Op::Carried(_))).into_iter();
     uploads.flat_map(|LoggedUpload { device, runs, .. }| {
         let keys = runs.iter().flat_map(|run| &run.deletes);
-        keys.map(|(_, key)| Act::Remove(Removal::whole(capture_id(device, key), Writer::Device)))
+        keys.map(|it| Act::Remove(Removal::whole(capture_id(device, &it.key), Writer::Device)))
     })
 }
 

@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Region;
+use super::entry::{Entry, Op};
 use super::replay::WINDOW;
-use super::state::{Entry, Op};
 use crate::Result;
 use crate::api::Action;
 use crate::audit::{Author, KeyId};

@@ -1,13 +1,15 @@
 //! The back office's upserts, patches and deletes: how they are checked, and how the log stores them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::Space;
-use cellsync_protocol::{RecordError, check_id, check_payload};
+use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::{RecordError, check_id, check_payload, split_capture_id};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
+use super::{DeviceTimes, RegionState, Timestamps};
 use crate::api::{Changes, Patch};
 use crate::region::history::{Change, RawRecord};
 use crate::store::stored::from_postcard;
@@ -24,6 +26,11 @@ pub(crate) struct Batch {
     pub count: usize,
     /// The ids that it patches, in order.
     pub patched: Vec<String>,
+    /// The start of each id that it upserts or deletes, with the highest time of the device of that
+    /// name as read before the commit.
+    pub times: DeviceTimes,
+    /// If it has these, the commit makes none.
+    kept: Option<Timestamps>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -41,7 +48,11 @@ impl From<Stored> for Batch {
         // A buffer that grew would take up to twice as much.
         let size = postcard::serialize_with_flavor(&stored, Size::default());
         let bytes = size.and_then(|size| postcard::to_extend(&stored, Vec::with_capacity(size)));
+        let ids = stored.upserts.iter().map(|(id, ..)| id).chain(&stored.deletes);
+        let devices = BTreeSet::from_iter(ids.filter_map(|id| Some(split_capture_id(id)?.0)));
         Batch {
+            times: devices.into_iter().map(|device| (device.into(), 0)).collect(),
+            kept: None,
             bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
             may_revive: !stored.upserts.is_empty(),
@@ -86,6 +97,22 @@ impl Batch {
     pub(super) fn of_upserts(records: impl Iterator<Item = RawRecord>) -> Batch {
         let upserts = records.map(|record| (record.id, record.payload, record.vector)).collect();
         Stored { upserts, ..Stored::default() }.into()
+    }
+
+    /// Deletes of ids that were checked when they were first logged.
+    #[allow(dead_code)]
+    pub fn of_deletes(ids: impl IntoIterator<Item = String>) -> Batch {
+        Stored { deletes: Vec::from_iter(ids), ..Stored::default() }.into()
+    }
+
+    /// Gives its writes the timestamps that they had before, in place of new ones.
+    #[allow(dead_code)]
+    pub fn keeping(self, timestamps: impl IntoIterator<Item = (String, Timestamp)>) -> Batch {
+        Batch { kept: Some(Timestamps::kept(timestamps.into_iter())), ..self }
+    }
+
+    pub(super) fn timestamps_after(&self, state: &RegionState) -> Timestamps {
+        self.kept.clone().unwrap_or_else(|| Timestamps::new(&self.times, state))
     }
 
     /// The same for the back office's changes. Upserts come before patches, and those before deletes.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
 
-use super::state::Entry;
+use super::entry::Entry;
 use super::{Region, Write};
 use crate::log::{Piece, Slot};
 use crate::store::stored;

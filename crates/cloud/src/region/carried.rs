@@ -6,19 +6,19 @@
 use cellsync_protocol::{Digest, Position};
 use serde::{Deserialize, Serialize};
 
+use super::entry::LoggedUpload;
 use super::history::Change;
-use super::state::LoggedUpload;
 use crate::log::Piece;
 
 /// One step of a restore.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Carried {
+pub(crate) enum Carried<Upload = LoggedUpload> {
     /// The version passes those of the lost history, so that none of them gets a second meaning.
     Jump {
         version: u64,
     },
     /// Writes whose ids have been written again since. They join the feed, and change no record.
-    Overtaken(LoggedUpload),
+    Overtaken(Upload),
     Removals(Vec<Removal>),
     /// The back office's writes after version `to` are undone, but for ids written after `until`.
     /// If that is no later, it is only a record, for a restore of a newer backup.
@@ -37,7 +37,7 @@ pub(crate) enum Carried {
     Origin(u64),
     /// Shared captures whose keys a newer held capture has. They become records, and leave it held.
     /// With deletes alone it leaves a deleted region deleted, so that is how those are logged there.
-    BeforeHeld(LoggedUpload),
+    BeforeHeld(Upload),
     /// The back office's writes, again, as older ones of devices have been logged over them. The
     /// body is a [`Batch`](super::Batch).
     Repeated(Piece),
@@ -46,7 +46,7 @@ pub(crate) enum Carried {
     BackupEnd(u64),
     /// Shared adds that were sent again before the restore, and that the backup held. They become
     /// records, and neither join the feed again nor move a mark.
-    InFirstMode(LoggedUpload),
+    InFirstMode(Upload),
 }
 
 /// A slot of some history, which stands for all of that history up to there.

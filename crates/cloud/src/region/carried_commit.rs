@@ -7,8 +7,8 @@ use cellsync_protocol::{Digest, Position, split_capture_id};
 
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, LogEnd, Removal};
+use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
 use super::history::Change;
-use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Head, Region};
 use crate::Result;
 use crate::api::RegionSettings;
@@ -32,11 +32,23 @@ impl CarriedCommit {
         let (first, last) = (writes[0].seq, writes[writes.len() - 1].seq);
         let frames =
             sent.frames.iter().filter(|(has, _)| *has.start() <= last && first <= *has.end());
-        let frames = self.body.push(frames.map(|(_, frame)| frame.clone()));
-        let delete = |write: &SentWrite| Some((write.seq, split_capture_id(&write.id)?.1.into()));
+        let frames = (!sent.frames.is_empty())
+            .then(|| self.body.push(frames.map(|(_, frame)| frame.clone())));
+        let times =
+            super::upload::bounds(writes.iter().map(|it| it.timestamp.time..=it.timestamp.time));
+        let delete = |write: &SentWrite| {
+            let key = split_capture_id(&write.id)?.1.into();
+            Some(LoggedDelete { seq: write.seq, key, time: write.timestamp.time })
+        };
         let deletes = writes.iter().filter(|write| !write.is_add).filter_map(delete).collect();
-        let runs = vec![Run { stream: sent.stream, first, last, deletes, frames }];
-        let upload = LoggedUpload { device: sent.device.clone(), shared: sent.shared, runs };
+        let runs = vec![Run { stream: sent.stream, first, last, times, deletes, frames }];
+        let upload = LoggedUpload {
+            device: sent.device.clone(),
+            shared: sent.shared,
+            runs,
+            cloud_time: sent.cloud_time,
+            ..LoggedUpload::default()
+        };
         self.ops.push(match effect {
             Effect::Whole => Op::Upload(upload),
             Effect::BeforeHeld => Op::Carried(Carried::BeforeHeld(upload)),
@@ -74,7 +86,7 @@ impl CarriedCommit {
     }
 
     pub fn delete_region(&mut self, request: Digest, origin: u64) {
-        self.push_from(origin, Op::Delete { request });
+        self.push_from(origin, Op::Delete { request, timestamps: Default::default() });
     }
 
     fn push_from(&mut self, origin: u64, op: Op) {
@@ -95,6 +107,24 @@ impl CarriedCommit {
 }
 
 impl Region {
+    /// Raises each device's generation to what it is in a `lost` history.
+    pub async fn carry_generations(&self, lost: &super::RegionState) -> Result<()> {
+        for _ in 0..crate::log::ATTEMPTS {
+            let head = self.head().await?;
+            let raised = lost.fences.generations.clone().into_iter();
+            let raised = raised.filter(|(device, it)| *it > head.state.fences.generation(device));
+            let ops = Vec::from_iter(
+                raised.map(|(device, generation)| Op::Generation { device, generation }),
+            );
+            if ops.is_empty() {
+                return Ok(());
+            }
+            let entry = Entry { ops, ..self.plan(&head, &[]).await.0 };
+            self.log.append(&head, entry, Body::default()).await?;
+        }
+        Err(self.log.contended())
+    }
+
     /// Gives a region that doesn't exist yet the `settings` that it had in a lost history.
     pub async fn carry_first_settings(&self, settings: RegionSettings) -> Result<()> {
         let (head, mut commit) = (self.head().await?, CarriedCommit::default());

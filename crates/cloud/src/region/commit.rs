@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::state::{Entry, Op};
+use super::entry::{Entry, Op};
 use super::write::Decision;
 use super::{Head, Region, Ticket, Write};
 use crate::Result;

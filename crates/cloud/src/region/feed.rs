@@ -10,9 +10,9 @@ use cellsync_protocol::Digest;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::entry::Entry;
 use super::replay::{WINDOW, captures};
 use super::retention::overtaken;
-use super::state::Entry;
 use super::{Head, Replay};
 use crate::log::Slot;
 use crate::region::history::RawRecord;
@@ -219,7 +219,7 @@ impl Replay {
         Ok(among.start)
     }
 
-    pub(super) async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
+    pub async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
         Ok(self.region.log.read(number, number).await?.remove(0))
     }
 
@@ -228,7 +228,7 @@ impl Replay {
         let mut start = slot.entry.captures;
         let (mut picks, mut sources) = (Vec::new(), Vec::new());
         let uploads = slot.entry.ops.iter().filter(|op| op.upload().is_some());
-        let runs = slot.entry.runs().zip(uploads.flat_map(|op| op.sources(true)));
+        let runs = slot.entry.runs_with_frames().zip(uploads.flat_map(|op| op.sources(true)));
         for (at, ((_, run), source)) in runs.enumerate() {
             let end = start + run.adds();
             let pick = wanted.start.max(start)..wanted.end.min(end);
@@ -241,7 +241,8 @@ impl Replay {
         let bodies = self.region.bodies(&slot, &sources).await?;
         let collection = self.collection.clone();
         let decode = move || {
-            let (runs, mut found): (Vec<_>, _) = (slot.entry.runs().collect(), Vec::new());
+            let (runs, mut found): (Vec<_>, _) =
+                (slot.entry.runs_with_frames().collect(), Vec::new());
             for ((at, pick), frames) in picks.into_iter().zip(bodies) {
                 found.extend(captures(runs[at].0, runs[at].1, &frames, pick, &collection)?);
             }

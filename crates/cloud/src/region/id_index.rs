@@ -31,7 +31,7 @@ const PARALLEL_SEGMENTS: usize = 4;
 
 /// Stands for an id. Two ids may have the same, which costs a needless read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Fingerprint([u8; 4]);
+pub(crate) struct Fingerprint(pub(super) [u8; 4]);
 
 impl Fingerprint {
     /// Stands for every id, in a slot that has an import or a rollback.
@@ -44,7 +44,7 @@ impl Fingerprint {
 
 /// The slots `last - len + 1` to `last`, where `len` is a power of [`FAN_OUT`] that divides `last`.
 #[derive(Clone, Copy)]
-pub(super) struct Span {
+pub(crate) struct Span {
     last: u64,
     len: u64,
 }
@@ -59,7 +59,7 @@ enum Segment {
 
 /// A few spans that cover `slots`, newest first. The oldest may start before them, but by half of
 /// its length at most, so that a commit which checks a few slots never has to index thousands.
-pub(super) fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
+pub(crate) fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
     let (first, mut last) = slots.into_inner();
     std::iter::from_fn(move || {
         let mut len = 1;
@@ -84,7 +84,7 @@ impl Span {
 
 impl Replay {
     /// The slots of `span`, from `floor` on, that may mention one of `wanted`. The newest is first.
-    pub(super) async fn slots_mentioning(
+    pub async fn slots_mentioning(
         &self,
         span: Span,
         floor: u64,

@@ -12,10 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::acts::Act;
 use super::carried::{Carried, Effect};
+use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::WINDOW;
-use super::state::{Entry, Op, Run};
 use super::{Replay, Undone};
 use crate::Result;
 use crate::log::Slot;
@@ -152,7 +152,7 @@ pub(super) fn adds_in(op: &Op) -> u64 {
 fn listed_ids(op: &Op) -> Option<impl Iterator<Item = Fingerprint>> {
     let Op::StoredUpload { upload, fingerprints, .. } = op else { return None };
     let deletes = upload.runs.iter().flat_map(|run| &run.deletes);
-    let deleted = deletes.map(|(_, key)| Fingerprint::of(&capture_id(&upload.device, key)));
+    let deleted = deletes.map(|it| Fingerprint::of(&capture_id(&upload.device, &it.key)));
     Some(fingerprints.iter().copied().chain(deleted))
 }
 

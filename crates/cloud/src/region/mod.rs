@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
-//! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
+//! regions/REGION/marks/DEVICE/N                       an archive of a device's older streams
 //! regions/REGION/acknowledged                         how far the back office has the feed
 //! regions/REGION/read/{N,latest}                      how far the feed has been handed out
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
@@ -15,17 +15,23 @@ mod bodies;
 pub(crate) mod carried;
 mod carried_commit;
 mod commit;
-mod device_writes;
+mod entry;
+mod exactly_once;
 mod feed;
+mod fences;
+mod frames;
 pub(crate) mod history;
 mod id_index;
 mod live_captures;
-mod marks;
+mod old_layout;
 mod promote;
 mod replaced;
 mod replay;
 mod retention;
+mod salvage;
 mod state;
+mod streams;
+mod timestamps;
 mod undone;
 mod upload;
 mod versions;
@@ -46,13 +52,18 @@ use crate::log::{ATTEMPTS, Coalesced, Log, Tip};
 pub(crate) use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub(crate) use batch::{Batch, fault};
 pub(crate) use carried_commit::CarriedCommit;
-pub(crate) use device_writes::LoggedWrite;
+pub(crate) use entry::{LoggedDelete, Op};
+pub(crate) use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub(crate) use feed::{Cursor, FeedEntry};
+pub(crate) use frames::{from_format_1, open_frame};
+pub(crate) use id_index::{Fingerprint, spans};
 pub(crate) use promote::{Imports, Promotion};
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
+pub(crate) use streams::{Stream, Streams};
+pub(crate) use timestamps::{DeviceTimes, Timestamps};
 pub(crate) use undone::Undone;
-pub(crate) use upload::{Checked, Reference, Upload};
+pub(crate) use upload::{Frames, Limits, Part, Upload};
 pub(crate) use write::{Ticket, Write};
 
 /// A region's log as of one slot.
@@ -69,7 +80,7 @@ pub(crate) struct Region {
     /// Whether this node has made a commit that tablets should hear of, since that was last asked.
     has_news: AtomicBool,
     polls: Coalesced<Result<Head>>,
-    /// When each device whose streams are paced may next have its [marks] archived.
+    /// When each device whose streams are paced may next have some [archived](streams).
     next_archives: Mutex<BTreeMap<String, Instant>>,
     /// The versions of the rollbacks that the publisher has skipped. They are no [`Act`].
     skipped_rollbacks: Mutex<Vec<u64>>,
@@ -132,7 +143,7 @@ impl Region {
 
     /// Reads the whole log and its archives from the store, and counts its slots.
     pub async fn verify(&self) -> Result<u64> {
-        let own_pieces = |entry: &state::Entry| {
+        let own_pieces = |entry: &entry::Entry| {
             let sources = entry.sources(true).into_iter();
             sources.filter(|source| source.object.is_none()).map(|source| source.piece).collect()
         };

@@ -3,19 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellsync_protocol::{
-    Action, Collection, Frame, Position, WireError, capture_id, open, sealed_len,
-};
+use cellsync_protocol::v2::Frame;
+use cellsync_protocol::{Collection, Position, capture_id};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::carried::Carried;
-use super::state::{Entry, LoggedUpload, Op, Run};
+use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
+use super::frames::first_frame;
 use super::{Batch, Region};
+use crate::Result;
 use crate::log::Slot;
 use crate::region::history::{Change, Commit, FrameVectors, History, PackedRecord, RawRecord};
 use crate::store::stored;
-use crate::{Error, Result};
 
 /// Slots that are read at once.
 pub(super) const WINDOW: u64 = 16;
@@ -100,20 +100,18 @@ fn decode(
             Op::Upload(upload)
             | Op::StoredUpload { upload, .. }
             | Op::Carried(Carried::BeforeHeld(upload)) => {
-                let LoggedUpload { device, shared, runs } = upload;
+                let LoggedUpload { device, shared, runs, .. } = upload;
                 for run in runs {
-                    let adds = match shared {
+                    let adds = match *shared && run.frames.is_some() {
                         true => packed_captures(device, run, body(), 0..run.adds(), collection)?,
                         false => Vec::new(),
                     };
                     changes.extend(match unpacks {
-                        true => run_changes(device, *shared, run, PackedRecord::unpack_all(adds)?),
-                        false => in_order(
-                            device,
-                            *shared,
-                            run,
-                            adds.into_iter().map(Change::PackedShare),
-                        ),
+                        true => {
+                            let adds = PackedRecord::unpack_all(adds)?;
+                            in_order(upload, run, adds.into_iter().map(Change::Share))
+                        }
+                        false => in_order(upload, run, adds.into_iter().map(Change::PackedShare)),
                     });
                 }
             }
@@ -139,6 +137,7 @@ fn decode(
                 changes.extend(carried.changes());
             }
             Op::Settings(_)
+            | Op::Reserve
             | Op::Archive { .. }
             | Op::Pad
             | Op::Fence { .. }
@@ -153,47 +152,30 @@ fn decode(
 }
 
 /// A run's changes in order, given its adds if they are shared.
-pub(super) fn run_changes(
-    device: &str,
-    shared: bool,
-    run: &Run,
-    adds: Vec<RawRecord>,
-) -> Vec<Change> {
-    in_order(device, shared, run, adds.into_iter().map(Change::Share))
-}
-
 fn in_order(
-    device: &str,
-    shared: bool,
+    upload: &LoggedUpload,
     run: &Run,
     mut adds: impl Iterator<Item = Change>,
 ) -> Vec<Change> {
-    let logged = |seq| Change::Logged {
-        device: device.into(),
-        upto: Position { stream: run.stream, seq },
-        shared,
+    let LoggedUpload { device, shared, .. } = upload;
+    let logged = |seq| {
+        let upto = Position { stream: run.stream, seq };
+        upload.is_of_format_1().then(|| Change::Logged {
+            device: device.clone(),
+            upto,
+            shared: *shared,
+        })
     };
     let (mut changes, mut next) = (Vec::new(), run.first);
-    for (seq, key) in &run.deletes {
-        changes.extend(adds.by_ref().take((seq - next) as usize));
-        changes.extend([logged(*seq), Change::DeviceDelete(capture_id(device, key))]);
+    for LoggedDelete { seq, key, .. } in &run.deletes {
+        changes.extend(adds.by_ref().take((seq - next) as usize).chain(logged(*seq)));
+        changes.push(Change::DeviceDelete(capture_id(device, key)));
         next = seq + 1;
     }
     if next <= run.last {
-        changes.extend(adds.chain([logged(run.last)]));
+        changes.extend(adds.chain(logged(run.last)));
     }
     changes
-}
-
-/// The frame that a logged body starts with, and its sealed length.
-pub(super) fn first_frame(body: &[u8]) -> Result<(Frame, usize)> {
-    let len = sealed_len(body).map_err(unreadable)?;
-    let frame = body.get(..len).ok_or(WireError::Cut).and_then(open).map_err(unreadable)?;
-    Ok((frame, len))
-}
-
-fn unreadable(error: WireError) -> Error {
-    Error::Damaged(format!("a logged frame is unreadable: {error}"))
 }
 
 /// The `wanted` among a run's adds, counted from 0. Only their frames are unpacked.
@@ -217,10 +199,11 @@ fn packed_captures(
     let (mut found, mut seen) = (Vec::new(), 0);
     while seen < wanted.end {
         let (Frame { first, writes, vectors, .. }, len) = first_frame(frames)?;
-        let adds = Vec::from_iter((first.seq..).zip(writes).filter_map(|(seq, write)| {
-            let Action::Add { payload } = write.action else { return None };
-            Some((seq, write.key, payload))
-        }));
+        let adds = Vec::from_iter(
+            (first.seq..)
+                .zip(writes)
+                .filter_map(|(seq, write)| Some((seq, write.key, write.payload?))),
+        );
         let frame = FrameVectors::new(xxh3_64(&frames[..len]), adds.len(), vectors, collection);
         frames = &frames[len..];
         for (at, (_, key, payload)) in

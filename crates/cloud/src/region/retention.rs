@@ -10,8 +10,8 @@ use cellsync_protocol::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
-use super::state::{Entry, Op};
-use super::{Cursor, Head, Region, Ticket, Write};
+use super::entry::{Entry, Op};
+use super::{Cursor, DeviceTimes, Head, Region, Ticket, Write};
 pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
 use crate::{Error, Result};
@@ -76,7 +76,7 @@ impl Region {
     }
 
     /// Empties the region, and returns the version that does so.
-    pub async fn delete(self: &Arc<Self>, ticket: Ticket) -> Result<u64> {
+    pub async fn delete(self: &Arc<Self>, ticket: Ticket, times: DeviceTimes) -> Result<u64> {
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
             if let Some(version) = head.state.answer_to(ticket.request) {
@@ -90,7 +90,8 @@ impl Region {
                         .into(),
                 ));
             }
-            if let Some(version) = self.submit(Write::Delete { ticket, captures }).await?.version {
+            let write = Write::Delete { ticket, captures, times: times.clone() };
+            if let Some(version) = self.submit(write).await?.version {
                 return Ok(version);
             }
         }

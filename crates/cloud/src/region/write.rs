@@ -5,10 +5,9 @@ use std::sync::Arc;
 use cellsync_protocol::{Digest, StreamId};
 use futures::future::BoxFuture;
 
-use super::marks::Archive;
 use super::promote::PendingPromotion;
-use super::state::{Op, RegionState};
-use super::{Batch, Cursor, Head, Upload};
+use super::streams::Archive;
+use super::{Batch, Cursor, DeviceTimes, DeviceWrite, Head, Op, RegionState, Timestamps};
 use crate::api::RegionSettings;
 use crate::audit::Author;
 use crate::log::Body;
@@ -34,7 +33,7 @@ pub(crate) type Precondition = Box<dyn Fn(Head) -> BoxFuture<'static, Result<()>
 
 /// A write that waits for its commit.
 pub(crate) enum Write {
-    Upload(Arc<Upload>, Archive),
+    Upload(Arc<dyn DeviceWrite>, Archive),
     Change(Ticket, Batch),
     /// It is refused if the back office has upserted anything after `checked_at`.
     Import {
@@ -44,6 +43,8 @@ pub(crate) enum Write {
         /// As in a [`Batch`].
         may_revive: bool,
         precondition: Precondition,
+        /// The highest time of each device, as read before the commit.
+        times: DeviceTimes,
     },
     Rollback {
         ticket: Ticket,
@@ -81,7 +82,11 @@ pub(crate) enum Write {
     Delete {
         ticket: Ticket,
         captures: u64,
+        /// As for an import.
+        times: DeviceTimes,
     },
+    /// It does nothing unless the region is new.
+    Reserve,
 }
 
 /// What a [`Write`] comes to.
@@ -101,7 +106,7 @@ impl Write {
     /// The bytes that it adds to a commit.
     pub(super) fn bytes(&self) -> usize {
         match self {
-            Write::Upload(upload, _) => upload.bytes(),
+            Write::Upload(write, _) => write.upload().bytes(),
             Write::Change(_, batch) => batch.bytes.len(),
             _ => 0,
         }
@@ -122,9 +127,10 @@ impl Write {
 
     /// Whether it is an upload whose frames make the region exist again after `state`.
     pub(super) fn is_upload_that_revives(&self, state: &RegionState) -> bool {
-        let Write::Upload(upload, _) = self else { return false };
-        let leaves_deleted = matches!(&**upload, Upload::Inline(checked) if checked.leaves_deleted);
-        state.is_deleted() && upload.bytes() > 0 && !leaves_deleted
+        let revives = |decision| matches!(decision, Decision::Log(op) if op.revives());
+        state.is_deleted()
+            && matches!(self, Write::Upload(..))
+            && self.decide(state, &mut Body::default()).is_ok_and(revives)
     }
 
     /// A back-office write's ticket.
@@ -164,7 +170,16 @@ impl Write {
         let is_absent = state.is_new || state.is_deleted();
         let nothing = Decision::Done(state.version);
         Ok(Decision::Log(match self {
-            Write::Upload(upload, archive) => return upload.decide(state, archive, body),
+            Write::Upload(write, archive) => {
+                return Ok(
+                    match archive.streams(state, &write.upload().device, &write.streams()) {
+                        Some(streams) => {
+                            write.decide(state, streams, body)?.map_or(nothing, Decision::Log)
+                        }
+                        None => Decision::Stale,
+                    },
+                );
+            }
             Write::Change(_, Batch { may_revive: false, .. })
             | Write::Import { may_revive: false, .. }
                 if state.is_deleted() =>
@@ -175,13 +190,16 @@ impl Write {
                 request: ticket.request,
                 body: body.push([batch.bytes.clone()]),
                 upserts: batch.has_upserts,
+                timestamps: batch.timestamps_after(state),
             },
             Write::Import { checked_at: Some(version), .. } if state.last_upsert > *version => {
                 return Ok(Decision::Stale);
             }
-            Write::Import { ticket, parts, .. } => {
-                Op::Import { request: ticket.request, parts: parts.clone() }
-            }
+            Write::Import { ticket, parts, times, .. } => Op::Import {
+                request: ticket.request,
+                parts: parts.clone(),
+                timestamps: Timestamps::of_whole_region(times, state),
+            },
             Write::Rollback { .. } if state.is_deleted() => {
                 return Err(Error::NotFound("the region has been deleted".into()));
             }
@@ -201,7 +219,7 @@ impl Write {
             Write::Refuse(_) => return Ok(Decision::Refuse),
             Write::FirstSettings(settings) => Op::Settings(*settings),
             Write::Archive { device, slot, moved } => {
-                if state.devices.get(device).is_none_or(|marks| marks.archive_slot >= *slot) {
+                if state.devices.get(device).is_none_or(|device| device.archive_slot >= *slot) {
                     return Ok(nothing);
                 }
                 Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
@@ -218,7 +236,12 @@ impl Write {
             Write::Delete { captures, .. } if state.captures != *captures => {
                 return Ok(Decision::Stale);
             }
-            Write::Delete { ticket, .. } => Op::Delete { request: ticket.request },
+            Write::Delete { ticket, times, .. } => Op::Delete {
+                request: ticket.request,
+                timestamps: Timestamps::of_whole_region(times, state),
+            },
+            Write::Reserve if !state.is_new => return Ok(nothing),
+            Write::Reserve => Op::Reserve,
         }))
     }
 }

@@ -12,3 +12,7 @@ pub const NOT_ASSIGNED: &str = "region_not_assigned";
 pub const RESTORE_NEEDED: &str = "restore_needed";
 /// 503: the cloud takes no message of format 2 while a node of the release before is running.
 pub const UPGRADE_PENDING: &str = "upgrade_pending";
+
+/// Every code above.
+pub const ALL: [&str; 5] =
+    [BAD_TOKEN, NOT_A_WRITE_REGION, NOT_ASSIGNED, RESTORE_NEEDED, UPGRADE_PENDING];

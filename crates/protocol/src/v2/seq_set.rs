@@ -29,6 +29,11 @@ impl SeqSet {
         self.0.iter().cloned()
     }
 
+    /// How many ranges the set has.
+    pub fn range_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// The parts of `seqs` that the set lacks, rising.
     pub fn missing(&self, seqs: Range<u64>) -> Vec<Range<u64>> {
         self.0.gaps(&seqs).collect()

@@ -67,7 +67,7 @@ pub struct Standing {
     /// The other regions that have been its first. With the first, they are its *write regions*.
     #[n(3)]
     pub former_regions: Vec<String>,
-    /// The device's highest time in the regions of `witnesses`, and at least the history's floor.
+    /// The highest time of the device's own writes in the regions of `witnesses`.
     #[n(4)]
     pub highest_time: u64,
     /// The store's own time, which no wrong calendar moves ahead.
@@ -76,4 +76,7 @@ pub struct Standing {
     /// Whether the device lets go of its old regions before it downloads new ones.
     #[n(6)]
     pub drop_first: bool,
+    /// The cloud gives no write a lower time in this history, so a device's clock starts above it.
+    #[n(7)]
+    pub time_floor: u64,
 }

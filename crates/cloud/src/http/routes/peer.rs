@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{defer, features, operate, regions, relay, upload};
+use crate::http::{defer, features, operate, regions, relay, release_0_2, upload};
 use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
@@ -15,7 +15,9 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         .route_layer(from_fn_with_state(serve.0.clone(), defer::defer));
     vec![
         ("/sync/v1/regions/{region}/upload", upload),
-        ("/peer/v1/regions/{region}/upload", post(upload::log_reference)),
+        ("/peer/v1/regions/{region}/upload", post(release_0_2::log_reference)),
+        ("/peer/v2/regions/{region}/upload", post(upload::serve_writer_call)),
+        ("/peer/v2/regions/{region}/streams", post(upload::serve_writer_call)),
         (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),

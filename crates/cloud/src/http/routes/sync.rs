@@ -12,6 +12,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         .here(Need::Token, post(sync::poll))
         .route_layer(from_fn_with_state(cloud(), hold::hold))
         .route_layer(from_fn_with_state((cloud(), Need::Token), relay::relay))
+        .route_layer(from_fn_with_state(cloud(), sync::require_history))
         .route_layer(from_fn_with_state(cloud(), devices::watch_poll))
         .route_layer(from_fn_with_state(cloud(), hold::keep_alive));
     let download = |route| serve.taking_in(serve.here(Need::Token, route));

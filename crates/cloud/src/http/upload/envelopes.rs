@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
-use cellsync_protocol::{Action, Frame, MAX_UPLOAD_BYTES, WireError, open, sealed_len, unseal};
+use cellsync_protocol::{MAX_UPLOAD_BYTES, WireError, sealed_len, unseal};
 use cellsync_server::discard;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Reservation;
 use crate::node::Cloud;
+use crate::region::open_frame;
 
 /// A body that sends nothing for this long counts as cut.
 const STALL: Duration = Duration::from_secs(30);
@@ -25,8 +26,8 @@ const WRITE_BYTES: usize = 64;
 
 /// What an envelope counts as. That is its length, unless it unpacks to far more.
 pub(super) fn weight(sealed: &[u8], dim: usize) -> usize {
-    let writes = open::<Frame>(sealed).map(|frame| frame.writes).unwrap_or_default();
-    let adds = writes.iter().filter(|write| write.action != Action::Delete).count();
+    let writes = open_frame(sealed).map(|frame| frame.writes).unwrap_or_default();
+    let adds = writes.iter().filter(|write| write.payload.is_some()).count();
     let unpacked = adds.saturating_mul(dim * size_of::<f32>()) + writes.len() * WRITE_BYTES;
     sealed.len().max(unpacked / USUAL_EXPANSION)
 }

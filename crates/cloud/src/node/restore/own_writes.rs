@@ -87,7 +87,7 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.slot + 1..=head.slot);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, version, origin } in slot.acts {
+            for LoggedAct { act, version, origin, .. } in slot.acts {
                 match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) if run.effect == Effect::InFirstMode => {}

@@ -60,7 +60,7 @@ impl EarlierRestores {
         let mut found = EarlierRestores { backup_version, ..EarlierRestores::default() };
         let (mut slots, mut before) = (own.acts(fork.slot + 1..=head.slot), fork.version);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, version, origin } in slot.acts {
+            for LoggedAct { act, version, origin, .. } in slot.acts {
                 match (act, origin) {
                     (Act::Unreadable(error), _) => return Err(error),
                     (Act::Jump, _) => found.jumps.push((before, version)),

@@ -12,9 +12,9 @@ use cellsync_protocol::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
+use super::device_writes::{LoggedWrite, find_writes};
 use crate::api::CaptureMode;
 use crate::node::Served;
-use crate::region::LoggedWrite;
 use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
@@ -42,7 +42,7 @@ pub(super) async fn answer(
     }
     let (head, _) = served.catch_up().await?;
     let ids = adds.iter().map(|(_, id)| id.clone()).collect();
-    let Some(logged) = served.replay.find_writes(device, &ids, head.slot).await? else {
+    let Some(logged) = find_writes(&served.replay, device, &ids, head.slot).await? else {
         return Ok(());
     };
     let logged = BTreeSet::from_iter(logged.iter().flat_map(|it| [it.name, it.first_name]));
@@ -84,7 +84,7 @@ async fn facts(
     let (head, _) = served.catch_up().await?;
     let ids = BTreeSet::from_iter(writes.iter().map(|(_, id)| id.clone()));
     let held = served.replay.find_held(&ids, &head).await?;
-    let logged = served.replay.find_writes(device, &ids, head.slot).await?.unwrap_or_default();
+    let logged = find_writes(&served.replay, device, &ids, head.slot).await?.unwrap_or_default();
     let reads = Vec::from_iter(writes.iter().map(|(_, id)| served.publication.record(id)));
     let records: Vec<_> = stream::iter(reads).buffered(PARALLEL_RECORDS).try_collect().await?;
     if questions.iter().any(|it| it.adds_since.is_some()) {

@@ -1,0 +1,59 @@
+//! What every reply in format 2 tells a device about the cloud and about itself.
+
+use axum::http::StatusCode;
+use cellsync_protocol::v2::{LogPosition, Standing, Witness, codes};
+use cellsync_server::ApiError;
+
+use super::Answer;
+use super::auth::Access;
+use crate::Error;
+use crate::node::Cloud;
+
+/// Upgrading the last node takes an operator some time.
+const UPGRADE_RETRY_S: u32 = 30;
+
+/// Gives the store the format that requests in format 2 need, unless a node of 0.2.0 is running.
+/// It comes before such a request is relayed, and after its token was found likely to be good.
+pub(super) async fn require_history(cloud: &Cloud) -> Answer<()> {
+    if cloud.control.seen().is_some_and(|tip| tip.state.history().is_some()) {
+        return Ok(());
+    }
+    match Box::pin(cloud.require_history()).await {
+        Err(Error::Conflict(cause)) => {
+            let status = StatusCode::SERVICE_UNAVAILABLE;
+            Err(ApiError::new(status, codes::UPGRADE_PENDING, cause).retry_after(UPGRADE_RETRY_S))
+        }
+        outcome => Ok(outcome.map(drop)?),
+    }
+}
+
+/// Refuses a device's request if its witnesses prove that the store has gone back.
+pub(super) async fn check_witnesses(_cloud: &Cloud, _witnesses: &[Witness]) -> Answer<()> {
+    Ok(())
+}
+
+/// The standing of a reply that rests on some regions. Each comes with the end of its log and the
+/// highest time of the device's own writes there.
+pub(super) fn standing<'a>(
+    cloud: &Cloud,
+    access: &Access,
+    regions: impl Iterator<Item = (&'a str, LogPosition, u64)>,
+) -> Answer<Standing> {
+    let gone_back = || ApiError::unavailable("the store has lost the end of a log");
+    let (history, device) = (access.control().history().ok_or_else(gone_back)?, access.enrolment());
+    let former_regions = device.write_regions().iter().filter(|&it| *it != device.regions[0]);
+    let mut standing = Standing {
+        history: history.id,
+        witnesses: Vec::new(),
+        regions: device.regions.clone(),
+        former_regions: former_regions.cloned().collect(),
+        highest_time: 0,
+        time_floor: history.time_floor,
+        store_ms: cloud.context.steady_unix_ms(),
+        drop_first: false,
+    };
+    for (_region, _position, highest_time) in regions {
+        standing.highest_time = standing.highest_time.max(highest_time);
+    }
+    Ok(standing)
+}

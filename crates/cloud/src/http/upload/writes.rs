@@ -1,0 +1,196 @@
+//! Taking a chunk's writes to each region where they belong, and answering the device's questions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use cellsync_protocol::v2::{
+    self, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, codes,
+};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, routes};
+use cellsync_server::ApiError;
+use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
+
+use super::Chunk;
+use super::writer_call::{Outcome, WriterCall};
+use crate::http::auth::Access;
+use crate::http::{Answer, standing};
+use crate::node::RegionReport;
+use crate::region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
+use crate::{Error, Result};
+
+/// No calendar gives a higher time. Above it a device may go only [`MAX_TIME_STEP`] past its
+/// highest, so that a stolen tablet can't leave its successor without room.
+const MAX_CALENDAR_TIME: u64 = 1 << 62;
+const MAX_TIME_STEP: u64 = 1 << 40;
+
+/// A chunk's writes, up to any that is refused.
+type Checked = (Upload, Option<Refusal>);
+
+pub(super) async fn log(chunk: &Chunk<'_>) -> Answer<UploadReply> {
+    let head = open_head(chunk.head)?;
+    standing::require_history(chunk.cloud).await?;
+    if let Some(reply) = Box::pin(log_by_reference(chunk, &head)).await? {
+        return Ok(reply);
+    }
+    let inline = async {
+        let access = authorize(chunk, &head).await?;
+        log_in_regions(chunk, &access, &head, check(chunk, &access).await?).await
+    };
+    chunk.log_at_writer(v2::open, Box::pin(inline)).await
+}
+
+/// Stores the frames from here. There is no reply if they have to go to the writer instead.
+async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option<UploadReply>> {
+    let Some(access) = chunk.access_for_reference().await? else { return Ok(None) };
+    let (upload, refused) = check(chunk, &access).await?;
+    if !upload.has_adds() {
+        return Ok(None);
+    }
+    // Bytes that nothing refers to have no effect, so the token is checked while they travel.
+    let store = upload.store(&chunk.cloud.upload_writer, |_| true).map_err(ApiError::from);
+    let (upload, access) = tokio::try_join!(biased; store, authorize(chunk, head))?;
+    match log_in_regions(chunk, &access, head, (upload, refused)).await {
+        Err(error) if error.status == StatusCode::GONE => Ok(None),
+        reply => reply.map(Some),
+    }
+}
+
+fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
+    let head: UploadHead = v2::open(sealed).map_err(ApiError::invalid)?;
+    let asked = BTreeSet::from_iter(head.questions.iter().map(|question| question.stream));
+    let lengths = [head.questions.len(), head.announced.len(), head.witnesses.len()];
+    if lengths.into_iter().any(|length| length > MAX_UPLOAD_STREAMS) {
+        Err(ApiError::invalid(format!(
+            "a list in its head may have {MAX_UPLOAD_STREAMS} items at most"
+        )))
+    } else if asked.len() < head.questions.len() {
+        Err(ApiError::invalid("it asks about a stream twice"))
+    } else if head.announced.iter().any(|write| write.seq > u64::MAX / 2) {
+        Err(ApiError::invalid("it announces a write that is misnumbered"))
+    } else {
+        Ok(head)
+    }
+}
+
+async fn authorize(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Access> {
+    let access = chunk.authorize().await?;
+    standing::check_witnesses(chunk.cloud, &head.witnesses).await?;
+    Ok(access)
+}
+
+async fn check(chunk: &Chunk<'_>, access: &Access) -> Answer<Checked> {
+    let checked = chunk.check(access, MAX_CALENDAR_TIME, check_frames).await?;
+    if checked.1.is_none() {
+        return Ok(checked);
+    }
+    // The refusal may be of a time that the device's earlier writes have led it to.
+    let highest = chunk.cloud.highest_times(access.control(), [&access.device], None).await?;
+    match highest[&access.device].saturating_add(MAX_TIME_STEP) {
+        ..=MAX_CALENDAR_TIME => Ok(checked),
+        allowed => chunk.check(access, allowed, check_frames).await,
+    }
+}
+
+fn check_frames(device: &str, sealed: Vec<Bytes>, limits: &Limits<'_>) -> Result<Checked> {
+    let open = |sealed: Bytes| {
+        let frame: Frame = v2::open(&sealed).map_err(Error::invalid)?;
+        let has_adds = frame.writes.iter().any(|write| write.payload.is_some());
+        Ok((frame, if has_adds { Frames::Inline(sealed) } else { Frames::Unneeded }))
+    };
+    Upload::check(device, sealed.into_iter().map(open), limits)
+}
+
+/// Logs each region's share of the writes, side by side.
+async fn log_in_regions(
+    chunk: &Chunk<'_>,
+    access: &Access,
+    head: &UploadHead,
+    (upload, refused): Checked,
+) -> Answer<UploadReply> {
+    let has_home_writes = upload.parts.iter().any(|part| !part.is_for_all_regions);
+    if has_home_writes && !access.enrolment().writes(chunk.region) {
+        let status = StatusCode::FORBIDDEN;
+        return Err(ApiError::new(status, codes::NOT_A_WRITE_REGION, routes::NEVER_FIRST));
+    }
+    let calls = shares(upload, chunk.region, access, head).into_iter().map(|(region, upload)| {
+        let asked = head.questions.iter().map(|question| question.stream).collect();
+        let call = WriterCall { control_slot: access.control_tip().slot, upload, asked };
+        call.make(chunk.cloud, region, &chunk.request.headers).map(move |outcome| (region, outcome))
+    });
+    let outcomes = join_all(Vec::from_iter(calls)).await;
+
+    let is_spread = outcomes.len() > 1 && !chunk.frames.is_empty();
+    let (mut reports, mut damaged_regions) = (BTreeMap::new(), Vec::new());
+    for (region, outcome) in outcomes {
+        match outcome {
+            Ok(Outcome::Report(report)) => _ = reports.insert(region, report),
+            Ok(Outcome::Damaged(fault)) if has_home_writes && region == chunk.region => {
+                return Err(Error::Damaged(fault).into());
+            }
+            Ok(Outcome::Damaged(_)) => damaged_regions.push(region.to_owned()),
+            // A 4xx would say that no region has changed.
+            Err(error) if is_spread && error.status == StatusCode::TOO_MANY_REQUESTS => {
+                return Err(ApiError::unavailable(error));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let left_out = reports.values().find_map(|report| report.left_out).map(|write| Refusal {
+        write,
+        reason: format!("its stream has {MAX_STREAM_RANGES} gaps in the cloud already"),
+    });
+    let status = |(at, question)| stream_status(question, at, access, &reports);
+    let ends =
+        reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
+    Ok(UploadReply {
+        nonce: head.nonce,
+        standing: standing::standing(chunk.cloud, access, ends)?,
+        streams: head.questions.iter().enumerate().map(status).collect(),
+        refused: left_out.or(refused),
+        damaged_regions,
+    })
+}
+
+/// The write regions that the reply must rest on, each with the writes that belong there.
+fn shares<'a>(
+    mut upload: Upload,
+    home: &str,
+    access: &'a Access,
+    head: &UploadHead,
+) -> Vec<(&'a str, Upload)> {
+    let mut deletes = Upload::of(&upload.device);
+    deletes.parts.extend(upload.parts.iter().filter(|part| part.is_for_all_regions).cloned());
+    for share in [&mut upload, &mut deletes].into_iter().filter(|it| !it.parts.is_empty()) {
+        share.announced.clone_from(&head.announced);
+    }
+    let homes = BTreeSet::from_iter(head.questions.iter().map(|it| it.home.as_deref()));
+    let concerns_all = head.survey || !deletes.parts.is_empty() || homes.contains(&None);
+    let regions = access.enrolment().write_regions().iter().map(String::as_str);
+    let share = |region| match region == home {
+        true => Some((region, std::mem::take(&mut upload))),
+        false => (concerns_all || homes.contains(&Some(region))).then(|| (region, deletes.clone())),
+    };
+    regions.filter_map(share).collect()
+}
+
+/// The answer to the question that has the place `at` among an upload's.
+fn stream_status(
+    question: &Question,
+    at: usize,
+    access: &Access,
+    reports: &BTreeMap<&str, RegionReport>,
+) -> StreamStatus {
+    let belongs_in = match &question.home {
+        Some(home) => std::slice::from_ref(home),
+        None => access.enrolment().write_regions(),
+    };
+    let logged_in = |region: &String| match reports.get(&**region) {
+        Some(report) => report.streams[at].logged.clone(),
+        None => Default::default(),
+    };
+    let logged = belongs_in.iter().map(logged_in).reduce(|a, b| a.intersection(&b));
+    let announced = reports.values().map(|report| report.streams[at].last_known()).max();
+    StreamStatus { logged: logged.unwrap_or_default(), announced: announced.unwrap_or(0) }
+}

@@ -1,0 +1,118 @@
+//! Logging a device's writes in one region, and the times that the cloud gives its own writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v2::{LogPosition, WriteId};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::Cloud;
+use crate::api::RegionSettings;
+use crate::control::Control;
+use crate::region::{DeviceTimes, Head, Part, Stream, Upload, Write};
+use crate::{Error, Result};
+
+const PARALLEL_REGIONS: usize = 32;
+
+/// What one region has of a device, once an upload is logged there.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RegionReport {
+    /// The end of the region's log.
+    pub position: LogPosition,
+    pub highest_own_time: u64,
+    /// One for each stream that was asked about.
+    pub streams: Vec<Stream>,
+    /// The first write that was left out because its stream has too many ranges.
+    pub left_out: Option<WriteId>,
+}
+
+impl Cloud {
+    /// Logs what `region` lacks of `upload`, which may have no writes, and reports on the streams
+    /// that were `asked` about.
+    pub async fn log_device_writes(
+        &self,
+        control: &Control,
+        region: &str,
+        upload: Upload,
+        asked: &[StreamId],
+    ) -> Result<RegionReport> {
+        let (log, upload) = (self.region(region), Arc::new(upload));
+        if !control.regions.contains(region) && !upload.parts.is_empty() {
+            self.name_region(control, region, upload.has_adds()).await?;
+        }
+        if let Some(mode) = control.default_captures {
+            log.set_first_settings(RegionSettings { captures: Some(mode), keep_captures: None });
+        }
+        let head = log.log_upload(upload.clone()).await?;
+
+        let written = Vec::from_iter(BTreeSet::from_iter(upload.parts.iter().map(|it| it.stream)));
+        let (head, mut streams) =
+            log.streams(head, &upload.device, &[asked, &written].concat()).await?;
+        let written = BTreeMap::from_iter(written.into_iter().zip(streams.split_off(asked.len())));
+        let first_missing = |part: &Part| {
+            let missing = written[&part.stream].logged.missing(part.seqs.clone());
+            Some(WriteId { stream: part.stream, seq: missing.first()?.start })
+        };
+        Ok(RegionReport {
+            position: LogPosition { slot: head.slot, digest: head.digest },
+            highest_own_time: head.state.highest_own_time(&upload.device),
+            streams,
+            left_out: upload.parts.iter().find_map(first_missing),
+        })
+    }
+
+    /// Names a region in the control log, so that its log is published, backed up and erased.
+    ///
+    /// A delete must be kept even where nothing has been written yet, since an older add may arrive
+    /// after it. But only an add makes the region exist.
+    async fn name_region(&self, control: &Control, region: &str, has_adds: bool) -> Result<()> {
+        let mut control = control.clone();
+        if !has_adds {
+            self.region(region).write(Write::Reserve).await?;
+            // Logging its first settings would make it exist.
+            control.default_captures = None;
+        }
+        self.prepare(&control, region, None).await.map(drop)
+    }
+
+    /// The highest time of each of `devices` in its write regions, and at least the history's floor.
+    /// It leaves out the region `written`, whose commit knows better.
+    pub async fn highest_times<'a>(
+        &self,
+        control: &Control,
+        devices: impl IntoIterator<Item = &'a String>,
+        written: Option<&str>,
+    ) -> Result<DeviceTimes> {
+        let mut times = DeviceTimes::from_iter(devices.into_iter().map(|name| (name.clone(), 0)));
+        // No write has a time before the store has a history.
+        let Some(history) = control.history() else { return Ok(times) };
+        let enrolled = times.keys().filter_map(|name| control.devices.get(name));
+        let regions = enrolled.flat_map(|device| device.write_regions());
+        let regions = regions.filter(|&it| Some(&**it) != written && control.regions.contains(it));
+        let regions = BTreeSet::from_iter(regions.cloned());
+        let heads = stream::iter(regions).map(|region| async move {
+            self.head_unless_damaged(&region).await.map(|head| (region, head))
+        });
+        let heads: BTreeMap<_, _> = heads.buffered(PARALLEL_REGIONS).try_collect().await?;
+        for (name, time) in &mut times {
+            let Some(device) = control.devices.get(name) else { continue };
+            let heads = device.write_regions().iter().filter_map(|it| heads.get(it)?.as_ref());
+            *time = heads.map(|it| it.state.highest_time(name)).fold(history.time_floor, u64::max);
+        }
+        Ok(times)
+    }
+
+    /// One region's damage mustn't stop the writes to another, so the last head seen then has to do.
+    async fn head_unless_damaged(&self, name: &str) -> Result<Option<Head>> {
+        let region = self.region(name);
+        match region.head_in_turn().await {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::warn!(region = name, %error, "a write is ordered without a damaged log");
+                Ok(region.log().seen())
+            }
+            head => head.map(Some),
+        }
+    }
+}

@@ -396,8 +396,7 @@ paths:
         The answer's `cellsync-version` header names its version. To resume a download that was cut,
         ask for that `version` from the `offset` that has arrived. It is 410 once that version has expired.
         Releases lay a bundle out differently, so start again unless the `cellsync-layout` headers of both
-        answers are the same, or both absent. Send that header, with any value, to say that you check this:
-        while a node of an earlier release is in the cluster, other requests get no `cellsync-version`.
+        answers are the same.
       security: [{key: [read_only]}]
       parameters:
         - {$ref: "#/components/parameters/checkedEnd"}

@@ -254,12 +254,10 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
     Ok(outcome?)
 }
 
-/// Whether an import that once took effect has not been undone. A node of 0.1.0 can't say.
+/// Whether an import that once took effect has not been undone.
 async fn is_still_there(cloud: &Client, region: &str, request: &Import) -> Result<bool> {
-    match cloud.preview_import(region, request).await {
-        Err(error) if error.status().is_some_and(|status| status == 404) => Ok(true),
-        preview => Ok(preview.map(|it| it.added + it.changed == 0)?),
-    }
+    let preview = cloud.preview_import(region, request).await?;
+    Ok(preview.added + preview.changed == 0)
 }
 
 /// Cuts the file into parts, each with its number of rows, and counts them all.

@@ -17,6 +17,9 @@ pub enum Error {
     /// It contradicts what is stored. Nothing has changed.
     #[error("{0}")]
     Conflict(String),
+    /// An earlier copy of the request took effect, and this says why its answer can't be repeated.
+    #[error("this request took effect already, and {0}")]
+    AnswerLost(String),
     /// It names something that has been collected.
     #[error("{0}")]
     Gone(String),
@@ -26,6 +29,9 @@ pub enum Error {
     /// The node has no room for the request now. Nothing has changed. Try again.
     #[error("{0}")]
     Overloaded(String),
+    /// The store has gone back, or is a backup. Nothing helps but a restore.
+    #[error("{0}")]
+    RestoreNeeded(String),
     /// Stored bytes failed a check.
     #[error("{0}")]
     Damaged(String),

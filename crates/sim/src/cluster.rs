@@ -76,13 +76,13 @@ impl Cluster {
         Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
     }
 
-    /// Starts the nodes. In some runs a node of 0.1.0 is about to leave, so the store keeps that
+    /// Starts the nodes. In some runs a node of 0.2.0 is about to leave, so the store keeps that
     /// release's format until a call needs the current one.
     pub async fn set_up(&mut self) -> Result<()> {
         let path = Path::from("nodes/old");
         if self.world.sim.allows(Fault::StoreInOldFormat) && self.world.sim.chance(0.25) {
             self.world.sim.record(Fault::StoreInOldFormat);
-            self.objects.put(&path, heartbeat_of_0_1_0()?.into()).await?;
+            self.objects.put(&path, heartbeat_of_0_2_0()?.into()).await?;
         }
         self.heal().await?;
         Ok(self.objects.delete(&path).await?)
@@ -270,9 +270,9 @@ impl Machine {
     }
 }
 
-/// A node's URL, build, key and a random value, sealed in store format 1.
-fn heartbeat_of_0_1_0() -> Result<Vec<u8>> {
-    let value = postcard::to_stdvec(&("https://old", "0.1.0", Digest::default(), [0u8; 8]))?;
+/// A node's URL, build, key, a random value and the newest format that it reads.
+fn heartbeat_of_0_2_0() -> Result<Vec<u8>> {
+    let value = postcard::to_stdvec(&("https://old", "0.2.0", Digest::default(), [0u8; 8], 3u8))?;
     let sealed = [b"CSOB\x01".as_slice(), &(value.len() as u32).to_le_bytes(), &value].concat();
     Ok([sealed.as_slice(), &Digest::of(&sealed).0].concat())
 }

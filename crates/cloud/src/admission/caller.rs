@@ -33,11 +33,24 @@ pub(crate) enum Credential {
 
 /// The holder of a key or a token.
 #[derive(Clone)]
-pub(crate) struct Caller(Arc<(Arc<Cloud>, Credential)>);
+pub(crate) struct Caller(Arc<(Arc<Cloud>, Credential)>, Purpose);
+
+/// What a caller's request is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Service,
+    /// A revocation or a restore, which a closed cloud takes too.
+    Recovery,
+}
 
 impl Caller {
     pub fn new(cloud: Arc<Cloud>, credential: Credential) -> Caller {
-        Caller(Arc::new((cloud, credential)))
+        Caller(Arc::new((cloud, credential)), Purpose::Service)
+    }
+
+    /// Lets the caller write though the cloud is closed.
+    pub fn recovering(self) -> Caller {
+        Caller(self.0, Purpose::Recovery)
     }
 
     /// Does `work` on this caller's behalf. Tasks that it spawns are the node's own.
@@ -130,17 +143,26 @@ impl<T> Reply<T> {
         _ = self.sender.send(outcome);
     }
 
-    /// Refuses the writes of revoked callers, and returns the others.
-    pub async fn refuse_revoked<W>(mut writes: Vec<(W, Reply<T>)>) -> Vec<(W, Reply<T>)> {
+    /// Refuses the writes of revoked callers and those that a closed cloud doesn't take, and returns
+    /// the others.
+    pub async fn refuse_revoked<W>(writes: Vec<(W, Reply<T>)>) -> Vec<(W, Reply<T>)> {
         let callers = Vec::from_iter(writes.iter().filter_map(|(_, reply)| reply.caller.clone()));
         let Some(first) = callers.first() else { return writes };
         let control = first.control_for(&Vec::from_iter(&callers)).await;
-        let may_write =
-            |caller: &Caller| control.as_ref().is_ok_and(|tip| caller.is_known_to(&tip.state));
-        let refused = writes.extract_if(.., |(_, reply)| !reply.caller.iter().all(may_write));
-        for (_, reply) in refused {
-            reply.send(Err(control.clone().err().unwrap_or_else(revoked)));
+        let open = Box::pin(first.0.0.check_sightings()).await;
+        let check = |caller: &Caller| match &control {
+            Ok(tip) if !caller.is_known_to(&tip.state) => Err(revoked()),
+            Ok(_) if caller.1 == Purpose::Recovery => Ok(()),
+            Ok(_) => open.clone(),
+            Err(error) => Err(error.clone()),
+        };
+        let mut allowed = Vec::with_capacity(writes.len());
+        for (write, reply) in writes {
+            match reply.caller.as_ref().map_or(Ok(()), check) {
+                Ok(()) => allowed.push((write, reply)),
+                Err(error) => reply.send(Err(error)),
+            }
         }
-        writes
+        allowed
     }
 }

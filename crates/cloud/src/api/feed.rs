@@ -16,7 +16,7 @@ pub struct Capture<V = Vector> {
     /// Any JSON.
     #[serde(default)]
     pub payload: Payload,
-    /// When the cloud logged it. A 0.1.0 cloud doesn't say.
+    /// When the cloud logged it.
     pub time: Option<DateTime<Utc>>,
 }
 

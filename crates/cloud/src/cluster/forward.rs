@@ -32,6 +32,8 @@ const BEATS_TO_LOSS: u32 = 5;
 const LEAST_BEATS_TO_WAIT: u32 = 2;
 /// How long a writer may have a request in hand, unless that is a job.
 const BEATS_TO_WORK: u32 = 30;
+/// About what a slot takes beyond its request's bytes. A trial that left it out would be too easy.
+const ENTRY_BYTES: u64 = 1 << 10;
 /// How long a question to all the nodes waits for each.
 const BEATS_TO_ANSWER: u32 = 3;
 
@@ -175,6 +177,7 @@ impl Cluster {
         let (asked, sending) = (Instant::now(), usual_time(bytes as u64));
         let (silence, patience) =
             (self.beats(BEATS_OF_SILENCE), self.beats(BEATS_TO_WORK) + sending);
+        let slot_bytes = bytes as u64 + ENTRY_BYTES;
         loop {
             if !peer.takes_requests() {
                 return Fault::Withdrawn;
@@ -188,7 +191,7 @@ impl Cluster {
                 return Fault::Stuck;
             }
             let is_late = work != Work::Job && asked.elapsed() >= work.hold() + patience;
-            if is_late && self.has_been_well_for(patience) && self.is_quick_here(bytes as u64) {
+            if is_late && self.has_been_well_for(patience) && self.is_quick_here(slot_bytes) {
                 let has_committed = peer.liveness.lock().committed > asked;
                 return if work == Work::Commit && !has_committed {
                     Fault::Stuck

@@ -121,7 +121,8 @@ impl Cluster {
     pub async fn find_resting_node_lacking(&self, format: Format) -> Result<Option<String>> {
         let lacking = || {
             let peers = self.peers.lock().clone().unwrap_or_default();
-            Vec::from_iter(peers.into_iter().filter(|(_, peer)| peer.format < format))
+            let lacks = |peer: &Peer| peer.format < format && !self.is_replaced(peer);
+            Vec::from_iter(peers.into_iter().filter(|(_, peer)| lacks(peer)))
         };
         self.read_heartbeats(0).await?;
         let mut newest_ms = None;
@@ -132,7 +133,7 @@ impl Cluster {
         let now_ms =
             self.store.new_object(self.context.host.random()).await?.map_or(0, |new| date_ms(&new));
         let age = Duration::from_millis(now_ms.saturating_sub(newest_ms));
-        let rest = self.beats(BEATS_BETWEEN_IDLE_WRITES + 4 * BEATS_TO_DEATH).saturating_sub(age);
+        let rest = self.longest_rest().saturating_sub(age);
         if !rest.is_zero() {
             tracing::warn!(
                 "waiting up to {} s to see whether a node of an earlier release is running",
@@ -244,6 +245,11 @@ impl Cluster {
 
     fn is_stalled(&self) -> bool {
         self.store.is_stalled(self.beats(1) / 2)
+    }
+
+    /// No running node leaves its heartbeat unchanged for this long.
+    pub(super) fn longest_rest(&self) -> Duration {
+        self.beats(BEATS_BETWEEN_IDLE_WRITES + 4 * BEATS_TO_DEATH)
     }
 
     pub(super) fn is_recent(&self, time: Option<Instant>) -> bool {

@@ -19,6 +19,7 @@ mod upgrade;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
@@ -31,7 +32,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::context::Context;
 use crate::log::Coalesced;
-use crate::store::{Format, Store};
+use crate::store::{Format, Store, date_ms};
 use crate::{Error, Result};
 use absence::Absence;
 pub(crate) use crowds::Crowds;
@@ -80,6 +81,8 @@ struct Liveness {
     e_tag: Option<String>,
     /// When its object was last seen to change.
     changed: Instant,
+    /// Its object had already outlasted any rest when this node first saw it.
+    was_stale: bool,
     missed_beats: u32,
     /// When it answered the last ping, if it said that it was steady.
     steady: Option<Instant>,
@@ -229,9 +232,13 @@ impl Cluster {
     /// Reads the others' heartbeats, `beats` of this node's own after it last did.
     pub async fn read_heartbeats(&self, beats: u32) -> Result<()> {
         let mut listed = self.store.list(&Path::from(FOLDER)).await?;
+        let newest_ms = listed.iter().map(date_ms).max().unwrap_or(0);
         listed.retain(|object| object.location != self.path);
         let known = self.peers.lock().clone();
-        let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
+        let observe = listed.into_iter().map(|object| {
+            let age = Duration::from_millis(newest_ms - date_ms(&object));
+            self.observe(object, age, known.as_ref(), beats)
+        });
         let peers = try_join_all(observe).await?.into_iter().flatten().collect();
         *self.peers.lock() = Some(peers);
         self.note_older_nodes();
@@ -250,6 +257,7 @@ impl Cluster {
     async fn observe(
         &self,
         ObjectMeta { location, e_tag, .. }: ObjectMeta,
+        age: Duration,
         known: Option<&BTreeMap<Path, Arc<Peer>>>,
         beats: u32,
     ) -> Result<Option<(Path, Arc<Peer>)>> {
@@ -263,6 +271,7 @@ impl Cluster {
             let liveness = Liveness {
                 e_tag,
                 changed: now,
+                was_stale: age >= self.longest_rest(),
                 missed_beats: 0,
                 steady: None,
                 answered: now,
@@ -289,7 +298,7 @@ impl Cluster {
             liveness.missed_beats += beats;
             if liveness.e_tag != e_tag {
                 (liveness.e_tag, liveness.changed) = (e_tag, Instant::now());
-                (liveness.missed_beats, liveness.proven) = (0, true);
+                (liveness.missed_beats, liveness.proven, liveness.was_stale) = (0, true, false);
             }
             liveness.changed
         };

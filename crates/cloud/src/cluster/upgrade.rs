@@ -22,7 +22,8 @@ impl Cluster {
     pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {
         self.read_heartbeats(0).await?;
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
-        let is_in_doubt = || self.lacking(format).any(|peer| !self.is_steady(&peer));
+        let is_in_doubt =
+            || self.lacking(format).any(|peer| peer.is_alive() && !self.is_steady(&peer));
         while is_in_doubt() && Instant::now() < deadline {
             sleep(self.beats(1)).await;
             // A command that works on the store directly has no beats of its own to count by.
@@ -44,11 +45,27 @@ impl Cluster {
         }
     }
 
-    fn lacking(&self, format: Format) -> impl Iterator<Item = Arc<Peer>> + use<> {
-        // One whose certificate is refused is there, though it may rest and never hear of this node.
-        let is_there = |peer: &Peer| {
-            peer.is_alive() || peer.liveness.lock().ping_failure == Some(ErrorKind::InvalidData)
+    /// Whether a node of this release has taken over `peer`'s address, as an upgrade does.
+    pub(super) fn is_replaced(&self, peer: &Peer) -> bool {
+        let is_heir = |other: &Arc<Peer>| {
+            other.info.url == peer.info.url && other.format > peer.format && self.is_steady(other)
         };
-        self.peers().into_iter().filter(move |peer| peer.format < format && is_there(peer))
+        peer.info.url == self.info.url || self.peers().iter().any(is_heir)
+    }
+
+    fn lacking(&self, format: Format) -> impl Iterator<Item = Arc<Peer>> {
+        self.peers().into_iter().filter(move |peer| peer.format < format && self.may_run(peer))
+    }
+
+    /// A node that no ping reaches never hears of this one. So it rests, and looks like a dead one.
+    fn may_run(&self, peer: &Peer) -> bool {
+        let (may_rest, is_untrusted) = {
+            let liveness = peer.liveness.lock();
+            (
+                !liveness.was_stale && liveness.changed.elapsed() < self.longest_rest(),
+                liveness.ping_failure == Some(ErrorKind::InvalidData),
+            )
+        };
+        peer.is_alive() || is_untrusted || (may_rest && !self.is_replaced(peer))
     }
 }

@@ -3,7 +3,7 @@
 //! Any one calendar may be wrong, so none decides what expires. The store's time begins as the
 //! calendar of its first node, and from then on counts the time that nodes run. Nodes keep each
 //! other in step through the slots that they read, and through a [`Mark`] that outlasts them.
-//! A long time without nodes counts only as far as two independent clocks have both seen it pass.
+//! A time without nodes counts only as far as two independent clocks have both seen it pass.
 
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Tuning;
+use crate::log::Written;
 
 impl Tuning {
     /// A mark is one interval old at most when the last node stops. The rest covers a restart.
@@ -26,12 +27,11 @@ impl Tuning {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub store_ms: u64,
-    /// The latest date that any node had shown by then. Only dates after it count as time in which
-    /// no node ran, so a calendar that swings is believed once.
+    /// Only nodes of 0.2.0 read it, as the latest date that any node has shown.
     pub latest_unix_ms: u64,
     /// The date by the calendar of the node that left it.
     pub unix_ms: u64,
-    /// How much of the store's time rests on one calendar's word, and so may never have passed.
+    /// See [`StoreClock::unproven`].
     pub unproven_ms: u64,
     /// The boot of that node's machine.
     pub boot: Option<BootTime>,
@@ -80,8 +80,8 @@ impl Moment {
 #[derive(Debug)]
 pub(crate) struct StoreClock {
     reading: Mutex<Reading>,
-    /// For how long a starting node believes its calendar.
-    most_believed_ms: u64,
+    /// The most that one node's copy can be behind another's.
+    most_unproven_ms: u64,
 }
 
 #[derive(Debug)]
@@ -90,8 +90,8 @@ struct Reading {
     store_ms: u64,
     /// As in a [`Mark`].
     unproven_ms: u64,
-    /// That of the mark that it was set by.
-    latest_unix_ms: u64,
+    /// When the first node started that found slots without the store's time.
+    upgraded_ms: Option<u64>,
     /// Until it is, it runs on from the calendar.
     is_set: bool,
 }
@@ -103,17 +103,17 @@ impl Reading {
 }
 
 impl StoreClock {
-    pub fn new(unix_ms: u64, most_believed: Duration) -> StoreClock {
+    pub fn new(unix_ms: u64, most_unproven: Duration) -> StoreClock {
         let reading = Reading {
             at: Instant::now(),
             store_ms: unix_ms,
             unproven_ms: 0,
-            latest_unix_ms: 0,
+            upgraded_ms: None,
             is_set: false,
         };
         StoreClock {
             reading: Mutex::new(reading),
-            most_believed_ms: most_believed.as_millis() as u64,
+            most_unproven_ms: most_unproven.as_millis() as u64,
         }
     }
 
@@ -121,25 +121,31 @@ impl StoreClock {
         self.reading.lock().now_ms()
     }
 
-    /// Goes on from `mark`. The calendar says how long ago that was, and is believed if that is
-    /// short. So the store's time gains no more than that from a calendar that is wrong, nor
-    /// more than a second clock has `seen_ms`.
-    pub fn set(&self, mark: Mark, unix_ms: u64, seen_ms: u64) {
-        let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms);
-        let most_ms = self.most_believed_ms;
-        let believed_ms = if since_ms <= most_ms { since_ms.min(seen_ms) } else { 0 };
-        let (store_ms, unproven_ms) =
-            (mark.store_ms + believed_ms, most_ms.min(mark.unproven_ms + believed_ms));
-        let (at, latest_unix_ms) = (Instant::now(), mark.latest_unix_ms);
-        *self.reading.lock() = Reading { at, store_ms, unproven_ms, latest_unix_ms, is_set: true };
+    /// Goes on from `mark`, which was left `outage_ms` ago as far as is known.
+    pub fn set(&self, mark: Mark, outage_ms: u64) {
+        let mut reading = self.reading.lock();
+        (reading.at, reading.store_ms) = (Instant::now(), mark.store_ms + outage_ms);
+        (reading.unproven_ms, reading.is_set) = (mark.unproven_ms, true);
     }
 
-    /// The latest date that any node had shown when this one started.
-    pub fn latest_date_at_start(&self) -> u64 {
-        self.reading.lock().latest_unix_ms
+    pub fn set_upgraded(&self, store_ms: Option<u64>) {
+        self.reading.lock().upgraded_ms = store_ms;
     }
 
-    /// How far it may have run ahead. What is promised for a time is kept that much longer.
+    /// When the store was upgraded from a release before 0.2.0, or else 0.
+    #[allow(dead_code)]
+    pub fn upgraded_ms(&self) -> u64 {
+        self.reading.lock().upgraded_ms.unwrap_or(0)
+    }
+
+    /// The time from which a slot ages. Releases before 0.2.0 gave it only one calendar's date, so
+    /// it ages from the upgrade.
+    pub fn start_of_age(&self, written: Written) -> u64 {
+        written.store_ms.or(self.reading.lock().upgraded_ms).unwrap_or(written.unix_ms)
+    }
+
+    /// How far it has jumped to catch up with another node's copy. What was dated before a jump
+    /// looks older than it is, so what is promised for a time is kept that much longer.
     pub fn unproven(&self) -> Duration {
         Duration::from_millis(self.reading.lock().unproven_ms)
     }
@@ -156,8 +162,7 @@ impl StoreClock {
         let mut reading = self.reading.lock();
         let gain_ms = store_ms.saturating_sub(reading.now_ms());
         if reading.is_set && gain_ms > 0 {
-            // That node may have had it from its calendar.
-            reading.unproven_ms = self.most_believed_ms.min(reading.unproven_ms + gain_ms);
+            reading.unproven_ms = self.most_unproven_ms.min(reading.unproven_ms + gain_ms);
             (reading.at, reading.store_ms) = (Instant::now(), store_ms);
         }
     }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod metrics;
+mod sightings;
 mod tuning;
 
 use std::sync::Arc;
@@ -18,10 +19,11 @@ use crate::store::Store;
 use crate::{Error, Result};
 pub(crate) use clock::{BootTime, Mark, Moment, StoreClock};
 pub(crate) use metrics::Metrics;
+pub(crate) use sightings::{Era, Sighting, Sightings};
 pub use tuning::Tuning;
 
 /// How far apart two calendars may be that are both right.
-const CALENDAR_SKEW_MS: u64 = 60_000;
+pub(crate) const CALENDAR_SKEW_MS: u64 = 60_000;
 
 /// A node's surroundings, and the owner of its tasks.
 #[derive(Debug)]
@@ -31,6 +33,7 @@ pub(crate) struct Context {
     pub host: Host,
     pub store: Store,
     pub clock: StoreClock,
+    pub sightings: Sightings,
     pub tuning: Tuning,
     pub metrics: Arc<Metrics>,
     pub jobs: JobLimits,
@@ -50,6 +53,7 @@ impl Context {
             poll_rate: RateLimiter::for_store_calls(tuning.pace),
             commit_rate: RateLimiter::for_store_calls(tuning.pace),
             clock: StoreClock::new(host.clock.unix_ms(), tuning.longest_restart()),
+            sightings: Sightings::default(),
             started: Instant::now(),
             killed: CancellationToken::new(),
             host,

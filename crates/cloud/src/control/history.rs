@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Control, Edit, Entry};
 use crate::Result;
 use crate::audit::Author;
+use crate::context::Context;
 use crate::log::Tip;
 use crate::node::Cloud;
 use crate::store::Format;
@@ -30,6 +31,18 @@ impl History {
         let id = HistoryId { version, random: u64::from_le_bytes(host.random()) };
         History { id, time_floor, secret: host.random() }
     }
+
+    /// A store's first history follows from its identity. So a snapshot from before the switch to
+    /// format 4 arrives at the same one, and is found out by its witnesses.
+    pub fn first(context: &Context) -> History {
+        let Some(identity) = context.store.identity() else {
+            return History::new(&context.host, 0, 0);
+        };
+        let secret = blake3::derive_key("cellsync first history's secret", &identity);
+        let name = blake3::derive_key("cellsync first history's name", &identity);
+        let random = u64::from_le_bytes(*name.first_chunk().expect("it is longer"));
+        History { id: HistoryId { version: 0, random }, time_floor: 0, secret }
+    }
 }
 
 impl std::fmt::Debug for History {
@@ -44,6 +57,11 @@ impl Control {
     pub fn history(&self) -> Option<&History> {
         self.history.as_ref()
     }
+
+    /// The present history, unless that is the store's first, which has no name before format 4.
+    pub fn restored_history(&self) -> Option<HistoryId> {
+        self.history.map(|history| history.id).filter(|id| id.version > 0)
+    }
 }
 
 impl Cloud {
@@ -51,7 +69,7 @@ impl Cloud {
     pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
         self.require_format(Format::Fourth).await?;
         // A copy that was made during the switch may have only a region's slot in format 4.
-        let first = || Entry::of(vec![Edit::History(History::new(&self.context.host, 0, 0))]);
+        let first = || Entry::of(vec![Edit::History(History::first(&self.context))]);
         let entry = |control: &Control| Ok(control.history.is_none().then(first));
         self.control.update(entry).await
     }

@@ -10,6 +10,7 @@ mod devices;
 mod edit;
 mod history;
 mod keys;
+mod witness;
 
 use cellsync_protocol::Digest;
 use imbl::{OrdMap, OrdSet};
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{CaptureMode, Role};
 use crate::audit::{Author, KeyId};
+use crate::context::{Context, Era};
 use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 use crate::store::stored::same_layout;
@@ -126,6 +128,11 @@ impl State for Control {
                 Edit::History(history) => self.history = Some(*history),
             }
         }
+    }
+
+    fn name_history(&self, era: &mut Era, context: &Context) {
+        era.restored = self.restored_history();
+        context.sightings.note_history(era.restored);
     }
 }
 

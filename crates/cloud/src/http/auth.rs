@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::v2::codes;
@@ -103,12 +103,29 @@ impl Access {
         open.enter(&self.account(), limit).ok_or_else(|| busy(limit))
     }
 
-    /// Checks a request against everything that was revoked before it arrived.
+    /// Checks a request against everything that was revoked before it arrived. A closed cloud lets in
+    /// no device.
     pub async fn fresh(cloud: &Cloud, need: Need, headers: &HeaderMap) -> Answer<Access> {
         if !matches!(need, Need::Peer) {
             bearer(headers)?;
         }
-        Access::check(cloud, promptly(cloud, cloud.control.refresh()).await?, need, headers)
+        let evidence = async {
+            match need {
+                Need::Token | Need::Role(Role::Admin) => cloud.read_stored_evidence().await,
+                Need::Role(Role::ReadOnly) | Need::Peer => Ok(()),
+            }
+        };
+        let reads = async { tokio::try_join!(biased; cloud.control.refresh(), Box::pin(evidence)) };
+        let (tip, ()) = promptly(cloud, reads).await?;
+        // A token that is known to be retired is told so, as it may have an order to wipe. One that
+        // is unknown may be from the time that the store has lost.
+        if matches!(need, Need::Token)
+            && cloud.context.sightings.has_doubts()
+            && !has_retired_token(&tip.state, headers)
+        {
+            Box::pin(cloud.check_sightings()).await?;
+        }
+        Access::check(cloud, tip, need, headers)
     }
 
     /// Lets in a request that this node has no reason to refuse, without asking the store. That
@@ -157,6 +174,14 @@ pub(super) async fn guard(
     };
     let caller = access.caller(&cloud, request.headers()).filter(|_| !matches!(need, Need::Peer));
     let may_write = matches!(need, Need::Role(Role::Admin)) && !request.method().is_safe();
+    let is_recovery = may_write && is_recovery(&request);
+    let caller = if is_recovery { caller.map(Caller::recovering) } else { caller };
+    if may_write
+        && !is_recovery
+        && let Err(error) = Box::pin(cloud.check_sightings()).await
+    {
+        return refuse(request, error.into()).await;
+    }
     if may_write
         && !cloud.awaited_restore.is_over()
         && let Err(error) = Box::pin(cloud.context.store.keep_unrestored()).await
@@ -169,12 +194,31 @@ pub(super) async fn guard(
     if may_write || response.status().is_server_error() {
         return response;
     }
+    // The request itself may have found that a region's log has gone back.
+    if matches!(need, Need::Token)
+        && let Err(error) = Box::pin(cloud.check_sightings()).await
+    {
+        return ApiError::from(error).into_response();
+    }
     match promptly(&cloud, caller.has_access()).await {
         Ok(true) => response,
         Ok(false) if matches!(need, Need::Token) => token_revoked().into_response(),
         Ok(false) => revoked().into_response(),
         Err(error) => error.into_response(),
     }
+}
+
+/// Whether it is a revocation or a restore: the only writes that a closed cloud takes.
+fn is_recovery(request: &Request) -> bool {
+    match request.extensions().get().map(MatchedPath::as_str) {
+        Some("/v1/devices/{name}" | "/v1/keys/{key_id}") => request.method() == Method::DELETE,
+        route => route == Some("/v1/restore"),
+    }
+}
+
+fn has_retired_token(control: &Control, headers: &HeaderMap) -> bool {
+    let token = bearer(headers).ok().and_then(|token| token.parse::<Token>().ok());
+    token.is_some_and(|token| control.has_retired(&token.device, Digest::of(&token.secret)))
 }
 
 pub(super) fn revoked() -> ApiError {

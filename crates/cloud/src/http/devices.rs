@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use cellsync_protocol::{Digest, Token, routes};
+use cellsync_protocol::{Digest, Token, routes, v2};
 use cellsync_server::{
     ApiError, Json, MAX_BODY_BYTES, Path, Query, bearer, check_count, parse, read_body,
 };
@@ -17,15 +17,15 @@ use serde::Deserialize;
 use super::auth::{Access, Need};
 use super::keys::{secret_for, secret_lost};
 use super::relay::Repeats;
-use super::{Answer, Shared, refuse, sync};
+use super::{Answer, Shared, refuse, standing, sync};
 use crate::Error;
 use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
 use crate::control::{Control, Device, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};
 
-/// Far more than any poll takes. This much is read before the token is known to be good.
-const POLL_BYTES: usize = 4 << 10;
+/// More than a poll takes with a witness for each region. This much is read before the token is known to be good.
+const POLL_BYTES: usize = 16 << 10;
 
 pub(super) async fn enroll(
     State(cloud): Shared,
@@ -214,6 +214,12 @@ pub(super) async fn watch_poll(
         return Ok(response);
     }
     let control = &cloud.control.refresh().await?.state;
+    // Its enrolment may be among what the store has lost. A witness vouches for itself.
+    if let Ok(v2::Poll { witnesses, .. }) = v2::open(&body)
+        && !control.has_retired(&token.device, Digest::of(&token.secret))
+    {
+        standing::check_witnesses(&cloud, &witnesses).await?;
+    }
     let order = control.orders_wipe(&token).then(|| sync::wipe_order(&body)).flatten();
     // Only those who have held a token know the collection's id, so a stranger leaves no mark.
     if control.devices.contains_key(&token.device)

@@ -35,7 +35,7 @@ pub(super) async fn secret_for(
 
 /// The refusal of a repeat that works out another secret, as in a backup, which has another salt.
 pub(super) fn secret_lost() -> Error {
-    Error::Conflict("this request took effect already, and its secret can't be given again".into())
+    Error::AnswerLost("its secret can't be given again".into())
 }
 
 /// The hashes of the keys that this node has heard of.

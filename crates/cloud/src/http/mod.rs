@@ -36,6 +36,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, check_name};
 use cellsync_server::{ApiError, MAX_RECORDS, bearer, discard, with_json_errors};
 use tokio::sync::oneshot;
@@ -185,10 +186,13 @@ impl From<Error> for ApiError {
         match error {
             Error::Invalid(_) => ApiError::invalid(error),
             Error::NotFound(_) => ApiError::not_found(error),
-            Error::Conflict(_) => ApiError::conflict(error),
+            Error::Conflict(_) | Error::AnswerLost(_) => ApiError::conflict(error),
             Error::Overloaded(_) => ApiError::overloaded(error),
             Error::Gone(_) => ApiError::gone(error),
             Error::Unavailable(_) => ApiError::unavailable(error),
+            Error::RestoreNeeded(message) => {
+                ApiError::new(StatusCode::SERVICE_UNAVAILABLE, codes::RESTORE_NEEDED, message)
+            }
             // It names the endpoint and the bucket, and the caller's key may not be checked yet.
             Error::Store(_) => ApiError::unavailable("the object store failed: see the node's log"),
             Error::Damaged(_) | Error::Cache(_) => {

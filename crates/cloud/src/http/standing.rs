@@ -28,8 +28,8 @@ pub(super) async fn require_history(cloud: &Cloud) -> Answer<()> {
 }
 
 /// Refuses a device's request if its witnesses prove that the store has gone back.
-pub(super) async fn check_witnesses(_cloud: &Cloud, _witnesses: &[Witness]) -> Answer<()> {
-    Ok(())
+pub(super) async fn check_witnesses(cloud: &Cloud, witnesses: &[Witness]) -> Answer<()> {
+    Ok(Box::pin(cloud.check_witnesses(witnesses)).await?)
 }
 
 /// The standing of a reply that rests on some regions. Each comes with the end of its log and the
@@ -52,7 +52,8 @@ pub(super) fn standing<'a>(
         store_ms: cloud.context.steady_unix_ms(),
         drop_first: false,
     };
-    for (_region, _position, highest_time) in regions {
+    for (region, position, highest_time) in regions {
+        standing.witnesses.extend(access.control_tip().witness(region, position));
         standing.highest_time = standing.highest_time.max(highest_time);
     }
     Ok(standing)

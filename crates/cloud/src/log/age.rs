@@ -15,9 +15,8 @@ impl<S: State> Log<S> {
     /// The first kept slot up to `last` that was written at `steady_unix_ms` or later, or whose entry
     /// `is_needed`, or else `last + 1`.
     ///
-    /// It reads each slot before that one. A bisection would be quicker, but an earlier release
-    /// dated slots by its calendar. One in the past could then make every slot before it look old.
-    /// One in the future goes with the next slot that has expired.
+    /// It reads each slot before that one, as any of them may be needed. One that a release before
+    /// 0.2.0 has dated in the future goes with the next slot that has expired.
     pub async fn first_since(
         &self,
         steady_unix_ms: u64,

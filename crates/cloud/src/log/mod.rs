@@ -18,6 +18,7 @@ mod checkpoint;
 mod coalesce;
 mod floor;
 mod fork;
+mod loss;
 mod slot;
 mod verify;
 mod watch;
@@ -33,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::context::Context;
+use crate::context::{Context, Era};
 use crate::store::Format;
 use crate::store::stored::{self, Layout};
 use crate::{Error, Result};
@@ -63,6 +64,10 @@ pub(crate) trait State: Clone + Default + Layout + Send + Sync + 'static {
     fn is_news_after(&self, _earlier: &Self) -> bool {
         true
     }
+
+    /// Lets the one log that names the store's history put that into the `era` of its newest state,
+    /// and tell the other logs.
+    fn name_history(&self, _era: &mut Era, _context: &Context) {}
 }
 
 /// A log as of one slot. Slots count from 1, so the default is the empty log.
@@ -110,8 +115,8 @@ pub(crate) struct View<S: State> {
     folder: Path,
     slots: Slots<S::Entry>,
     floor: Floor,
-    /// Absent until the first read.
-    tip: Mutex<Option<Arc<Tip<S>>>>,
+    /// With the era in which the store last had it. It is absent until the first read.
+    tip: Mutex<Option<(Arc<Tip<S>>, Era)>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
     /// Keeps a node's own updates from racing each other.
     updating: tokio::sync::Mutex<()>,
@@ -140,9 +145,11 @@ impl<S: State> Log<S> {
         }))
     }
 
-    /// The newest tip that this node has seen. It may be stale.
+    /// The newest tip that this node has seen. It may be stale, but there is none if any log has gone
+    /// back since it was read.
     pub fn seen(&self) -> Option<Arc<Tip<S>>> {
-        self.tip.lock().clone()
+        let (tip, era) = self.tip.lock().clone()?;
+        (era.rewinds == self.context.sightings.era().rewinds).then_some(tip)
     }
 
     /// A tip that covers every append that returned before this call, on any node.
@@ -190,6 +197,7 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
+        let era = self.context.sightings.era();
         let (slot, bytes, stripes) =
             Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body)?;
         let won = self.slots.create(&slot, bytes, stripes).await?;
@@ -199,8 +207,8 @@ impl<S: State> Log<S> {
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
         }
         if !rooted && self.is_lost(tip).await? {
-            // The store was put back to a backup under this node, so the slot follows nothing.
-            self.tip.lock().take();
+            // The store was put back under this node, so the slot follows nothing.
+            self.forget_if_lost().await?;
             if won {
                 self.slots.delete(slot.number).await?;
             }
@@ -214,7 +222,7 @@ impl<S: State> Log<S> {
         let mut next = tip.clone();
         next.advance(&slot);
         self.slots.remember(Arc::new(slot));
-        let next = self.install(Arc::new(next));
+        let next = self.install(Arc::new(next), era);
         if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) {
             self.checkpoint_soon(next.clone());
         }
@@ -332,9 +340,13 @@ impl<S: State> Log<S> {
     }
 
     async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {
-        let mut known = self.seen();
+        let mut known = self.tip.lock().as_ref().map(|(tip, _)| tip.clone());
         for _ in 0..ATTEMPTS {
             let resumed = known.is_some();
+            if !resumed {
+                Box::pin(self.forget_if_lost()).await?;
+            }
+            let era = self.context.sightings.era();
             let start = match known.take() {
                 Some(tip) => tip,
                 None => self.load_checkpoint().await?,
@@ -350,7 +362,8 @@ impl<S: State> Log<S> {
                     self.tip.lock().take();
                 }
                 slots.into_iter().for_each(|slot| self.slots.remember(slot));
-                return Ok(self.install(tip));
+                self.slots.forget_known_after(tip.slot);
+                return Ok(self.install(tip, era));
             }
         }
         Err(stored::damaged(&self.folder, "has no usable checkpoint, or its chain is broken"))
@@ -385,21 +398,17 @@ impl<S: State> Log<S> {
         }
     }
 
-    /// Whether `tip`'s slot, which has seemed to be missing, is really so and wasn't collected. Others
-    /// may have built on a slot that follows it, so a store that is away for a moment mustn't pass for that.
-    async fn is_lost(&self, tip: &Tip<S>) -> Result<bool> {
-        self.context.store.check_identity().await?;
-        Ok(!self.is_stored(tip).await? && tip.slot >= self.floor.read().await?)
-    }
-
-    fn install(&self, tip: Arc<Tip<S>>) -> Arc<Tip<S>> {
+    fn install(&self, tip: Arc<Tip<S>>, mut era: Era) -> Arc<Tip<S>> {
         let mut seen = self.tip.lock();
-        if seen.as_ref().is_none_or(|seen| seen.slot < tip.slot) {
-            let earlier = seen.replace(tip.clone());
-            if earlier.is_none_or(|earlier| tip.state.is_news_after(&earlier.state)) {
-                self.news.notify_waiters();
+        if seen.as_ref().is_none_or(|(seen, _)| seen.slot <= tip.slot) {
+            tip.state.name_history(&mut era, &self.context);
+            let earlier = seen.replace((tip.clone(), era)).map(|(earlier, _)| earlier);
+            if earlier.as_ref().is_none_or(|earlier| earlier.slot < tip.slot) {
+                if earlier.is_none_or(|earlier| tip.state.is_news_after(&earlier.state)) {
+                    self.news.notify_waiters();
+                }
+                self.advanced.notify_waiters();
             }
-            self.advanced.notify_waiters();
         }
         tip
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
+use cellsync_protocol::v2::LogPosition;
 use futures::future::try_join_all;
 use object_store::PutPayload;
 use object_store::path::Path;
@@ -29,6 +30,8 @@ use crate::{Error, Result};
 const FIRST_READ_BYTES: u64 = 16 << 10;
 /// The encoded size of the newest entries that stay in memory.
 const REMEMBERED_BYTES: u64 = 128 << 10;
+/// How many slots' digests stay in memory, so that checking a witness seldom needs the store.
+const KNOWN_DIGESTS: usize = 512;
 /// The pauses before each further try at a slot that is neither won nor lost.
 const CREATE_PAUSES_MS: [u64; 3] = [50, 200, 800];
 
@@ -54,6 +57,8 @@ pub(crate) struct Slot<E> {
     pub digest: Digest,
     #[serde(skip)]
     sealed_bytes: u64,
+    #[serde(skip)]
+    start_of_age_ms: u64,
     /// The store's format when it was written.
     #[serde(skip)]
     pub format: Option<Format>,
@@ -72,12 +77,12 @@ impl<E> Slot<E> {
     }
 
     pub fn moment(&self) -> Moment {
-        Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.unix_ms }
+        Moment { store_ms: self.store_ms.or(Some(self.unix_ms)), unix_ms: self.unix_ms }
     }
 
-    /// The date that its age counts from.
+    /// The store's time that its age counts from.
     pub fn steady_unix_ms(&self) -> u64 {
-        self.store_ms.unwrap_or(self.unix_ms)
+        self.start_of_age_ms
     }
 }
 
@@ -100,6 +105,7 @@ impl<E: Layout> Layout for Slot<E> {
             store_ms,
             digest,
             sealed_bytes,
+            start_of_age_ms: 0,
             format,
         }
     }
@@ -121,6 +127,7 @@ impl<E: Layout> Slot<E> {
         body: Body,
     ) -> Result<(Slot<E>, PutPayload, Vec<PutPayload>)> {
         let stripe_bytes = context.tuning.stripe_bytes as u64;
+        let store_ms = context.steady_unix_ms();
         let mut slot = Slot {
             number,
             parent,
@@ -129,9 +136,10 @@ impl<E: Layout> Slot<E> {
             nonce: u64::from_le_bytes(context.host.random()),
             stripe_bytes: NonZero::new(stripe_bytes).filter(|_| body.len > stripe_bytes),
             entry,
-            store_ms: Some(context.steady_unix_ms()),
+            store_ms: Some(store_ms),
             digest: Digest::default(),
             sealed_bytes: 0,
+            start_of_age_ms: store_ms,
             format: Some(format),
         };
         let (sealed, digest) = stored::seal_as(format, &slot)?;
@@ -150,12 +158,15 @@ pub(super) struct Slots<E> {
     folder: Path,
     stripes: Path,
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
+    /// The digests of slots that the store is known to have had.
+    known: Mutex<BTreeMap<u64, Digest>>,
 }
 
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        Slots { store: context.store.clone(), context, folder, stripes, newest: Mutex::default() }
+        let (newest, known) = Default::default();
+        Slots { store: context.store.clone(), context, folder, stripes, newest, known }
     }
 
     /// Whether `slot` got its number.
@@ -217,8 +228,9 @@ impl<E: Layout> Slots<E> {
         }
         self.store.note_format(format);
         self.context.note_time(slot.unix_ms, slot.store_ms);
+        let start_of_age_ms = self.context.clock.start_of_age(slot.written());
         Ok(Some((
-            Slot { digest, sealed_bytes, format: Some(format), ..slot },
+            Slot { digest, sealed_bytes, start_of_age_ms, format: Some(format), ..slot },
             bytes.split_off(sealed_bytes as usize),
         )))
     }
@@ -280,6 +292,7 @@ impl<E: Layout> Slots<E> {
 
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.
     pub fn remember(&self, slot: Arc<Slot<E>>) {
+        self.note_known(LogPosition { slot: slot.number, digest: slot.digest });
         let mut newest = self.newest.lock();
         newest.insert(slot.number, slot);
         let mut bytes: u64 = newest.values().map(|slot| slot.sealed_bytes).sum();
@@ -296,5 +309,22 @@ impl<E: Layout> Slots<E> {
 
     pub fn forget(&self) {
         self.newest.lock().clear();
+        self.known.lock().clear();
+    }
+
+    pub fn note_known(&self, position: LogPosition) {
+        let mut known = self.known.lock();
+        known.insert(position.slot, position.digest);
+        if known.len() > KNOWN_DIGESTS {
+            known.pop_first();
+        }
+    }
+
+    pub fn is_known(&self, position: LogPosition) -> bool {
+        self.known.lock().get(&position.slot) == Some(&position.digest)
+    }
+
+    pub fn forget_known_after(&self, last: u64) {
+        self.known.lock().split_off(&(last + 1));
     }
 }

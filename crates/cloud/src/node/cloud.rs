@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Vectors;
+use super::closure::Closure;
 use super::health::HealthRecords;
 use super::restore::AwaitedRestore;
 use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
@@ -49,6 +50,7 @@ pub(crate) struct Cloud {
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
     pub last_retrain: Mutex<Option<Instant>>,
+    pub(super) closure: Closure,
     pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
     pub(super) vectors: Mutex<Option<Arc<Vectors>>>,
@@ -75,6 +77,7 @@ impl Cloud {
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),
+            closure: Closure::default(),
             cache,
             logs: Mutex::default(),
             vectors: Mutex::default(),
@@ -97,6 +100,11 @@ impl Cloud {
     pub fn region(&self, name: &str) -> Arc<Region> {
         let new = || Arc::new(Region::new(self.context.clone(), name));
         self.logs.lock().entry(name.into()).or_insert_with(new).clone()
+    }
+
+    /// The regions whose logs this node has asked for.
+    pub(super) fn open_regions(&self) -> Vec<Arc<Region>> {
+        self.logs.lock().values().cloned().collect()
     }
 
     /// The head of a region, unless that doesn't exist.

@@ -5,6 +5,7 @@ mod backup;
 mod cache;
 mod changes;
 mod clock;
+mod closure;
 mod cloud;
 mod device_writes;
 pub(crate) mod health;
@@ -75,12 +76,11 @@ impl Node {
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
+        cloud.load_sightings();
         if cloud.unrestored().await?.is_some() {
             tracing::warn!("{}", Error::unrestored());
         }
-        cloud.read_clock().await?;
-        cloud.count_outage(store_now_ms).await?;
-        cloud.save_clock().await?;
+        cloud.start_clock(store_now_ms).await?;
         cloud.prepare_format().await?;
         cloud.cluster.beat().await?;
         cloud.begin_audit().await?;
@@ -104,6 +104,10 @@ impl Node {
         if self.cloud.cluster.nodes_up() > 1 {
             tokio::time::sleep(3 * self.cloud.context.tuning.heartbeat_interval).await;
         }
+        if let Err(error) = self.cloud.save_sightings().await {
+            tracing::warn!(%error, "couldn't note the logs' ends in the cache");
+        }
+        self.cloud.save_clock().await?;
         self.cloud.health.save().await
     }
 

@@ -13,10 +13,10 @@ use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
 use super::Cloud;
-use crate::Result;
 use crate::api::CaptureMode;
 use crate::control::Control;
 use crate::store::Unrestored;
+use crate::{Error, Result};
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.
 pub(crate) const CLOUD_WIDE: &str = "/";
@@ -41,6 +41,10 @@ impl Cloud {
             self.every(heartbeat, "tell writers of commits", || self.tell_writers()),
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
             self.every(tuning.clock_interval, "save the store's time", || self.save_clock()),
+            self.every(publish, "note the logs' ends in the cache", || self.save_sightings()),
+            self.every(heartbeat, "check whether the store has gone back", || async {
+                is_open(self.check_sightings().await).map(drop)
+            }),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || {
                 self.unless_untouched_copy(self.keep_up_epochs())
@@ -60,10 +64,11 @@ impl Cloud {
         );
     }
 
-    /// For a duty that writes to the logs. A backup that is only read keeps them as they are.
+    /// For a duty that writes to the logs. A store that awaits its restore keeps them as they are.
     async fn unless_untouched_copy(&self, duty: impl Future<Output = Result<()>>) -> Result<()> {
         match self.unrestored().await? {
             Some(Unrestored::Untouched) => Ok(()),
+            _ if !is_open(self.check_open().await)? => Ok(()),
             _ => duty.await,
         }
     }
@@ -195,6 +200,13 @@ impl Cloud {
             }
             sleep(pause).await;
         }
+    }
+}
+
+fn is_open(checked: Result<()>) -> Result<bool> {
+    match checked {
+        Err(Error::RestoreNeeded(_)) => Ok(false),
+        checked => checked.map(|()| true),
     }
 }
 

@@ -14,7 +14,7 @@ const MAX_SEARCHED_SLOTS: u64 = 1 << 14;
 /// The most that a commit reads, since the log's other writes wait for that.
 const MAX_SLOTS_IN_COMMIT: u64 = 256;
 
-/// What an entry says of a request. Older releases ignore these bytes.
+/// What an entry says of a request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Verdict {
     pub request: Digest,
@@ -42,7 +42,7 @@ impl Verdict {
     }
 }
 
-/// The verdicts in a log's newest slots. No checkpoint has them, as an older release may write that.
+/// The verdicts in a log's newest slots. No checkpoint has them.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Verdicts {
     /// The last slot that it doesn't cover. It is absent until it has taken one in.
@@ -142,11 +142,7 @@ pub(crate) fn refused_before() -> Error {
 
 /// The refusal of a copy that can't work out what the first was answered, for this `cause`.
 pub(super) fn answer_lost(cause: Error) -> Error {
-    let opening = "this request took effect already";
-    match cause {
-        Error::Conflict(message) if message.starts_with(opening) => Error::Conflict(message),
-        _ => Error::Conflict(format!("{opening}, and its answer can't be given again: {cause}")),
-    }
+    Error::AnswerLost(format!("its answer can't be given again: {cause}"))
 }
 
 /// The refusal of a copy whose first may have taken effect in a history that is lost.

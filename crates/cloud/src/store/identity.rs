@@ -27,6 +27,11 @@ impl Store {
         Ok(())
     }
 
+    /// The identity that this node is bound to.
+    pub fn identity(&self) -> Identity {
+        self.identity.get().copied().flatten()
+    }
+
     /// Fails if an object that can't be read lies where there is no cloud yet, and so is no node's.
     pub async fn check_is_own(&self, unreadable: &Path) -> Result<()> {
         match self.is_empty(&"control".into()).await? {

@@ -72,6 +72,11 @@ pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
     wrap(Format::First, value)
 }
 
+/// Wraps a value that no release before this one reads.
+pub(crate) fn seal_tagged(value: &impl Serialize) -> Bytes {
+    wrap(Format::Fourth, value).0
+}
+
 /// Wraps a value in the layout that it has in `format`.
 pub(crate) fn seal_as(format: Format, value: &impl Layout) -> Result<(Bytes, Digest)> {
     if format >= Format::Fourth {

@@ -7,6 +7,7 @@ mod counts;
 mod devices;
 mod failover;
 mod feed;
+mod gone_back;
 mod jobs;
 mod keys;
 mod openapi;

@@ -149,8 +149,9 @@ async fn a_node_notices_that_the_store_was_put_back_under_it() {
     for name in cluster.stored("regions/north/slots").await.into_keys().rev().take(2) {
         cluster.objects.delete(&name.into()).await.unwrap();
     }
-    assert_eq!(node.upsert("north", &["d"]).await, 2);
-    assert_eq!(cluster.start_idle().await.region("north").await, (2, 2));
+    let (status, refusal) = node.ask("POST /v1/regions/north/changes", upserts(&["d"])).await;
+    assert!(status == 503 && refusal["error"]["code"] == "restore_needed", "{refusal}");
+    assert_eq!(cluster.start_idle().await.region("north").await, (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,11 +17,7 @@ pub fn sealed(format: u8, value: &[u8]) -> Vec<u8> {
     [&covered[..], &Digest::of(&covered).0].concat()
 }
 
-/// Makes the last slot of the region `north` one of an earlier release, which lacks the store's time.
-pub async fn backdate_last_slot(cluster: &Cluster) {
-    backdate_last_slot_of(cluster, "regions/north").await;
-}
-
+/// Makes a log's last slot, in format 3, one of an earlier release, which lacks the store's time.
 pub async fn backdate_last_slot_of(cluster: &Cluster, log: &str) {
     const STORE_TIME_BYTES: usize = 7;
     let (name, slot) = cluster.stored(&format!("{log}/slots")).await.pop_last().unwrap();
@@ -112,13 +108,25 @@ async fn a_resting_node_whose_certificate_is_refused_holds_a_switch_back() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is shut out")]
 async fn a_resting_node_whose_address_is_closed_to_the_others_holds_a_switch_back() {
     let cluster = Cluster::new(Tuning::default());
     start_old_node(&cluster, 3, seconds(120)).await;
     let node = cluster.start().await;
     wait(20).await;
     assert!(call_that_switches(&cluster, &node).await.is_err(), "it is shut out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_node_holds_no_switch_back_once_a_new_one_has_its_address() {
+    for format in [2u8, 3] {
+        let cluster = Cluster::new(Tuning::default());
+        let card = ("http://node-1", "0.2.0", Digest::default());
+        let beat = sealed(1, &postcard::to_stdvec(&(card, [0u8; 8], format)).unwrap());
+        cluster.objects.put(&"nodes/old".into(), beat.into()).await.unwrap();
+        let began = tokio::time::Instant::now();
+        call_that_switches(&cluster, &cluster.start().await).await.unwrap();
+        assert!(began.elapsed() < seconds(15));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,5 @@
-//! What only releases before 0.2.0 left: codes with no fingerprint, and nodes that lack format 3.
+//! What only releases before 0.2.0 left: codes with no fingerprint, and nodes and tablets that
+//! are too old to be served.
 
 use cellsync::Capture;
 use cellsync_cloud::StoreAt;
@@ -15,7 +16,7 @@ async fn a_multiple_of_a_record_that_an_earlier_release_coded_is_a_conflict() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is taken for a retry")]
-async fn so_is_one_of_a_record_that_the_first_release_coded() {
+async fn a_multiple_of_a_record_that_the_first_release_coded_is_a_conflict() {
     add_a_multiple(Release("0.1.0")).await;
 }
 
@@ -48,4 +49,20 @@ async fn a_node_that_beats_only_every_two_minutes_stops_a_restore() {
     };
     let (outcome, ()) = tokio::join!(biased; backup.restore_after(lost, Default::default()), beat);
     assert!(outcome.unwrap_err().to_string().contains("https://cloud.example"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_of_the_first_release_delivers_its_captures_and_is_told_to_upgrade() {
+    let release = Release("0.1.0");
+    let cloud = release.cloud("store").await;
+    for exchange in release.recording() {
+        let reply = cloud.send(exchange.request().unwrap()).await.unwrap();
+        if exchange.path.ends_with("/upload") {
+            assert_eq!(reply.body(), &exchange.reply_body);
+        } else if exchange.path.ends_with("/poll") {
+            let refusal: Value = serde_json::from_slice(reply.body()).unwrap();
+            assert_eq!(refusal["error"]["code"], "tablet_too_old");
+        }
+    }
+    assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));
 }

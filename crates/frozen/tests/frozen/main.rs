@@ -9,9 +9,8 @@ mod owed;
 #[path = "."]
 mod v0_1_0 {
     const RELEASE: crate::Release = crate::Release("0.1.0");
-    const BUILD: &str = "0.1.0";
+    mod both_upgraded;
     mod files;
-    mod sync;
 }
 
 #[path = "."]
@@ -19,6 +18,7 @@ mod c35b7ec {
     const RELEASE: crate::Release = crate::Release("c35b7ec");
     const RECOVERY: crate::Release = crate::Release("c35b7ec/recovery");
     const BUILD: &str = "0.1.0";
+    mod both_upgraded;
     mod calibrated;
     mod files;
     mod recovery;
@@ -30,6 +30,7 @@ mod v0_2_0 {
     const RELEASE: crate::Release = crate::Release("0.2.0");
     const RECOVERY: crate::Release = crate::Release("0.2.0/recovery");
     const BUILD: &str = "0.2.0";
+    mod both_upgraded;
     mod calibrated;
     mod files;
     mod recovery;
@@ -43,7 +44,7 @@ use std::time::Duration;
 
 use cellsync::{Engine, Filter, HttpTransport, Search, SyncOptions, Transport};
 use cellsync_frozen::story::{self, DIM};
-use cellsync_frozen::{Cloud, open_tablet, read_files, write_files};
+use cellsync_frozen::{Cloud, Exchange, open_tablet, read_files, write_files};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -58,6 +59,11 @@ impl Release {
 
     fn text(self, name: &str) -> String {
         std::fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    /// Every request and reply as its tablet caught up with its store.
+    fn recording(self) -> Vec<Exchange> {
+        serde_json::from_str(&self.text("sync.json")).unwrap()
     }
 
     fn token(self, name: &str) -> String {

@@ -1,9 +1,9 @@
 //! Devices' tokens and operators' keys.
 
 use bytes::Bytes;
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 
-use super::{Result, decode, done, escape};
+use super::{Result, done, escape};
 use crate::api::*;
 
 impl Client {
@@ -29,16 +29,7 @@ impl Client {
     /// next contact.
     pub async fn wipe(&self, device: &str) -> Result<()> {
         let path = format!("devices/{}?wipe=true", escape(device));
-        // A 0.1.0 node would ignore the parameter, and might then forget which token to wipe.
-        match self.device(device).await {
-            Err(error) if error.status() == Some(StatusCode::METHOD_NOT_ALLOWED) => {
-                return Err(ClientError::Outdated("wipe a device"));
-            }
-            outcome => outcome?,
-        };
-        let revoked: Revoked =
-            decode(self.send(Method::DELETE, &path, Bytes::new()).await?).await?;
-        if revoked.wipe { Ok(()) } else { Err(ClientError::Outdated("wipe a device")) }
+        done(self.send(Method::DELETE, &path, Bytes::new()).await?).await
     }
 
     /// One device's line of the status.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
-use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, Response, StatusCode};
 use tokio::time::{sleep, timeout};
 
@@ -91,7 +90,7 @@ impl Client {
             sleep(Duration::from_secs((1 << fruitless) / 2)).await;
             let rest = format!("{path}?version={version}&offset={written}");
             response = self.send(Method::GET, &rest, Bytes::new()).await?;
-            // A 0.1.0 node would start from the beginning, and any other release may have other bytes.
+            // A node of another release may have other bytes.
             if version_of(&response) != Some(version) || layout_of(&response) != layout {
                 return Err(cut);
             }
@@ -111,24 +110,21 @@ fn version_of(response: &Response) -> Option<u64> {
 }
 
 /// Writes a streamed body without its [`stream_end`], adds its length to `written`, and fails unless
-/// it is whole. A 0.1.0 node marks no end, so only its content type tells it from a login page.
+/// it is whole.
 async fn save(
     mut response: Response,
     out: &mut (dyn Write + Send),
     written: &mut u64,
 ) -> Result<()> {
-    let is_checked = response.headers().contains_key(CHECKED_END_HEADER);
-    let kind = response.headers().get(CONTENT_TYPE);
-    if !is_checked && !kind.is_some_and(|kind| kind == EXPORT_TYPE || kind == BUNDLE_TYPE) {
+    if !response.headers().contains_key(CHECKED_END_HEADER) {
         return Err(not_a_node(response.status()));
     }
-    let end_bytes = if is_checked { STREAM_END_BYTES } else { 0 };
     let (start, mut tail) = (*written, Vec::new());
     while let Some(chunk) = timeout(TIMEOUT, response.chunk()).await.or(Err(ClientError::Cut))?? {
         tail.extend_from_slice(&chunk);
-        let body_bytes = tail.len().saturating_sub(end_bytes);
+        let body_bytes = tail.len().saturating_sub(STREAM_END_BYTES);
         out.write_all(tail.drain(..body_bytes).as_slice())?;
         *written += body_bytes as u64;
     }
-    if is_checked && tail != stream_end(*written - start) { Err(ClientError::Cut) } else { Ok(()) }
+    if tail != stream_end(*written - start) { Err(ClientError::Cut) } else { Ok(()) }
 }

@@ -24,7 +24,7 @@ use serde_json::Map;
 use tokio::time::timeout;
 use url::Url;
 
-use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, LAYOUT_HEADER, PREFER, RESPOND_ASYNC};
+use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
 use crate::serve::http_client;
 
 const NOT_A_NODE: &str = "what answered is not a cellsync node";
@@ -70,9 +70,6 @@ pub enum ClientError {
     /// What answered is not a cellsync cloud.
     #[error("the answer is not from a cellsync cloud: {0}")]
     Foreign(#[from] serde_json::Error),
-    /// The node's release lacks the call.
-    #[error("the node that answered runs 0.1.0, which can't {0}: upgrade it, and try again")]
-    Outdated(&'static str),
     /// A download ended before the cloud had sent all of it.
     #[error("the download broke off: the node or its store failed, or the connection was cut")]
     Cut,
@@ -143,7 +140,7 @@ impl Client {
             let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
-            let request = request.header(CHECKED_END_HEADER, "1").header(LAYOUT_HEADER, "1");
+            let request = request.header(CHECKED_END_HEADER, "1");
             async move {
                 if !patience::is_long(path) {
                     return Ok(request.timeout(TIMEOUT).send().await?);

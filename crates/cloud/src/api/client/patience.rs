@@ -1,8 +1,7 @@
 //! How long to wait for a request that works through whole regions.
 //!
-//! Its answer may rightly take minutes: a first search builds an index, and a 0.1.0 node answers an
-//! import only at its end. So the node is asked for its health meanwhile, which a paused or cut-off
-//! one doesn't answer.
+//! Its answer may rightly take minutes: a first search builds an index. So the node is asked for its
+//! health meanwhile, which a paused or cut-off one doesn't answer.
 
 use std::time::Duration;
 

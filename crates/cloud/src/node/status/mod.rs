@@ -9,10 +9,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use super::health::{DeviceReports, Report, UNSAVED_PATH};
-use crate::Result;
 use crate::api::{DeviceStatus, NodeStatus, RegionStatus, Status};
 use crate::context::Moment;
 use crate::control::Control;
+use crate::{Error, Result};
 use condition::{Evidence, Progress};
 
 const PARALLEL_REGIONS: usize = 32;
@@ -61,10 +61,17 @@ impl Cloud {
         let lagging = progress
             .iter()
             .filter_map(|(name, progress)| backlog_warning(name, readers_of(name), progress, now));
-        let warnings = down
+        let closed = match self.check_open().await {
+            Err(Error::RestoreNeeded(cause)) => Some(format!("The cloud is closed: {cause}.")),
+            open => open.map(|()| None)?,
+        };
+        let warnings = closed
+            .into_iter()
+            .chain(down)
             .chain(shared_token_warning(&devices))
             .chain(regions.iter().filter_map(change_rate_warning))
             .chain(lagging)
+            .chain(self.time_warnings().await?)
             .collect();
         Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
     }

@@ -17,7 +17,7 @@ impl Cloud {
             None => Ok(()),
             Some(url) => Err(Error::Conflict(format!(
                 "this needs store format {}, but the node {url} runs a release that can't read \
-                 that: upgrade it first",
+                 that: upgrade it first. One that was killed counts as running for two minutes",
                 format as u8
             ))),
         }
@@ -65,7 +65,7 @@ impl Cloud {
 
     async fn switch_to(&self, format: Format) -> Result<()> {
         let entry = || {
-            let first_history = || Edit::History(History::new(&self.context.host, 0, 0));
+            let first_history = || Edit::History(History::first(&self.context));
             Entry::of(Vec::from_iter((format >= Format::Fourth).then(first_history)))
         };
         self.control.switch_to(format, entry).await

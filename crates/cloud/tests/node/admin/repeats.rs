@@ -281,16 +281,3 @@ async fn an_empty_key_makes_no_request_the_repeat_of_another() {
         assert_eq!(node.get("/v1/regions/north").await["captures"], mode);
     }
 }
-
-/// A known bug: an earlier release stores no trace of such a call's `Idempotency-Key`, just as if
-/// it had had none.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeat took effect")]
-async fn a_repeat_of_a_setting_that_an_earlier_releases_node_took_changes_nothing() {
-    let node = Cluster::lone().await;
-    let share = ("PUT /v1/regions/north", json!({"captures": "share"}));
-    node.ok(share.0, share.1.clone()).await;
-    node.hold("north").await;
-    send(node.clone(), share).await;
-    assert_eq!(node.get("/v1/regions/north").await["captures"], "hold", "the repeat took effect");
-}

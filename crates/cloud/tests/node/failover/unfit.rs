@@ -217,7 +217,9 @@ async fn a_store_that_is_slow_for_all_moves_no_region_and_repeats_no_request() {
     for (read_ms, write_ms, wire_ms) in
         [(0, 0, 1000), (400, 400, 0), (0, 1500, 0), (0, 5000, 0), (1200, 1200, 0)]
     {
-        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+        // At 500 bytes a second the store must be slow, and yet fail no call.
+        let tuning = Tuning { store_timeout: seconds(90), ..Tuning::default() };
+        let nodes = writer_first(&Cluster::new(tuning)).await;
         for node in &nodes {
             *node.link.read_delay.lock() = Duration::from_millis(read_ms);
             *node.link.write_delay.lock() = Duration::from_millis(write_ms);

@@ -71,6 +71,7 @@ pub struct Member {
     pub deaf: watch::Sender<bool>,
     /// The same, but pings are answered.
     pub takes_only_pings: watch::Sender<bool>,
+    disk: Arc<MemoryDisk>,
     router: Router,
     key: String,
 }
@@ -144,6 +145,16 @@ impl Cluster {
         }
     }
 
+    /// Replaces this cluster's store with `other`'s, under any nodes that run.
+    pub async fn put_back(&self, other: &Cluster) {
+        for name in self.stored("").await.into_keys() {
+            self.objects.delete(&name.into()).await.unwrap();
+        }
+        for (name, bytes) in other.stored("").await {
+            self.objects.put(&name.into(), bytes.into()).await.unwrap();
+        }
+    }
+
     /// Starts a node that knows the others, and does its upkeep.
     pub async fn start(&self) -> Member {
         self.start_misdated(0).await
@@ -175,16 +186,31 @@ impl Cluster {
         self.start_with(link, 0).await
     }
 
+    /// Starts a node with no upkeep, on the cache that `stopped` has left.
+    pub async fn start_on_cache_of(&self, stopped: &Member) -> Member {
+        self.start_on_disk(self.link(), 0, Some(stopped.disk.copy(0))).await.unwrap()
+    }
+
     async fn start_with(&self, link: Link, error_ms: i64) -> cellsync_cloud::Result<Member> {
+        self.start_on_disk(link, error_ms, None).await
+    }
+
+    async fn start_on_disk(
+        &self,
+        link: Link,
+        error_ms: i64,
+        disk: Option<Arc<MemoryDisk>>,
+    ) -> cellsync_cloud::Result<Member> {
         *self.started.lock() += 1;
         let (seed, link) = (*self.started.lock(), Arc::new(link));
         let mut calendar = Calendar::new(self.began, error_ms);
         calendar.boot = if self.stays_booted { 0 } else { seed };
         let calendar = Arc::new(calendar);
         let url = format!("http://node-{seed}");
+        let disk = disk.unwrap_or_else(|| MemoryDisk::new(seed));
         let parts = NodeParts {
             store: link.clone(),
-            host: Host { clock: calendar.clone(), ..Host::simulated(MemoryDisk::new(seed), seed) },
+            host: Host { clock: calendar.clone(), ..Host::simulated(disk.clone(), seed) },
             cache: "/cache".into(),
             url: url.clone(),
             admin_key: KEY.parse().unwrap(),
@@ -200,6 +226,7 @@ impl Cluster {
             calendar,
             deaf,
             takes_only_pings: watch::Sender::new(false),
+            disk,
             router,
             key: KEY.into(),
         };

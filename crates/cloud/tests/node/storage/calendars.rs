@@ -117,7 +117,7 @@ async fn a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_d
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_is_so_little_ahead_that_it_is_believed() {
+async fn a_restart_with_a_calendar_that_is_under_an_hour_ahead_shortens_no_window() {
     let cluster = cluster();
     let node = cluster.start().await;
     let version = json!({"version": node.upsert("north", &["first"]).await});
@@ -131,7 +131,7 @@ async fn nor_does_one_that_is_so_little_ahead_that_it_is_believed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_it_on_a_node_that_follows_its_time() {
+async fn a_node_that_joins_with_a_calendar_that_is_ahead_shortens_no_window() {
     let cluster = cluster();
     let node = cluster.start().await;
     let version = json!({"version": node.upsert("north", &["first"]).await});
@@ -164,14 +164,12 @@ async fn creep_ahead(stays_booted: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_creeps_ahead_while_its_node_keeps_restarting() {
+async fn a_calendar_that_creeps_ahead_across_restarts_shortens_no_window() {
     creep_ahead(true).await;
 }
 
-/// A known bug: each step is just what half an hour's outage of the machine looks like.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the window ends early")]
-async fn nor_does_one_that_creeps_ahead_while_its_machine_keeps_rebooting() {
+async fn a_calendar_that_creeps_ahead_across_reboots_shortens_no_window() {
     creep_ahead(false).await;
 }
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::calendars::{DAY, cluster};
 use crate::audit::entries;
 use crate::rig::*;
-use crate::upgrade::{backdate_last_slot, backdate_last_slot_of, sealed, start_old_node};
+use crate::upgrade::{backdate_last_slot_of, sealed, start_old_node};
 
 const START_OF_2030_MS: u64 = 1_893_456_000_000;
 
@@ -160,13 +160,26 @@ async fn an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_n
     node.calendar.set_error_days(40);
     node.upsert("north", &["by the old node"]).await;
     cluster.kill(&node);
-    backdate_last_slot(&cluster).await;
+    leave_as_before_0_2(&cluster).await;
 
     let node = cluster.start_misdated(40).await;
-    assert_eq!(node.captured("south").await, ["t/1"]);
-    node.calendar.set_error_days(0);
+    let warnings = node.get("/v1/status").await["warnings"].to_string();
+    assert!(warnings.contains("counts from the upgrade"), "{warnings}");
     cluster.kill(&node);
     let node = cluster.start().await;
-    tokio::time::sleep(2 * DAY).await;
+    tokio::time::sleep(29 * DAY).await;
     assert_eq!(node.captured("south").await, ["t/1"], "it is erased early");
+    tokio::time::sleep(2 * DAY).await;
+    assert_eq!(node.captured("south").await, [""; 0]);
+}
+
+/// Takes the store's time off the ends of the logs, and removes what only later releases store.
+async fn leave_as_before_0_2(cluster: &Cluster) {
+    for log in ["control", "regions/north", "regions/south"] {
+        backdate_last_slot_of(cluster, log).await;
+    }
+    let derived = [cluster.stored("audit").await, cluster.stored("published").await];
+    for name in derived.into_iter().flat_map(BTreeMap::into_keys).chain(["clock".into()]) {
+        cluster.objects.delete(&name.into()).await.unwrap();
+    }
 }

@@ -48,7 +48,7 @@ async fn an_outage_of_the_whole_cloud_puts_no_erasure_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_it_on_a_folder_whose_machine_has_stayed_on() {
+async fn an_outage_on_a_folder_whose_machine_has_stayed_on_puts_no_erasure_off() {
     for days in [5, 20, 40] {
         let mut cluster = cluster();
         cluster.stays_booted = true;
@@ -57,7 +57,7 @@ async fn nor_does_it_on_a_folder_whose_machine_has_stayed_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wrong_calendar_lengthens_no_outage_on_such_a_machine() {
+async fn a_wrong_calendar_lengthens_no_outage_on_a_machine_that_has_stayed_on() {
     for (before, after) in [(-40, 0), (0, 40)] {
         let mut cluster = cluster();
         cluster.stays_booted = true;
@@ -72,11 +72,41 @@ async fn a_wrong_calendar_lengthens_no_outage_on_such_a_machine() {
     }
 }
 
-/// A known bug: after a new boot, one calendar can't tell such an outage from its own error.
+async fn time_warning(node: &Member) -> Option<String> {
+    let warnings = node.get("/v1/status").await["warnings"].take();
+    let mut warnings = warnings.as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    warnings.find(|warning| warning.contains("no second clock")).map(String::from)
+}
+
+/// After a new boot, one calendar can't tell such an outage from its own error.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "kept past its date")]
-async fn nor_does_it_on_a_store_that_shares_its_nodes_calendar() {
-    assert_erased_despite_outage(cluster(), 40, LAST_STEP_DAYS).await;
+async fn an_outage_that_only_one_clock_saw_puts_erasure_off_and_the_status_says_so() {
+    let cluster = cluster();
+    let node = cluster.start().await;
+    node.upsert("north", &["the deleted one", "kept"]).await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    assert_eq!(time_warning(&node).await, None);
+    cluster.kill(&node);
+    sleep(40 * DAY).await;
+
+    let node = cluster.start().await;
+    sleep(29 * DAY).await;
+    assert_eq!(node.captured("north").await, ["t/1"]);
+    let warning = time_warning(&cluster.start_idle().await).await.unwrap();
+    assert!(warning.contains("960 hours"), "{warning}");
+    sleep(17 * DAY).await;
+    assert!(!cluster.has_stored("the deleted one").await);
+    sleep(2 * DAY).await;
+    assert_eq!(time_warning(&node).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_two_clocks_saw_leaves_no_warning() {
+    let (cluster, _) = on_a_bucket();
+    cluster.kill(&cluster.start().await);
+    sleep(40 * DAY).await;
+    assert_eq!(time_warning(&cluster.start().await).await, None);
 }
 
 /// A known bug: the last step of erasure can begin only once a node runs.

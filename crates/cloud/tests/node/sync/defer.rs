@@ -35,7 +35,7 @@ async fn only_a_slow_reply_is_deferred() {
             );
             body
         } else {
-            // Without them, the device would take the node for 0.1.0 and stop holding its polls.
+            // Without them, a tablet of 0.2.0 would stop holding its polls.
             assert_eq!(answer.headers()[routes::FEATURES_HEADER], named);
             answer.body().to_vec()
         };

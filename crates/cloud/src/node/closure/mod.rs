@@ -1,0 +1,161 @@
+//! Closing the cloud when its store has gone back, as to a snapshot.
+//!
+//! Such a store lacks confirmed writes and revocations, and would give their versions to other
+//! writes. Its own contents can't show that, so the evidence comes from outside: a [`Sighting`] in a
+//! node's memory, in its [cache](cached), or in a tablet's witness.
+//!
+//! The cloud is closed for as long as the store lacks a slot that was seen in its present history.
+//! So a restore opens it by beginning another history, and so does putting the slot back.
+
+mod cached;
+
+use std::time::Duration;
+
+use cellsync_protocol::v2::Witness;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::Cloud;
+use crate::context::Sighting;
+use crate::control::Control;
+use crate::log::Coalesced;
+use crate::store::stored;
+use crate::{Error, Result};
+
+/// The object by which one node passes its evidence to the others, and to those that start later.
+const EVIDENCE: &str = "gone-back";
+/// A node trusts its last read of that object for this long.
+const LEASE: Duration = Duration::from_millis(500);
+const CONTROL_LOG: &str = "control";
+const PARALLEL_CHECKS: usize = 32;
+
+/// A node's part in closing the cloud.
+#[derive(Default)]
+pub(crate) struct Closure {
+    /// The stored evidence, and when the read that found it began.
+    stored: Mutex<Option<(Option<Sighting>, Instant)>>,
+    reads: Coalesced<Result<()>>,
+    verdicts: Coalesced<Result<()>>,
+    /// What the cache was last given.
+    cached: Mutex<Vec<Sighting>>,
+}
+
+impl Cloud {
+    /// Fails with [`Error::RestoreNeeded`] if the cloud is closed.
+    pub async fn check_open(&self) -> Result<()> {
+        self.read_stored_evidence().await?;
+        self.check_sightings().await
+    }
+
+    /// Like [`Cloud::check_open`], by what this node has heard so far. Unless something is in doubt,
+    /// it asks the store nothing.
+    pub async fn check_sightings(&self) -> Result<()> {
+        if !self.context.sightings.has_doubts() {
+            return Ok(());
+        }
+        self.closure.verdicts.run(|| self.weigh_sightings()).await
+    }
+
+    /// Closes the cloud, and says so, if one of a tablet's witnesses names a slot that the store lacks.
+    pub async fn check_witnesses(&self, witnesses: &[Witness]) -> Result<()> {
+        self.check_sightings().await?;
+        let control = match self.control.seen() {
+            Some(tip) => tip,
+            None => self.control.refresh().await?,
+        };
+        let restored = control.state.restored_history();
+        let mut sightings = Vec::new();
+        for witness in witnesses.iter().filter(|witness| control.state.has_signed(witness)) {
+            sightings.push(self.control.sighting(restored, witness.control));
+            sightings.push(self.region(&witness.region).log().sighting(restored, witness.position));
+        }
+        for lost in self.lost_among(&control.state, sightings).await? {
+            self.context.sightings.doubt(lost);
+        }
+        self.check_sightings().await
+    }
+
+    /// Takes in any evidence that another node had stored a [`LEASE`] ago.
+    pub async fn read_stored_evidence(&self) -> Result<()> {
+        if self.closure.stored.lock().as_ref().is_some_and(|(_, began)| began.elapsed() < LEASE) {
+            return Ok(());
+        }
+        let read = || async {
+            let began = Instant::now();
+            let found: Option<Sighting> = match self.context.store.get_value(&EVIDENCE.into()).await
+            {
+                // Whoever has the evidence stores it again.
+                Err(Error::Damaged(_)) => None,
+                found => found?,
+            };
+            found.iter().for_each(|sighting| self.context.sightings.doubt(sighting.clone()));
+            *self.closure.stored.lock() = Some((found, began));
+            Ok(())
+        };
+        self.closure.reads.run(read).await
+    }
+
+    fn stored_evidence(&self) -> Option<Sighting> {
+        self.closure.stored.lock().clone().and_then(|(stored, _)| stored)
+    }
+
+    /// Dismisses the doubted sightings that prove nothing, and has the store keep one of any others.
+    async fn weigh_sightings(&self) -> Result<()> {
+        let control = self.control.refresh().await?;
+        let doubted = self.context.sightings.doubted();
+        let lost = self.lost_among(&control.state, doubted.clone()).await?;
+        for harmless in doubted.iter().filter(|sighting| !lost.contains(sighting)) {
+            self.context.sightings.dismiss(harmless);
+        }
+        let Some(first) = lost.first() else {
+            // If that removes newer evidence, its node stores it again.
+            if self.stored_evidence().is_some_and(|stored| doubted.contains(&stored)) {
+                _ = self.context.store.delete(&EVIDENCE.into()).await;
+            }
+            return Ok(());
+        };
+        let refusal = Error::RestoreNeeded(format!(
+            "the cloud's store has gone back, as it lacks slot {} of the log {}. It serves no tablet \
+             and takes no write until an operator has run `cellsync restore --store THIS \
+             --lost-store OLD`, or `cellsync restore --accept-loss` if the later store is gone",
+            first.position.slot, first.log
+        ));
+        let store = async {
+            self.read_stored_evidence().await?;
+            if !self.stored_evidence().is_some_and(|stored| lost.contains(&stored)) {
+                tracing::error!("{refusal}");
+                self.context.store.put(&Path::from(EVIDENCE), stored::seal_tagged(first)).await?;
+                // No node trusts an earlier read after this, so whoever is told finds all closed.
+                sleep(LEASE).await;
+            }
+            Ok::<_, Error>(())
+        };
+        if let Err(error) = store.await {
+            tracing::warn!(%error, "couldn't tell the other nodes that the store has gone back");
+        }
+        Err(refusal)
+    }
+
+    /// Those of `sightings` that are of the present history, and that the store lacks.
+    async fn lost_among(
+        &self,
+        control: &Control,
+        sightings: Vec<Sighting>,
+    ) -> Result<Vec<Sighting>> {
+        let check = |sighting: Sighting| async move {
+            let is_lost = sighting.restored == control.restored_history()
+                && match sighting.log.strip_prefix("regions/") {
+                    Some(region) => self.region(region).log().lacks(sighting.position).await?,
+                    // The other logs follow from these.
+                    None => {
+                        sighting.log == CONTROL_LOG && self.control.lacks(sighting.position).await?
+                    }
+                };
+            Ok(is_lost.then_some(sighting))
+        };
+        let checked = stream::iter(sightings).map(check).buffered(PARALLEL_CHECKS);
+        checked.try_filter_map(async |lost| Ok(lost)).try_collect().await
+    }
+}

@@ -7,12 +7,12 @@ SHELL := bash
 unexport MAKEFLAGS MFLAGS
 
 CHECKS := lint tests simulator ceph nginx releases arm android python kotlin swift demo
-SET_UP := packages debug-build release-build earlier-builds ceph-install kotlin-install swift-install
+SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
-# The commits that count as released. The first is 0.1.0.
-RELEASES := 5c0836a c35b7ec
+# The release before, 0.2.0: the only one whose nodes and tablets run beside today's.
+LAST_RELEASE := ac708722
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
 # Heads a step's log, and adds its outcome and time to the summary.
@@ -71,23 +71,18 @@ nginx: debug-build packages
 	$(begin)
 	cargo test --locked --workspace --test commands -- --ignored nginx
 
-# Each from the history, so the clone must not be shallow.
-earlier-builds:
+# From the history, so the clone must not be shallow.
+earlier-build:
 	$(begin)
-	for commit in $(RELEASES); do
-	    mkdir -p $(target)/releases/$$commit
-	    git archive $$commit | tar -x -C $(target)/releases/$$commit
-	    nice cargo build --locked --manifest-path $(target)/releases/$$commit/Cargo.toml \
-	        --target-dir $(target)/releases/target -p cellsync-cli
-	    cp $(target)/releases/target/debug/cellsync $(target)/releases/cellsync-$$commit
-	done
+	mkdir -p $(target)/releases/$(LAST_RELEASE)
+	git archive $(LAST_RELEASE) | tar -x -C $(target)/releases/$(LAST_RELEASE)
+	nice cargo build --locked --manifest-path $(target)/releases/$(LAST_RELEASE)/Cargo.toml \
+	    --target-dir $(target)/releases/target -p cellsync-cli
 
-releases: debug-build earlier-builds
+releases: debug-build earlier-build
 	$(begin)
-	for commit in $(RELEASES); do
-	    CELLSYNC_EARLIER=$(target)/releases/cellsync-$$commit \
-	        cargo test --locked --workspace --test commands -- --ignored releases
-	done
+	CELLSYNC_EARLIER=$(target)/releases/target/debug/cellsync \
+	    cargo test --locked --workspace --test commands -- --ignored releases
 
 android: packages
 	$(begin)

@@ -1,5 +1,5 @@
-//! This build together with the real binary of an earlier release, which `CELLSYNC_EARLIER` must
-//! name. CI builds each release, and runs this:
+//! A rolling upgrade from the real binary of the release before, which `CELLSYNC_EARLIER` must name.
+//! CI builds that release, and runs this:
 //!
 //! ```text
 //! CELLSYNC_EARLIER=PATH cargo test -p cellsync-cli --test commands -- --ignored releases
@@ -33,27 +33,40 @@ impl Release {
     }
 }
 
-/// A cloud, with the commands of its own release.
-struct Cloud<'a> {
+/// A node, with the commands of its own release.
+struct Node<'a> {
     site: &'a Site,
     release: Release,
-    node: Server,
+    server: Server,
 }
 
-impl Cloud<'_> {
-    fn start(site: &Site, release: Release) -> Cloud<'_> {
-        let node = Server::start(&mut release.command(site, "cloud --listen 127.0.0.1:0"));
-        Cloud { site, release, node }
+fn node_line(cache: &str) -> String {
+    format!("cloud --listen 127.0.0.1:0 --store store --cache {cache}")
+}
+
+impl<'a> Node<'a> {
+    fn start(site: &'a Site, release: Release, cache: &str) -> Node<'a> {
+        Node { site, release, server: Server::start(&mut release.command(site, &node_line(cache))) }
+    }
+
+    fn upgrade(self, cache: &str) -> Node<'a> {
+        assert!(self.server.terminate().success());
+        Node::start(self.site, Release::New, cache)
     }
 
     fn run(&self, line: &str) -> String {
-        succeeds(self.release.command(self.site, line).env("CELLSYNC_URL", &self.node.url))
+        succeeds(self.release.command(self.site, line).env("CELLSYNC_URL", &self.server.url))
     }
 
-    fn tablet(&self, release: Release, name: &str, token: &str, options: &str) -> Server {
-        let line =
-            format!("device --dir {name} --listen 127.0.0.1:0 --cloud {} {options}", self.node.url);
-        Server::start(release.command(self.site, &line).env("CELLSYNC_TOKEN", token.trim()))
+    fn enroll(&self, release: Release, name: &str, options: &str) -> Tablet {
+        let token = self.run(&format!("enroll {name} --region r")).trim().into();
+        Tablet { release, name: name.into(), token, options: options.into() }
+    }
+
+    fn start_tablet(&self, Tablet { release, name, token, options }: &Tablet) -> Server {
+        let cloud = &self.server.url;
+        let line = format!("device --dir {name} --listen 127.0.0.1:0 --cloud {cloud} {options}");
+        Server::start(release.command(self.site, &line).env("CELLSYNC_TOKEN", token))
     }
 
     /// Checks that each tablet syncs to the cloud's version, and then finds what the cloud does.
@@ -62,7 +75,7 @@ impl Cloud<'_> {
         for tablet in tablets {
             tablet.sync();
         }
-        let region = self.node.get("/v1/regions/r");
+        let region = self.server.get("/v1/regions/r");
         for tablet in tablets {
             let status = tablet.sync();
             assert_eq!(
@@ -72,7 +85,7 @@ impl Cloud<'_> {
             assert_eq!((&status["complete"], &status["last_error"]), (&json!(true), &Value::Null));
             for query in queries {
                 let theirs =
-                    self.node.call("POST /v1/regions/r/search", json!({"vector": query, "k": 1}));
+                    self.server.call("POST /v1/regions/r/search", json!({"vector": query, "k": 1}));
                 let (theirs, own) = (&theirs["hits"][0], tablet.nearest(query));
                 assert_eq!((&own["id"], &own["payload"]), (&theirs["id"], &theirs["payload"]));
             }
@@ -80,59 +93,115 @@ impl Cloud<'_> {
     }
 }
 
-#[test]
-#[ignore = "it needs the binary of an earlier release"]
-fn tablets_of_both_releases_sync_with_an_old_cloud_and_after_its_upgrade() {
-    let (site, rows, more) = (Site::offline(), vectors(ROWS, 1), vectors(8, 2));
-    let queries = [&rows[..4], &more].concat();
-    site.write("rows.npy", npy(&rows));
-    let mut cloud = Cloud::start(&site, Release::Old);
-    cloud.run("import --region r rows.npy");
-    let mut kinds = Vec::new();
+struct Tablet {
+    release: Release,
+    name: String,
+    token: String,
+    options: String,
+}
 
-    for (round, release) in [Release::Old, Release::New].into_iter().enumerate() {
-        if release != cloud.release {
-            assert!(cloud.node.terminate().success());
-            cloud = Cloud::start(&site, release);
-        }
-        // Each round's tablets join those of the last: by a first download, and from a bundle.
-        let bundle = format!("{round}.bundle");
-        cloud.run(&format!("bundle --region r {bundle}"));
-        for tablet in [Release::Old, Release::New] {
-            for options in [String::new(), format!("--seed {bundle}")] {
-                let name = format!("t{}", kinds.len());
-                kinds.push((
-                    tablet,
-                    cloud.run(&format!("enroll {name} --region r")),
-                    name,
-                    options,
-                ));
-            }
-        }
-        let start = |(release, token, name, options): &(Release, String, String, String)| {
-            cloud.tablet(*release, name, token, options)
-        };
-        let tablets = Vec::from_iter(kinds.iter().map(start));
-        cloud.assert_in_step(&tablets, &queries);
+/// What a story has written so far.
+struct Story {
+    rows: Vec<[f32; DIM]>,
+    /// The id of each capture that a tablet has added.
+    captures: Vec<String>,
+    rounds: usize,
+}
 
-        for (tablet, vector) in tablets[4 * round..].iter().zip(&more[4 * round..]) {
-            tablet.call("POST /v1/add", json!({"records": [{"vector": vector, "payload": round}]}));
-        }
-        let upsert = json!([{"id": "2", "vector": rows[2], "payload": {"round": round}}]);
-        cloud.node.call(CHANGES, json!({"upsert": upsert, "delete": [round.to_string()]}));
-        cloud.run("retrain");
-        cloud.assert_in_step(&tablets, &queries);
+impl Story {
+    fn capture(&mut self, tablet: &Server) -> [f32; DIM] {
+        let vector = vectors(1, 100 + self.captures.len() as u64)[0];
+        let added = tablet.call("POST /v1/add", json!({"records": [{"vector": vector}]}));
+        self.captures.push(added["ids"][0].as_str().unwrap().into());
+        vector
+    }
 
-        if release == Release::New {
-            let good =
-                cloud.node.call(CHANGES, json!({"patch": [{"id": "3", "payload": "patched"}]}));
-            cloud.assert_in_step(&tablets, &queries);
-            site.write("bad.npy", npy(&vectors(ROWS, 3)));
-            cloud.run("import --region r bad.npy --overwrite");
-            cloud.assert_in_step(&tablets, &[]);
-            cloud.node.call("POST /v1/regions/r/rollback", good);
-            cloud.assert_in_step(&tablets, &queries);
-            assert!(tablets.iter().all(|tablet| tablet.nearest(&rows[3])["payload"] == "patched"));
+    /// Every kind of write, through each node, with the tablets spread over both.
+    fn play_round(&mut self, nodes: [&Node; 2], tablets: &[Tablet]) {
+        let start = |(at, tablet): (usize, _)| nodes[(at + self.rounds) % 2].start_tablet(tablet);
+        let tablets = Vec::from_iter(tablets.iter().enumerate().map(start));
+        let mut queries = self.rows[..10].to_vec();
+        for tablet in &tablets {
+            queries.extend([self.capture(tablet), self.capture(tablet)]);
+            tablet.sync();
+            tablet.call("POST /v1/delete", json!({"ids": [self.captures.last()]}));
+        }
+        for (at, node) in nodes.into_iter().enumerate() {
+            let (n, rows) = (2 * self.rounds + at, &self.rows);
+            let upsert = json!([{"id": "8", "vector": rows[8], "payload": n}]);
+            let patch = json!([{"id": "9", "payload": n}]);
+            let changes = json!({"upsert": upsert, "patch": patch, "delete": [n.to_string()]});
+            node.assert_in_step(&tablets, &[]);
+            let good = node.server.call(CHANGES, changes);
+            node.run("import --region r bad.npy --overwrite");
+            node.assert_in_step(&tablets, &[]);
+            node.server.call("POST /v1/regions/r/rollback", good);
+            node.run("retrain");
+            nodes[1 - at].assert_in_step(&tablets, &queries);
+            assert!(tablets.iter().all(|tablet| tablet.nearest(&rows[9])["payload"] == n));
+        }
+        self.rounds += 1;
+        for node in nodes {
+            let feed = node.server.get("/v1/regions/r/captures")["captures"].take();
+            let fed = feed.as_array().unwrap().iter().map(|it| it["id"].as_str().unwrap());
+            let (mut fed, mut added) = (Vec::from_iter(fed), self.captures.clone());
+            fed.sort_unstable();
+            added.sort_unstable();
+            assert_eq!(fed, added);
         }
     }
+}
+
+/// The format of the control log's last slot.
+fn store_format(site: &Site) -> u8 {
+    let slots = site.path("store/control/slots").read_dir().unwrap();
+    std::fs::read(slots.map(|slot| slot.unwrap().path()).max().unwrap()).unwrap()[4]
+}
+
+#[test]
+#[ignore = "it needs the binary of the release before"]
+fn old_tablets_sync_throughout_a_rolling_upgrade_and_new_ones_once_it_is_done() {
+    let site = Site::offline();
+    let mut story = Story { rows: vectors(ROWS, 1), captures: Vec::new(), rounds: 0 };
+    site.write("rows.npy", npy(&story.rows));
+    site.write("bad.npy", npy(&vectors(ROWS / 10, 3)));
+    let (one, other) =
+        (Node::start(&site, Release::Old, "a"), Node::start(&site, Release::Old, "b"));
+    one.run("import --region r rows.npy");
+    one.run("bundle --region r old.bundle");
+    let mut tablets = vec![
+        one.enroll(Release::Old, "t0", ""),
+        one.enroll(Release::Old, "t1", "--seed old.bundle"),
+    ];
+    story.play_round([&one, &other], &tablets);
+
+    let one = one.upgrade("a");
+    one.run("bundle --region r new.bundle");
+    tablets.push(one.enroll(Release::Old, "t2", "--seed new.bundle"));
+    story.play_round([&one, &other], &tablets);
+    let early = one.enroll(Release::New, "t3", "--seed old.bundle --manual-sync");
+    let running = one.start_tablet(&early);
+    story.capture(&running);
+    let (status, refusal) =
+        request(&running.url, "POST /v1/sync", KEY, json!({"timeout_s": 15}).to_string()).unwrap();
+    assert!(status != 200 && refusal.to_string().contains("upgrade"), "{refusal}");
+    assert!(running.terminate().success());
+    assert_eq!(store_format(&site), 3);
+
+    // A tablet is upgraded with a capture that its old release hasn't sent.
+    tablets[0].options = "--manual-sync".into();
+    let running = one.start_tablet(&tablets[0]);
+    story.capture(&running);
+    assert!(running.terminate().success());
+    tablets[0].release = Release::New;
+    tablets.extend([early, one.enroll(Release::New, "t4", "")]);
+    let other = other.upgrade("b");
+    story.play_round([&one, &other], &tablets);
+    assert_eq!(store_format(&site), 4);
+    assert_eq!(one.server.get("/v1/verify")["faults"], json!([]));
+    fails(&mut Release::Old.command(&site, &node_line("c")), &["has format 4"]);
+
+    one.server.call("DELETE /v1/devices/t1?wipe=true", json!({}));
+    let stolen = other.start_tablet(&tablets[1]);
+    eventually(|| stolen.get("/v1/status")["count"] == 0);
 }

@@ -80,3 +80,11 @@ write each half hour. The first start on a store without a mark reads the end of
 
 **Still open: one wrong calendar that dates an old node's write.** An independent tester of the last fixes had an old node write while its machine's calendar was 40 days ahead, and upgraded it then. A day later a fresh capture had left the feed. The write's date and the new node's calendar pass for two clocks, though they are one.
 It was found in the last check before the release, and no fix was tried. `an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_nothing` is expected to fail.
+
+## No calendar alone
+
+The hour that one calendar was believed for is gone, and with it the latest date that any node had shown. Every gap, however short, now counts as far as two clocks saw it.
+This is the first attempt above, and it has that cost: a folder store loses the time of each reboot. A node that stops now leaves a mark, so a clean reboot loses only its own length. What didn't count is summed, and the status says so.
+The argument above shows that no rule is right for both cases, and erasing late can be made up for where erasing early can't. `a_calendar_that_creeps_ahead_across_reboots_shortens_no_window` now passes.
+
+Nodes from before 0.2.0 no longer run beside today's, so nothing follows their dates. Their slots age from the upgrade, which ends the early erasure by one wrong calendar. The tests of writes by such nodes after an upgrade went with them.

@@ -28,6 +28,6 @@ It would also take an idle region's snapshots from an export or a backup that is
 **Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write doesn't count. Nor does a time in which every node's machine was suspended.
 
 **Tests.** `storage::outages` in `cellsync-cloud`, on a mock with a clock of its own: no real bucket was tried. `an_outage_of_the_whole_cloud_puts_no_erasure_off` failed without the fix, and
-`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. `nor_does_it_on_a_folder_whose_machine_has_stayed_on` covers the boot clock. Two more are expected to fail: on a folder after a new boot, and for the nine days. `a_restore_marks_the_stores_time` is among the command line's tests.
+`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. `an_outage_on_a_folder_whose_machine_has_stayed_on_puts_no_erasure_off` covers the boot clock. After a new boot the status now says what was not counted. The test of the nine days is expected to fail. `a_restore_marks_the_stores_time` is among the command line's tests.
 
 **Cost.** Two more reads as a node starts on a bucket, and one small object for each outage of over an hour, which stays. Shared captures that pass their 30 days during an outage leave the feed at the first sweep, as in earlier releases.

@@ -157,7 +157,11 @@ async fn read(
     target: Option<Digest>,
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
-    let owner = matches!(resource, Resource::Receipts { .. }).then_some((&access.device, target));
+    let receipts_through = match *resource {
+        Resource::Receipts { through, .. } | Resource::ReceiptsV2 { through, .. } => Some(through),
+        _ => None,
+    };
+    let owner = receipts_through.map(|_| (&access.device, target));
     let (download_cache, name) =
         (&cloud.download_cache, Digest::of_value(&(region, owner, resource)));
     if let Some(bytes) = download_cache.get(name) {
@@ -174,7 +178,7 @@ async fn read(
         Some(answer) => relayed(answer)?,
         None => {
             let served = cloud.served(access.control(), region)?;
-            if let Resource::Receipts { through, .. } = *resource
+            if let Some(through) = receipts_through
                 && !served.publication.has_version(through, target).await?
             {
                 return Err(ApiError::gone("that version is of another history"));

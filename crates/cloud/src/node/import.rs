@@ -38,7 +38,7 @@ impl ShareWatch {
         {
             let mut commits = self.replay.after(slot).await.map_err(overtaken)?;
             commits.retain(|commit| commit.slot <= head.slot);
-            for (_, change) in commits.iter().flat_map(|commit| &commit.changes) {
+            for change in commits.iter().flat_map(|commit| &commit.changes).map(|it| &it.change) {
                 if matches!(change, Change::Share(_) | Change::PackedShare(_)) {
                     change.id().map_or(Ok(()), |id| ids.check_lacks(id))?;
                 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cellsync_replica::{Bundle, Provenance};
 
 use super::storage::decode;
-use super::{Publication, receipts};
+use super::{Publication, receipts, receipts_v1};
 use crate::Result;
 
 /// A tablet makes the leaves of a smaller region in about a second.
@@ -21,7 +21,11 @@ impl Publication {
                 later if later > version => self.snapshot_at(&newest, version).await?.restored_at,
                 restored_at => restored_at,
             };
-            let devices = receipts::devices(&self.blobs, &newest.trees.receipts, version).await?;
+            let (blobs, trees) = (&self.blobs, &newest.trees);
+            let mut devices = receipts::devices(blobs, &trees.receipts, version).await?;
+            devices.extend(receipts_v1::devices(blobs, &trees.receipts_v1, version).await?);
+            devices.sort_unstable();
+            devices.dedup();
             let listed = Provenance::first_listed(version.max(1)).into()..=version.max(1).into();
             let mut ancestors = Vec::new();
             for (ancestor, digest) in newest.trees.digests.read(&self.blobs, vec![listed]).await? {

@@ -22,9 +22,11 @@ mod jump;
 mod leaf_hint;
 mod merged_packs;
 mod metadata;
+mod old_snapshot;
 mod proposals;
 mod publish;
 mod receipts;
+mod receipts_v1;
 mod resources;
 mod rollback;
 mod search;
@@ -35,6 +37,7 @@ mod storage;
 mod stored_pack;
 #[cfg(test)]
 mod tests;
+mod timestamps;
 mod tuning;
 mod verify;
 
@@ -43,7 +46,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
-use cellsync_protocol::Collection;
+use cellsync_protocol::{Collection, Dtype};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -82,6 +85,7 @@ struct Shared {
     context: Arc<Context>,
     tuning: Arc<PublishTuning>,
     space: Space,
+    dtype: Dtype,
     /// For scratch files and search replicas.
     dir: PathBuf,
     cache: Arc<Cache>,
@@ -114,6 +118,7 @@ impl Publisher {
     ) -> Result<Publisher> {
         let shared = Shared {
             space: collection.space().map_err(Error::invalid)?,
+            dtype: collection.dtype,
             dir,
             cache: Arc::new(Cache::new(tuning.cache_bytes)),
             epochs: Log::new(context.clone(), Path::from("epochs")),

@@ -13,7 +13,7 @@ use super::metadata::RegionMetadata;
 use super::snapshot::{Link, Snapshot};
 use super::storage::decode;
 use crate::log::{Body, Tip};
-use crate::region::history::{Change, Commit, History, PackedRecord};
+use crate::region::history::{Change, Commit, History, LoggedChange, PackedRecord};
 use crate::{Error, Result};
 
 /// A region needs its first epoch once it has records for this many cells.
@@ -173,11 +173,9 @@ impl Publication {
         let mut rest = commits.as_slice();
         while !rest.is_empty() && !goal.is_met_by(&snapshot) {
             let next = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
-            let is_large = match &next[0].changes[..] {
-                [(_, Change::Import { parts })] => is_large_import(parts),
-                [(_, Change::Epoch(_) | Change::Rollback { .. } | Change::LateRollback { .. })] => {
-                    self.is_large(&snapshot)
-                }
+            let is_large = match next[0].to_whole_region() {
+                Some(Change::Import { parts, .. }) => is_large_import(parts),
+                Some(Change::Epoch(_) | Change::Rollback(_)) => self.is_large(&snapshot),
                 _ => false,
             };
             if is_large {
@@ -206,9 +204,8 @@ impl Publication {
         parent: &Latest,
         commits: &[Commit],
     ) -> Result<Option<Latest>> {
-        let Commit { slot, version, ref changes } = commits[commits.len() - 1];
-        let is_rollback =
-            matches!(changes[..], [(_, Change::Rollback { .. } | Change::LateRollback { .. })]);
+        let last @ &Commit { slot, version, .. } = &commits[commits.len() - 1];
+        let is_rollback = matches!(last.to_whole_region(), Some(Change::Rollback(_)));
         let mut is_repeat = false;
         let cause = loop {
             let attempt = async {
@@ -234,7 +231,7 @@ impl Publication {
     /// How many of the first `commits` go into one snapshot, so that its pack is about one step.
     fn one_snapshots_worth(&self, commits: &[Commit]) -> usize {
         let shared = &self.shared;
-        let pack_bytes = |(_, change): &(u64, Change)| match change {
+        let pack_bytes = |logged: &LoggedChange| match &logged.change {
             Change::Upsert(given) | Change::Share(given) => {
                 given.id.len() + given.payload.len() + shared.space.width()
             }
@@ -245,7 +242,7 @@ impl Publication {
         let mut bytes = 0;
         let fits = |commit: &&Commit| {
             bytes += commit.changes.iter().map(pack_bytes).sum::<usize>() as u64;
-            bytes <= shared.tuning.step_bytes && !is_whole(commit)
+            bytes <= shared.tuning.step_bytes && commit.to_whole_region().is_none()
         };
         commits.iter().take_while(fits).count().max(1)
     }
@@ -323,20 +320,4 @@ impl Publication {
 
 fn is_large_import(parts: &[Digest]) -> bool {
     parts.len() > 1
-}
-
-/// Whether a commit concerns the whole region, and so gets a snapshot to itself.
-fn is_whole(commit: &Commit) -> bool {
-    matches!(
-        commit.changes[..],
-        [(
-            _,
-            Change::Import { .. }
-                | Change::Epoch(_)
-                | Change::Restore
-                | Change::Clear
-                | Change::Rollback { .. }
-                | Change::LateRollback { .. }
-        )]
-    )
 }

@@ -1,180 +1,152 @@
 //! Each device's receipts, by the published version that they come with.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Receipt, split_capture_id};
+use cellsync_protocol::v2::{Receipt, Timestamp};
 
-use super::snapshot::IdHash;
-use super::storage::{Blobs, Edits, Tree, decode, encode};
+use super::storage::{Blobs, Edits, Entry, Tree, decode_cbor, encode_cbor};
 use crate::Result;
 
-/// The version under which an empty entry says that a device has logged writes.
-const KNOWN: u64 = 0;
-
-fn entry(device: Key, version: u64) -> u128 {
+/// The key of a device's receipts of one version.
+pub(super) fn entry(device: Key, version: u64) -> u128 {
     u128::from(device.0) << 64 | u128::from(version)
 }
 
-fn span(device: &str, after: u64, through: u64) -> RangeInclusive<u128> {
-    let device = Key::of(device);
-    entry(device, after.saturating_add(1))..=entry(device, through)
+/// The key of the first version that has receipts for a device. These keys lie before all others,
+/// so that listing the devices reads no receipts.
+fn first_version_entry(device: Key) -> u128 {
+    device.0.into()
 }
 
-/// A device's receipts of the versions above `after`, up to `through`.
-pub async fn read(
+/// A device's entries of the versions above `after`, up to `through`.
+pub(super) async fn entries(
     blobs: &Blobs,
     tree: &Tree,
     device: &str,
     after: u64,
     through: u64,
-) -> Result<Vec<Receipt>> {
-    let mut receipts = Vec::new();
-    if after < through {
-        for (_, entry) in tree.read(blobs, vec![span(device, after, through)]).await? {
-            decode::<Vec<Receipt>>(&entry)?.into_iter().for_each(|one| append(&mut receipts, one));
-        }
+) -> Result<Vec<Entry>> {
+    if after >= through {
+        return Ok(Vec::new());
     }
+    let device = Key::of(device);
+    tree.read(blobs, vec![entry(device, after + 1)..=entry(device, through)]).await
+}
+
+/// The receipts in a device's consecutive `entries`. They are the same before and after [`condense`],
+/// so a download of them can resume.
+pub fn in_entries(entries: &[Entry]) -> Result<Vec<Receipt>> {
+    let mut receipts = Vec::new();
+    for (_, entry) in entries {
+        receipts.extend(decode_cbor::<Vec<Receipt>>(entry)?);
+    }
+    LaterReceipts::default().drop_superseded(&mut receipts);
     Ok(receipts)
 }
 
 /// The keys of the devices that have receipts up to `through`, in rising order.
 pub async fn devices(blobs: &Blobs, tree: &Tree, through: u64) -> Result<Vec<Key>> {
-    with_entries(blobs, tree, KNOWN + 1..=through).await
-}
-
-async fn with_entries(
-    blobs: &Blobs,
-    tree: &Tree,
-    versions: RangeInclusive<u64>,
-) -> Result<Vec<Key>> {
-    let (mut scan, mut devices) = (tree.scan(0, blobs.tuning.blob_bytes), Vec::new());
-    while let Some(entries) = scan.next(blobs).await? {
-        let due = entries.iter().filter(|(key, _)| versions.contains(&(*key as u64)));
-        devices.extend(due.map(|(key, _)| Key((key >> 64) as u64)));
-        devices.dedup();
+    let mut devices = Vec::new();
+    for (device, first) in tree.read(blobs, vec![0..=u64::MAX.into()]).await? {
+        if decode_cbor::<u64>(&first)? <= through {
+            devices.push(Key(device as u64));
+        }
     }
     Ok(devices)
 }
 
-/// Adds a receipt, in place of the last if it says all that one did.
-fn append(receipts: &mut Vec<Receipt>, receipt: Receipt) {
-    if receipts.last().is_some_and(|last| subsumes(&receipt, last)) {
-        receipts.pop();
-    }
-    receipts.push(receipt);
-}
-
-fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
-    matches!(
-        (later, earlier),
-        (Receipt::Logged { upto: a, shared: x }, Receipt::Logged { upto: b, shared: y })
-            if a.stream == b.stream && x == y && a.seq >= b.seq
-    )
-}
-
-/// The receipts of one snapshot.
+/// The highest timestamps among some of a device's receipts, which are read from the last backwards.
 #[derive(Default)]
-pub struct NewReceipts {
-    pub receipts: BTreeMap<(Key, u64), Vec<Receipt>>,
-    /// The devices that have a `Logged` among them.
-    writers: BTreeSet<Key>,
-    /// Every device that has logged writes, if that was looked up.
-    known: Option<BTreeSet<Key>>,
-    /// Their ids that a rollback is writing, and so may bring back.
-    pub rewritten: BTreeMap<IdHash, String>,
+struct LaterReceipts {
+    winners: BTreeMap<u64, Timestamp>,
+    cleared: Option<Timestamp>,
 }
+
+impl LaterReceipts {
+    /// Takes in the `receipts` that come directly before, and drops those that tell nothing more.
+    ///
+    /// A `Winner` above all later ones stays: a rollback followed it, and it still ends the held
+    /// captures below it. So does the `Winner` after a `Lost`, which tells what that write lost to.
+    fn drop_superseded(&mut self, receipts: &mut Vec<Receipt>) {
+        let mut is_kept = vec![true; receipts.len()];
+        for (at, receipt) in receipts.iter().enumerate().rev() {
+            match *receipt {
+                Receipt::Winner { key, timestamp, .. } => {
+                    let is_highest =
+                        Some(timestamp) > self.winners.get(&key).copied().max(self.cleared);
+                    if is_highest {
+                        self.winners.insert(key, timestamp);
+                    }
+                    is_kept[at] =
+                        is_highest || matches!(receipts[..at].last(), Some(Receipt::Lost { .. }));
+                }
+                Receipt::Cleared { timestamp } => {
+                    is_kept[at] = Some(timestamp) > self.cleared;
+                    self.cleared = self.cleared.max(Some(timestamp));
+                }
+                Receipt::Lost { .. } => {}
+            }
+        }
+        let mut is_kept = is_kept.into_iter();
+        receipts.retain(|_| is_kept.next() == Some(true));
+    }
+}
+
+/// The receipts of one version, by device.
+#[derive(Default)]
+pub struct NewReceipts(BTreeMap<Key, Vec<Receipt>>);
 
 impl NewReceipts {
-    pub fn logged(&mut self, device: &str, version: u64, receipt: Receipt) {
-        let device = Key::of(device);
-        self.writers.insert(device);
-        append(self.receipts.entry((device, version)).or_default(), receipt);
+    pub fn push(&mut self, device: Key, receipt: Receipt) {
+        self.0.entry(device).or_default().push(receipt);
     }
 
-    /// Readies it for millions of ids, of which each may have its own text before a slash.
-    pub async fn look_up_devices(&mut self, blobs: &Blobs, tree: &Tree) -> Result<()> {
-        self.known = Some(BTreeSet::from_iter(with_entries(blobs, tree, KNOWN..=KNOWN).await?));
-        Ok(())
-    }
-
-    /// Notes that `id` was deleted or overwritten, in case it is a device's.
-    pub fn touched(&mut self, id: &str, version: u64) {
-        self.tell_owner(id, Key::of(id), version);
-    }
-
-    /// Notes that a rollback writes `id`. The devices must have been looked up.
-    pub fn note_rewritten(&mut self, id: &str) {
-        let device = split_capture_id(id).map(|(device, _)| Key::of(device));
-        if device.zip(self.known.as_ref()).is_some_and(|(it, known)| known.contains(&it)) {
-            self.rewritten.insert(IdHash::of(id), id.into());
-        }
-    }
-
-    /// Notes that a rollback has brought back the record of `id`.
-    pub fn revived(&mut self, id: &str, version: u64) {
-        self.tell_owner(id, Receipt::revived(Key::of(id)), version);
-    }
-
-    fn tell_owner(&mut self, id: &str, key: Key, version: u64) {
-        let Some(device) = split_capture_id(id).map(|(device, _)| Key::of(device)) else { return };
-        let is_unknown = self.known.as_ref().is_some_and(|known| !known.contains(&device));
-        if !is_unknown || self.writers.contains(&device) {
-            self.receipts.entry((device, version)).or_default().push(Receipt::Touched(key));
-        }
-    }
-
-    /// Tells every device that has logged writes that the region was deleted.
-    pub async fn cleared(&mut self, blobs: &Blobs, tree: &Tree, version: u64) -> Result<()> {
-        let mut devices = BTreeSet::from_iter(with_entries(blobs, tree, KNOWN..=KNOWN).await?);
-        devices.extend(&self.writers);
-        for device in devices {
-            let receipts = self.receipts.entry((device, version)).or_default();
-            receipts.push(Receipt::Touched(Receipt::whole_region()));
-        }
-        Ok(())
-    }
-
-    /// Adds them to `edits`, but only for devices that have logged writes.
-    pub async fn post(self, blobs: &Blobs, tree: &Tree, edits: &mut Edits) -> Result<()> {
-        let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];
-        let keys: BTreeSet<u128> = self.receipts.keys().flat_map(entries).collect();
-        let stored = tree.get_many(blobs, &Vec::from_iter(keys)).await?;
-        let stored = BTreeMap::from_iter(stored);
-        for ((device, version), later) in self.receipts {
-            if !stored.contains_key(&entry(device, KNOWN)) {
-                if !self.writers.contains(&device) {
-                    continue;
-                }
-                edits.insert(entry(device, KNOWN), Some(encode(&Vec::<Receipt>::new())));
+    /// Adds the receipts to `edits`, under a `version` that `tree` doesn't have yet.
+    pub async fn post(
+        self,
+        blobs: &Blobs,
+        tree: &Tree,
+        version: u64,
+        edits: &mut Edits,
+    ) -> Result<()> {
+        let firsts = Vec::from_iter(self.0.keys().copied().map(first_version_entry));
+        let listed = BTreeMap::from_iter(tree.get_many(blobs, &firsts).await?);
+        for (device, mut receipts) in self.0 {
+            if !listed.contains_key(&first_version_entry(device)) {
+                edits.insert(first_version_entry(device), Some(encode_cbor(&version)));
             }
-            // Held captures' receipts wait under the next version, where more may join them.
-            let earlier = stored.get(&entry(device, version)).map(|entry| decode(entry));
-            let mut receipts = earlier.transpose()?.unwrap_or_default();
-            later.into_iter().for_each(|receipt| append(&mut receipts, receipt));
-            edits.insert(entry(device, version), Some(encode(&receipts)));
+            LaterReceipts::default().drop_superseded(&mut receipts);
+            edits.insert(entry(device, version), Some(encode_cbor(&receipts)));
         }
         Ok(())
     }
 }
 
-/// Removes the entries up to `through` that only say less than the entry after them. That delays
-/// a receipt to a later version, so no step may still lead to a version below `through`.
+/// Removes the receipts that later ones up to `through` supersede. No step may still lead to a
+/// version below `through`.
 pub async fn condense(blobs: &Blobs, tree: &Tree, through: u64, edits: &mut Edits) -> Result<()> {
-    let mut scan = tree.scan(0, blobs.tuning.blob_bytes);
-    let mut previous: Option<(u128, Receipt)> = None;
+    let mut scan = tree.scan(entry(Key(1), 0), blobs.tuning.blob_bytes);
+    let mut of_device = Vec::<Entry>::new();
     while let Some(entries) = scan.next(blobs).await? {
-        for (key, value) in entries {
-            let receipts: Vec<Receipt> = decode(&value)?;
-            // Every device's entries start with an empty one, so none is compared with another's.
-            if let (Some((earlier_key, earlier)), Some(first)) = (previous, receipts.first())
-                && key as u64 <= through
-                && subsumes(first, &earlier)
-            {
-                edits.insert(earlier_key, None);
+        for (key, value) in entries.into_iter().filter(|(key, _)| *key as u64 <= through) {
+            if of_device.last().is_some_and(|(last, _)| last >> 64 != key >> 64) {
+                condense_device(std::mem::take(&mut of_device), edits)?;
             }
-            previous = <[Receipt; 1]>::try_from(receipts).ok().map(|[only]| (key, only));
+            of_device.push((key, value));
+        }
+    }
+    condense_device(of_device, edits)
+}
+
+fn condense_device(entries: Vec<Entry>, edits: &mut Edits) -> Result<()> {
+    let mut later = LaterReceipts::default();
+    for (key, value) in entries.into_iter().rev() {
+        let mut receipts: Vec<Receipt> = decode_cbor(&value)?;
+        let count = receipts.len();
+        later.drop_superseded(&mut receipts);
+        if receipts.len() < count {
+            edits.insert(key, (!receipts.is_empty()).then(|| encode_cbor(&receipts)));
         }
     }
     Ok(())

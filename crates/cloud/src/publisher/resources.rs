@@ -4,17 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Key, Record};
+use cellsync_codec::{AnchorId, Cell, Record};
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
-    Pick, Receipt, Receipts, RecordLists, Resource, Table, records_name, seal, split_capture_id,
+    Pick, Receipts, RecordLists, Resource, Table, records_name, seal, v2,
 };
 use futures::stream::{self, BoxStream, StreamExt};
 
 use super::metadata::RegionMetadata;
+use super::publish::Latest;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Link, Original, Snapshot};
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
-use super::{Publication, receipts};
+use super::{Publication, receipts, receipts_v1};
 use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
@@ -27,6 +28,9 @@ impl Publication {
         let version = match *resource {
             Resource::Pack(digest) => return self.pack(digest).await,
             Resource::Receipts { after, through } => {
+                return self.receipts_v1(device, after, through).await;
+            }
+            Resource::ReceiptsV2 { after, through } => {
                 return self.receipts(device, after, through).await;
             }
             Resource::Table { version }
@@ -85,48 +89,40 @@ impl Publication {
         }
     }
 
+    /// A device's receipts of the versions above `after`, up to `through`.
     async fn receipts(&self, device: &str, after: u64, through: u64) -> Result<Bytes> {
-        let read = |snapshot: super::publish::Latest| async move {
-            // Below the links' floor, the receipts may have been condensed.
-            let is_kept = (snapshot.versions_from..=snapshot.manifest.version).contains(&through);
-            if !is_kept {
-                return Ok(None);
-            }
-            receipts::read(&self.blobs, &snapshot.trees.receipts, device, after, through)
-                .await
-                .map(Some)
+        let (entries, of_format_1) = self
+            .reading_receipts(through, |snapshot| async move {
+                let (blobs, trees) = (&self.blobs, &snapshot.trees);
+                tokio::try_join!(
+                    biased;
+                    receipts::entries(blobs, &trees.receipts, device, after, through),
+                    receipts_v1::read(blobs, &trees.receipts_v1, device, after, through),
+                )
+            })
+            .await?;
+        let of_format_1 = (!of_format_1.is_empty()).then(|| seal(&Receipts(of_format_1)));
+        let seal = move || {
+            Ok(v2::seal(&v2::Receipts { receipts: receipts::in_entries(&entries)?, of_format_1 }))
         };
-        let receipts = self.reading(through, read).await?.ok_or_else(|| not_kept(through))?;
-        Ok(seal(&Receipts(receipts)).into())
+        self.shared.offload(seal).await.map(Bytes::from)
     }
 
-    /// All of a device's receipts, with those that wait for the version after the newest, which is
-    /// `version` or a later one.
-    pub async fn all_receipts(&self, device: &str, version: u64) -> Result<Vec<Receipt>> {
-        self.reading(version, |snapshot| async move {
-            receipts::read(&self.blobs, &snapshot.trees.receipts, device, 0, u64::MAX).await
-        })
-        .await
-    }
-
-    /// Those of these captures' ids that a `version`, which was published alone, wrote or deleted.
-    pub async fn touched_in(&self, version: u64, ids: &[String]) -> Result<Vec<String>> {
-        let devices =
-            &BTreeSet::from_iter(ids.iter().filter_map(|id| Some(split_capture_id(id)?.0)));
-        self.reading(version, |snapshot| async move {
-            let (tree, mut touched) = (&snapshot.trees.receipts, BTreeSet::new());
-            for device in devices {
-                for receipt in
-                    receipts::read(&self.blobs, tree, device, version - 1, version).await?
-                {
-                    if let Receipt::Touched(key) = receipt {
-                        touched.insert(key);
-                    }
-                }
+    /// Reads a snapshot that has the receipts of a step to the version `through`.
+    pub(super) async fn reading_receipts<T, F: Future<Output = Result<T>>>(
+        &self,
+        through: u64,
+        read: impl Fn(Latest) -> F,
+    ) -> Result<T> {
+        let read = &read;
+        let if_kept = |snapshot: Latest| async move {
+            // Below the links' floor, the receipts may have been condensed.
+            match (snapshot.versions_from..=snapshot.manifest.version).contains(&through) {
+                true => read(snapshot).await.map(Some),
+                false => Ok(None),
             }
-            Ok(ids.iter().filter(|id| touched.contains(&Key::of(id))).cloned().collect())
-        })
-        .await
+        };
+        self.reading(through, if_kept).await?.ok_or_else(|| not_kept(through))
     }
 
     /// The last snapshot that had `version`.

@@ -7,7 +7,7 @@ use super::draft::Draft;
 use super::snapshot::{IdHash, Link, Snapshot};
 use super::storage::{Blobs, decode};
 use super::verify::read_unseen;
-use crate::region::history::{Change, History};
+use crate::region::history::{Change, History, Undo};
 use crate::{Error, Result};
 
 /// The tree of digests has an empty entry at this plus the version of each rollback that was skipped.
@@ -33,7 +33,7 @@ impl Publication {
         let with_slack = window + self.shared.context.clock.unproven();
         match self.rollback_base(&newest, version, history).await {
             Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => {
-                let rehearsal = self.rehearse(&newest, version, u64::MAX, history).await;
+                let rehearsal = self.rehearse(&newest, Undo::to(version), history).await;
                 refuse_if_damaged(version, damage_in(rehearsal)?)
             }
             Ok(_) | Err(Error::Gone(_)) => Err(Error::Gone(format!(
@@ -46,7 +46,7 @@ impl Publication {
 
     /// Checks that nothing is damaged that a rollback to `version` may read.
     pub async fn check_readable(&self, version: u64, history: &dyn History) -> Result<()> {
-        let (newest, rollback) = (self.refresh().await?, Change::Rollback { to: version });
+        let (newest, rollback) = (self.refresh().await?, Change::Rollback(Undo::to(version)));
         refuse_if_damaged(version, self.damage_for(&newest, &rollback, history).await?)
     }
 
@@ -58,34 +58,21 @@ impl Publication {
         change: &Change,
         history: &dyn History,
     ) -> Result<Option<String>> {
-        let (to, until) = match *change {
-            Change::Rollback { to } => (to, u64::MAX),
-            Change::LateRollback { to, until } => (to, until),
-            _ => return Ok(None),
-        };
+        let Change::Rollback(undo) = *change else { return Ok(None) };
         let read = async {
-            self.rehearse(snapshot, to, until, history).await?;
+            self.rehearse(snapshot, undo, history).await?;
             read_unseen(&self.blobs, snapshot, &Default::default()).await
         };
         damage_in(read.await)
     }
 
-    /// Reads what a rollback from `snapshot` needs of the version `to`, if that is kept.
-    async fn rehearse(
-        &self,
-        snapshot: &Snapshot,
-        to: u64,
-        until: u64,
-        history: &dyn History,
-    ) -> Result<()> {
-        if to >= snapshot.manifest.version {
+    /// Reads what a rollback from `snapshot` needs of its earlier version, if that is kept.
+    async fn rehearse(&self, snapshot: &Snapshot, undo: Undo, history: &dyn History) -> Result<()> {
+        if undo.to >= snapshot.manifest.version {
             return Ok(());
         }
         let draft = Draft::new(self, snapshot, snapshot.manifest.version).await?;
-        match self.rollback_base(snapshot, to, history).await {
-            Err(Error::Gone(_)) => Ok(()),
-            base => draft.rehearse_rollback(&base?.0, to, until, history).await,
-        }
+        draft.rehearse_rollback(undo, history).await
     }
 
     /// The versions of the rollbacks that have changed nothing, at least up to a published `version`.

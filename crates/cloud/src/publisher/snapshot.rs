@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::storage::{Extent, Tree};
 use crate::log::State;
 use crate::region::history::RawRecord;
-use crate::store::stored::same_layout;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
@@ -55,8 +54,6 @@ pub struct Snapshot {
     pub rewritten_unix_ms: u64,
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
-    /// The last version in which a rollback brought back a record under a capture's id, or 0.
-    pub revived_at: u64,
     /// The [`Savings::known_codes`] of all packs, since an earlier release last published.
     pub known_codes: u64,
     /// The last few in that time, oldest first.
@@ -126,8 +123,6 @@ impl Snapshot {
     }
 }
 
-same_layout!(Snapshot);
-
 impl State for Snapshot {
     type Entry = Snapshot;
 
@@ -158,12 +153,16 @@ pub struct Trees<T = Tree> {
     pub links: T,
     /// Recent version to the sealed pack that leads on from it.
     pub packs: T,
+    /// Device and version to the receipts of sync format 1.
+    pub receipts_v1: T,
+    /// [`CaptureKey`](super::timestamps::CaptureKey) to [`IdState`](super::timestamps::IdState).
+    pub timestamps: T,
     /// Device and version to receipts.
     pub receipts: T,
 }
 
 impl<T> Trees<T> {
-    pub fn each(&self) -> [&T; 10] {
+    pub fn each(&self) -> [&T; 12] {
         let Trees {
             catalog,
             cells,
@@ -174,12 +173,27 @@ impl<T> Trees<T> {
             digests,
             links,
             packs,
+            receipts_v1,
+            timestamps,
             receipts,
         } = self;
-        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, receipts]
+        [
+            catalog,
+            cells,
+            originals,
+            table,
+            anchors,
+            anchor_uses,
+            digests,
+            links,
+            packs,
+            receipts_v1,
+            timestamps,
+            receipts,
+        ]
     }
 
-    pub fn each_mut(&mut self) -> [&mut T; 10] {
+    pub fn each_mut(&mut self) -> [&mut T; 12] {
         let Trees {
             catalog,
             cells,
@@ -190,9 +204,24 @@ impl<T> Trees<T> {
             digests,
             links,
             packs,
+            receipts_v1,
+            timestamps,
             receipts,
         } = self;
-        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, receipts]
+        [
+            catalog,
+            cells,
+            originals,
+            table,
+            anchors,
+            anchor_uses,
+            digests,
+            links,
+            packs,
+            receipts_v1,
+            timestamps,
+            receipts,
+        ]
     }
 }
 

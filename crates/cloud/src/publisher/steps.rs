@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cellsync_protocol::{Digest, Held, Manifest, Next, Poll, Route, Step};
+use cellsync_protocol::{Digest, Held, Manifest, Next, Poll, Route, Step, v2};
 
 use super::merged_packs::Span;
 use super::snapshot::{Link, Rollback, Snapshot};
@@ -21,9 +21,30 @@ const LINK_BLOCKS: usize = 16;
 /// A link, and the version that it leads on from.
 type Hop = (u64, Link);
 
+/// What a poll says that its device has. The fields are those of [`v2::Poll`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Holdings {
+    holds: Option<Held>,
+    damaged: bool,
+    receipts_through: u64,
+    receipts_of: Option<Held>,
+}
+
+impl From<&v2::Poll> for Holdings {
+    fn from(&v2::Poll { holds, damaged, receipts_through, receipts_of, .. }: &v2::Poll) -> Self {
+        Holdings { holds, damaged, receipts_through, receipts_of }
+    }
+}
+
+impl From<&Poll> for Holdings {
+    fn from(&Poll { holds, damaged, receipts_through, receipts_of, .. }: &Poll) -> Self {
+        Holdings { holds, damaged, receipts_through, receipts_of }
+    }
+}
+
 impl Publication {
     /// What a device should do, when the log is at version `head`.
-    pub async fn next(&self, device: &str, poll: &Poll, head: u64) -> Result<Next> {
+    pub async fn next(&self, device: &str, poll: impl Into<Holdings>, head: u64) -> Result<Next> {
         self.next_towards(device, poll, head, None).await
     }
 
@@ -31,10 +52,11 @@ impl Publication {
     pub async fn next_towards(
         &self,
         device: &str,
-        poll: &Poll,
+        poll: impl Into<Holdings>,
         head: u64,
         goal: Option<u64>,
     ) -> Result<Next> {
+        let poll = poll.into();
         let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
         self.reading(head.max(claimed), |snapshot| async move {
             let is_behind = snapshot.manifest.version < head;
@@ -70,7 +92,7 @@ impl Publication {
         &self,
         snapshot: &Snapshot,
         device: &str,
-        poll: &Poll,
+        poll: Holdings,
         goal: Option<u64>,
     ) -> Result<Next> {
         let newest = &snapshot.manifest;
@@ -116,9 +138,9 @@ impl Publication {
             _ => (newest.clone(), Route::Compare),
         };
         let after = if restored { 0 } else { poll.receipts_through };
-        let receipts =
-            receipts::read(&self.blobs, &snapshot.trees.receipts, device, after, target.version);
-        let receipts_after = (!receipts.await?.is_empty()).then_some(after);
+        let due = |tree| receipts::entries(&self.blobs, tree, device, after, target.version);
+        let (receipts, receipts_v1) = tokio::try_join!(biased; due(&snapshot.trees.receipts), due(&snapshot.trees.receipts_v1))?;
+        let receipts_after = (!receipts.is_empty() || !receipts_v1.is_empty()).then_some(after);
         if route == Route::Stay && receipts_after.is_none() {
             return Ok(Next::InStep);
         }

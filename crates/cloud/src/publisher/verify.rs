@@ -12,10 +12,10 @@ use super::Publication;
 use super::import::read_staged;
 use super::metadata::{RegionMetadata, Router};
 use super::publish::Latest;
-use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot};
+use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot, Trees};
 use super::storage::{BlobId, Blobs, Extent, Tree, decode, encode};
 use crate::log::Slot;
-use crate::region::history::{Change, History};
+use crate::region::history::{Change, History, LoggedChange};
 use crate::{Error, Result};
 
 /// So many of an earlier snapshot are in memory at once, while many snapshots are read together.
@@ -91,11 +91,13 @@ impl Publication {
             while slot < last {
                 let commits = history.after(slot).await?;
                 slot = commits.last().map_or(last, |commit| commit.slot);
-                for (_, change) in commits.into_iter().flat_map(|commit| commit.changes) {
+                for LoggedChange { change, .. } in
+                    commits.into_iter().flat_map(|commit| commit.changes)
+                {
                     if let Some(cause) = self.damage_for(&snapshot, &change, history).await? {
                         return Err(Error::Gone(format!("a rollback can't be made: {cause}")));
                     }
-                    let Change::Import { parts } = change else { continue };
+                    let Change::Import { parts, .. } = change else { continue };
                     let staged = self.parts.load_logged(&snapshot, &parts).await?;
                     read_staged(blobs, &staged.unwrap_or_default())
                         .map_ok(drop)
@@ -169,8 +171,9 @@ async fn check(space: &Space, blobs: &Blobs, snapshot: &Snapshot) -> Result<Vec<
     })
     .await?;
     let old_catalogs = snapshot.epoch_ends.iter().map(|end| &end.1);
+    let Trees { digests, links, receipts_v1, timestamps, receipts, .. } = trees;
     for tree in
-        old_catalogs.chain([&trees.digests, &trees.links, &trees.receipts]).collect::<Vec<_>>()
+        Vec::from_iter(old_catalogs.chain([digests, links, receipts_v1, timestamps, receipts]))
     {
         visit(blobs, tree, |_, _| Ok(())).await?;
     }

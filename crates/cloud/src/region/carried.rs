@@ -7,7 +7,7 @@ use cellsync_protocol::{Digest, Position};
 use serde::{Deserialize, Serialize};
 
 use super::entry::LoggedUpload;
-use super::history::Change;
+use super::history::{Change, Undo};
 use crate::log::Piece;
 
 /// One step of a restore.
@@ -126,7 +126,7 @@ impl Carried {
             }
             Carried::Removals(removals) => removals.iter().flat_map(Removal::changes).collect(),
             &Carried::Rollback { to, until } if to < until => {
-                vec![Change::LateRollback { to, until }]
+                vec![Change::Rollback(Undo { to, until })]
             }
             Carried::Rollback { .. }
             | Carried::Jump { .. }

@@ -2,8 +2,10 @@
 
 mod packed;
 
+use cellsync_protocol::v2::Timestamp;
 use cellsync_protocol::{Digest, Position};
 
+use super::DeviceTimes;
 use super::carried::Writer;
 use crate::Result;
 pub(crate) use packed::{FrameVectors, PackedRecord};
@@ -22,7 +24,7 @@ pub(crate) struct RawRecord {
 pub(crate) enum Change {
     /// The back office wrote a record.
     Upsert(RawRecord),
-    /// A capture joined the region. Its `Logged` comes after it.
+    /// A capture joined the region. Any `Logged` comes after it.
     Share(RawRecord),
     /// The same, in a slot that has too many vectors to unpack at once.
     PackedShare(PackedRecord),
@@ -30,22 +32,20 @@ pub(crate) enum Change {
     Patch { id: String, payload: String },
     /// The back office deleted an id.
     Delete(String),
-    /// A device deleted one of its ids. Its `Logged` comes before it.
+    /// A device deleted one of its ids. Any `Logged` comes before it.
     DeviceDelete(String),
-    /// A device's stream is logged this far. Held captures show only as this.
+    /// A stream of sync format 1 is logged this far. Its held captures show only as this.
     Logged { device: String, upto: Position, shared: bool },
     /// The back office wrote every record of these staged parts.
-    Import { parts: Vec<Digest> },
+    Import { parts: Vec<Digest>, times: DeviceTimes },
     /// The region follows this epoch's centroids from here on.
     Epoch(u32),
     /// An operator declared this history the true one. Versions jump past any issued before.
     Restore,
     /// The region was deleted, and with it every record.
-    Clear,
-    /// The back office undid its writes since this version.
-    Rollback { to: u64 },
-    /// A lost history's rollback, which leaves alone the ids that were written after `until`.
-    LateRollback { to: u64, until: u64 },
+    Clear { times: DeviceTimes },
+    /// The back office or a restore undid writes.
+    Rollback(Undo),
     /// A lost history removed a record. A held capture with its id stays.
     Remove { id: String, by: Writer },
     /// A lost history ended the captures with this id. A record with it stays.
@@ -75,16 +75,50 @@ impl Change {
     }
 }
 
+/// Which of the back office's writes a rollback undoes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Undo {
+    /// Those after this version.
+    pub to: u64,
+    /// And up to this one. Only the restores of 0.2.0 logged such a bound.
+    pub until: u64,
+}
+
+impl Undo {
+    /// All of the back office's writes after `version`.
+    pub fn to(version: u64) -> Undo {
+        Undo { to: version, until: u64::MAX }
+    }
+}
+
+/// A change, and its place among the others.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct LoggedChange {
+    /// The version that its write made or, for a `Logged` of held captures, the next.
+    pub version: u64,
+    /// That of an upsert, a share or a delete. With [`Timestamp::NONE`] a change keeps the log's
+    /// order, so the log has that only for ids that no stamped write has touched.
+    pub timestamp: Timestamp,
+    pub change: Change,
+}
+
 /// What one slot of the log did.
 #[derive(Clone, Debug)]
 pub(crate) struct Commit {
     pub slot: u64,
-    /// Each change with the version that it belongs to. That is the version that its write made
-    /// or, for a `Logged` of held captures, the next. A change to the whole region is
-    /// alone in its commit.
-    pub changes: Vec<(u64, Change)>,
+    pub changes: Vec<LoggedChange>,
     /// The region's version after it.
     pub version: u64,
+}
+
+impl Commit {
+    /// Its change to the whole region, if it has one. Such a change is alone in its commit.
+    pub fn to_whole_region(&self) -> Option<&Change> {
+        use Change::{Clear, Epoch, Import, Restore, Rollback};
+        let [LoggedChange { change, .. }] = &self.changes[..] else { return None };
+        matches!(change, Import { .. } | Epoch(_) | Restore | Clear { .. } | Rollback(_))
+            .then_some(change)
+    }
 }
 
 /// Reads one region's log.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellsync_protocol::v2::Frame;
+use cellsync_protocol::v2::{Frame, Timestamp};
 use cellsync_protocol::{Collection, Position, capture_id};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,7 +14,9 @@ use super::frames::first_frame;
 use super::{Batch, Region};
 use crate::Result;
 use crate::log::Slot;
-use crate::region::history::{Change, Commit, FrameVectors, History, PackedRecord, RawRecord};
+use crate::region::history::{
+    Change, Commit, FrameVectors, History, LoggedChange, PackedRecord, RawRecord, Undo,
+};
 use crate::store::stored;
 
 /// Slots that are read at once.
@@ -95,46 +97,53 @@ fn decode(
     let mut body = || bodies.next().expect("there is one for each piece that was asked for");
     let mut commit = Commit { slot: slot.number, changes: Vec::new(), version: slot.entry.version };
     for op in &slot.entry.ops {
-        let mut changes = Vec::new();
+        let (mut changes, timestamps) = (Vec::new(), op.timestamps());
+        let unstamped = |change| (Timestamp::NONE, change);
+        let times = || timestamps.by_device().clone();
         match op {
             Op::Upload(upload)
             | Op::StoredUpload { upload, .. }
             | Op::Carried(Carried::BeforeHeld(upload)) => {
                 let LoggedUpload { device, shared, runs, .. } = upload;
                 for run in runs {
-                    let adds = match *shared && run.frames.is_some() {
+                    let (times, adds) = match *shared && run.frames.is_some() {
                         true => packed_captures(device, run, body(), 0..run.adds(), collection)?,
-                        false => Vec::new(),
+                        false => Default::default(),
                     };
-                    changes.extend(match unpacks {
-                        true => {
-                            let adds = PackedRecord::unpack_all(adds)?;
-                            in_order(upload, run, adds.into_iter().map(Change::Share))
-                        }
-                        false => in_order(upload, run, adds.into_iter().map(Change::PackedShare)),
-                    });
+                    let adds = match unpacks {
+                        true => Vec::from_iter(
+                            PackedRecord::unpack_all(adds)?.into_iter().map(Change::Share),
+                        ),
+                        false => Vec::from_iter(adds.into_iter().map(Change::PackedShare)),
+                    };
+                    let timestamps = times.into_iter().map(|time| upload.timestamp(run, time));
+                    changes.extend(in_order(upload, run, timestamps.zip(adds)));
                 }
             }
             Op::Carried(Carried::InFirstMode(LoggedUpload { device, runs, .. })) => {
                 for run in runs {
-                    for add in packed_captures(device, run, body(), 0..run.adds(), collection)? {
-                        changes
-                            .extend([Change::EndCapture(add.id.clone()), Change::PackedShare(add)]);
+                    for add in packed_captures(device, run, body(), 0..run.adds(), collection)?.1 {
+                        let ended = Change::EndCapture(add.id.clone());
+                        changes.extend([ended, Change::PackedShare(add)].map(unstamped));
                     }
                 }
             }
             Op::Change { .. } | Op::Carried(Carried::Repeated(_)) => {
-                changes.extend(Batch::decode(body())?)
+                let stamp =
+                    |change: &Change| change.id().map_or(Timestamp::NONE, |id| timestamps.of(id));
+                changes.extend(Batch::decode(body())?.map(|change| (stamp(&change), change)))
             }
-            Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),
-            Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
-            Op::Restore { .. } => changes.push(Change::Restore),
-            Op::Rollback { to, .. } => changes.push(Change::Rollback { to: *to }),
-            Op::Delete { .. } => changes.push(Change::Clear),
+            Op::Import { parts, .. } => {
+                changes.push(unstamped(Change::Import { parts: parts.clone(), times: times() }))
+            }
+            Op::Epoch(epoch) => changes.push(unstamped(Change::Epoch(*epoch))),
+            Op::Restore { .. } => changes.push(unstamped(Change::Restore)),
+            Op::Rollback { to, .. } => changes.push(unstamped(Change::Rollback(Undo::to(*to)))),
+            Op::Delete { .. } => changes.push(unstamped(Change::Clear { times: times() })),
             Op::Carried(carried) => {
                 // An overtaken upload's frames are only for the feed.
                 op.sources(false).iter().for_each(|_| _ = body());
-                changes.extend(carried.changes());
+                changes.extend(carried.changes().into_iter().map(unstamped));
             }
             Op::Settings(_)
             | Op::Reserve
@@ -145,7 +154,8 @@ fn decode(
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);
-        commit.changes.extend(changes.into_iter().map(|change| (version, change)));
+        let logged = |(timestamp, change)| LoggedChange { version, timestamp, change };
+        commit.changes.extend(changes.into_iter().map(logged));
         commit.version = after;
     }
     Ok(commit)
@@ -155,21 +165,18 @@ fn decode(
 fn in_order(
     upload: &LoggedUpload,
     run: &Run,
-    mut adds: impl Iterator<Item = Change>,
-) -> Vec<Change> {
+    mut adds: impl Iterator<Item = (Timestamp, Change)>,
+) -> Vec<(Timestamp, Change)> {
     let LoggedUpload { device, shared, .. } = upload;
     let logged = |seq| {
         let upto = Position { stream: run.stream, seq };
-        upload.is_of_format_1().then(|| Change::Logged {
-            device: device.clone(),
-            upto,
-            shared: *shared,
-        })
+        let logged = || Change::Logged { device: device.clone(), upto, shared: *shared };
+        upload.is_of_format_1().then(|| (Timestamp::NONE, logged()))
     };
     let (mut changes, mut next) = (Vec::new(), run.first);
-    for LoggedDelete { seq, key, .. } in &run.deletes {
+    for LoggedDelete { seq, key, time } in &run.deletes {
         changes.extend(adds.by_ref().take((seq - next) as usize).chain(logged(*seq)));
-        changes.push(Change::DeviceDelete(capture_id(device, key)));
+        changes.push((upload.timestamp(run, *time), Change::DeviceDelete(capture_id(device, key))));
         next = seq + 1;
     }
     if next <= run.last {
@@ -186,37 +193,39 @@ pub(super) fn captures(
     wanted: Range<u64>,
     collection: &Collection,
 ) -> Result<Vec<RawRecord>> {
-    PackedRecord::unpack_all(packed_captures(device, run, frames, wanted, collection)?)
+    PackedRecord::unpack_all(packed_captures(device, run, frames, wanted, collection)?.1)
 }
 
+/// [`captures`] as they are packed, after the time of each.
 fn packed_captures(
     device: &str,
     run: &Run,
     mut frames: &[u8],
     wanted: Range<u64>,
     collection: &Collection,
-) -> Result<Vec<PackedRecord>> {
-    let (mut found, mut seen) = (Vec::new(), 0);
+) -> Result<(Vec<u64>, Vec<PackedRecord>)> {
+    let (mut times, mut found, mut seen) = (Vec::new(), Vec::new(), 0);
     while seen < wanted.end {
         let (Frame { first, writes, vectors, .. }, len) = first_frame(frames)?;
         let adds = Vec::from_iter(
             (first.seq..)
                 .zip(writes)
-                .filter_map(|(seq, write)| Some((seq, write.key, write.payload?))),
+                .filter_map(|(seq, write)| Some((seq, write.key, write.time, write.payload?))),
         );
         let frame = FrameVectors::new(xxh3_64(&frames[..len]), adds.len(), vectors, collection);
         frames = &frames[len..];
-        for (at, (_, key, payload)) in
+        for (at, (_, key, time, payload)) in
             adds.into_iter().enumerate().filter(|(_, add)| add.0 >= run.first)
         {
             if wanted.contains(&seen) {
                 let id = capture_id(device, &key);
+                times.push(time);
                 found.push(PackedRecord { id, payload, frame: frame.clone(), at });
             }
             seen += 1;
         }
     }
-    Ok(found)
+    Ok((times, found))
 }
 
 #[cfg(test)]

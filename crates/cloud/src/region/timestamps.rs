@@ -47,13 +47,11 @@ impl Timestamps {
     }
 
     /// The timestamp of the write to `id`.
-    #[allow(dead_code)]
     pub fn of(&self, id: &str) -> Timestamp {
         let time = || self.by_device.get(split_capture_id(id)?.0).copied();
         self.kept.get(id).copied().unwrap_or_else(|| Timestamp::of_cloud(time().unwrap_or(0)))
     }
 
-    #[allow(dead_code)]
     pub fn by_device(&self) -> &DeviceTimes {
         &self.by_device
     }

@@ -129,7 +129,9 @@ impl Origin {
     fn answer(&self, resource: &Resource) -> Vec<u8> {
         match resource {
             Resource::Pack(_) => self.pack.clone(),
-            Resource::Receipts { .. } => seal(&Receipts(vec![Receipt::Touched(Key(1))])),
+            Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => {
+                seal(&Receipts(vec![Receipt::Touched(Key(1))]))
+            }
             Resource::Table { .. } => seal(&self.table()),
             Resource::Anchors { ids, .. } => {
                 let anchor = |&id| Anchor { id, bytes: self.anchors.get(id).unwrap() };

@@ -268,6 +268,7 @@ impl OwnWrites {
                 })
             };
             let all = commits.into_iter().flat_map(|commit| commit.changes);
+            let all = all.map(|logged| (logged.version, logged.change));
             changes.extend(all.filter(is_repeated).map(|(_, change)| change));
         }
         Ok(changes)

@@ -1,16 +1,15 @@
 //! Taking a region's logged changes into a draft.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellsync_codec::Record;
-use cellsync_protocol::Receipt;
 
 use super::Draft;
 use crate::Result;
 use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::publisher::storage::{Entry, decode, encode};
-use crate::region::history::{Change, Commit, History, PackedRecord};
+use crate::region::history::{Change, Commit, History, LoggedChange, PackedRecord};
 
 /// About what writing a record takes in memory besides its vector.
 const RECORD_OVERHEAD_BYTES: usize = 256;
@@ -50,56 +49,26 @@ impl<'a> NetChanges<'a> {
         };
         self.0.insert(id, net);
     }
-
-    /// Whether `id` is a record after these changes, given those that were `before` them.
-    fn has_record(&self, id: &str, before: &BTreeSet<IdHash>) -> bool {
-        let id = IdHash::of(id);
-        match self.0.get(&id) {
-            Some(NetChange::Put(_) | NetChange::PutPacked(..)) => true,
-            Some(NetChange::Delete) => false,
-            Some(NetChange::Patch(_)) | None => before.contains(&id),
-        }
-    }
-}
-
-fn shared_id(change: &Change) -> Option<&str> {
-    change.id().filter(|_| matches!(change, Change::Share(_) | Change::PackedShare(_)))
 }
 
 impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
-        let (mut net, published) = (NetChanges::default(), self.published_shares(commits).await?);
-        for (version, change) in commits.iter().flat_map(|commit| &commit.changes) {
-            // The record may be the capture of another copy of the device, which has to hear of it.
-            if let Some(id) = shared_id(change).filter(|id| net.has_record(id, &published)) {
-                self.receipts.touched(id, self.version);
-            }
-            net.add(change);
+        let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
+        let changes = self.winners_among(&changes).await?;
+        self.receipts_v1.add(&self.blobs, &self.snapshot.trees, self.version, &changes).await?;
+        let mut net = NetChanges::default();
+        for LoggedChange { change, .. } in changes {
             match change {
-                Change::Share(_) | Change::PackedShare(_) => {}
-                Change::Patch { .. } | Change::Remove { .. } => {}
-                Change::Upsert(record) => self.receipts.touched(&record.id, self.version),
-                Change::Delete(id) | Change::DeviceDelete(id) | Change::EndCapture(id) => {
-                    self.receipts.touched(id, self.version);
-                }
-                &Change::Logged { ref device, upto, shared } => {
-                    // No device stops between published versions, but a held capture's is later.
-                    let version = self.version.max(*version);
-                    self.receipts.logged(device, version, Receipt::Logged { upto, shared });
-                }
-                Change::Import { parts } => self.import(parts).await?,
+                Change::Import { parts, times } => self.import(parts, times).await?,
                 Change::Epoch(epoch) => self.repartition(*epoch).await?,
-                Change::Rollback { to } => self.roll_back(*to, history).await?,
-                Change::LateRollback { to, until } => {
-                    self.roll_back_until(*to, *until, history).await?
-                }
-                Change::Clear => {
-                    let tree = &self.snapshot.trees.receipts;
-                    self.receipts.cleared(&self.blobs, tree, self.version).await?;
+                Change::Rollback(undo) => self.roll_back(*undo, history).await?,
+                Change::Clear { times } => {
+                    self.stamp_cleared(times);
                     self.clear().await?
                 }
                 Change::Restore => self.snapshot.restored_at = self.version,
+                _ => net.add(change),
             }
         }
         self.write(net).await?;
@@ -109,15 +78,6 @@ impl Draft<'_> {
         } else {
             Ok(())
         }
-    }
-
-    /// Those of the ids that `commits` share which the region has already.
-    async fn published_shares(&self, commits: &[Commit]) -> Result<BTreeSet<IdHash>> {
-        let changes = commits.iter().flat_map(|commit| &commit.changes);
-        let ids = changes.filter_map(|(_, change)| Some(IdHash::of(shared_id(change)?).0));
-        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-        let entries = self.snapshot.trees.catalog.get_many(&self.blobs, &ids).await?;
-        Ok(entries.into_iter().map(|(id, _)| IdHash(id)).collect())
     }
 
     /// Makes `changes` to what the trees hold. Packed captures are unpacked a batch at a time.

@@ -8,17 +8,19 @@ use futures::TryStreamExt;
 
 use super::Draft;
 use super::changes::{NetChange, NetChanges};
+use super::last_writer::ImportedCaptures;
 use crate::Result;
 use crate::publisher::diff::{Difference, differences};
 use crate::publisher::import::{Staged, read_staged};
 use crate::publisher::snapshot::{IdHash, Original};
 use crate::publisher::storage::{RunWriter, SortedRun, decode};
+use crate::region::DeviceTimes;
 
 /// About the largest record, for sizing a batch of them.
 const LARGE_RECORD_BYTES: usize = 4096;
 
 impl Draft<'_> {
-    pub(super) async fn import(&mut self, names: &[Digest]) -> Result<()> {
+    pub(super) async fn import(&mut self, names: &[Digest], times: &DeviceTimes) -> Result<()> {
         let Some(staged) = self.region.parts.load_logged(&self.snapshot, names).await? else {
             // Stopping here would stop the region for good. The importer has long given up.
             tracing::error!(
@@ -27,7 +29,7 @@ impl Draft<'_> {
             );
             return Ok(());
         };
-        self.receipts.look_up_devices(&self.blobs, &self.snapshot.trees.receipts).await?;
+        self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;
         let mut rows = differences(&self.blobs, &self.snapshot, &staged).await?;
         // More than a batch of new payloads fit in no pack, so devices would fetch the codes anyway.
         let is_patch = |row: &&mut Difference| **row == Difference::Payload;
@@ -51,9 +53,10 @@ impl Draft<'_> {
         *measured_at = measured_at.saturating_sub(kept.count() as u64);
 
         let adopts = rows.iter().all(|row| matches!(row, Difference::Added | Difference::Vector));
+        let mut captures = ImportedCaptures::new(times, self.shared.dtype);
         let (run, patches) = match adopts {
             true => (self.adopt(&staged).await?, Vec::new()),
-            false => self.copy_differences(&staged, &rows).await?,
+            false => self.copy_differences(&staged, &rows, &mut captures).await?,
         };
         drop((staged, rows));
         if !patches.is_empty() {
@@ -64,15 +67,28 @@ impl Draft<'_> {
             self.write(NetChanges(patches)).await?;
             self.flush().await?;
         }
-        let Some(run) = run else { return Ok(()) };
+        let Some(run) = run else { return self.stamp_imported(captures).await };
         self.snapshot.trees.originals.push(&mut self.writer, run).await?;
         self.writer.upload_all().await?;
 
         if self.is_recall_check_due(run.entries) {
             self.truth = Some(self.ground_truth_before(run.first as u64).await?);
         }
-        let arrivals = self.route_all(Some(run).into(), adopts).await?;
-        self.encode(arrivals).await
+        let arrivals = self.route_all(Some(run).into(), adopts.then_some(&mut captures)).await?;
+        self.encode(arrivals).await?;
+        self.stamp_imported(captures).await
+    }
+
+    /// Takes note of an import's encoded row, in case its id is a device's.
+    pub(super) fn note_imported(
+        &mut self,
+        row: &[u8],
+        captures: &mut ImportedCaptures,
+    ) -> Result<()> {
+        let original: Original = decode(row)?;
+        self.receipts_v1.touched(original.id, self.version);
+        captures.add(original);
+        Ok(())
     }
 
     /// Staged parts are sorted runs already, so they become originals as they lie.
@@ -89,13 +105,14 @@ impl Draft<'_> {
         &mut self,
         staged: &[Staged],
         rows: &[Difference],
+        captures: &mut ImportedCaptures<'_>,
     ) -> Result<(Option<SortedRun>, Vec<Bytes>)> {
         let (blobs, mut rows) = (self.blobs.clone(), rows.iter());
         let (mut run, mut patches) = (RunWriter::default(), Vec::new());
         let mut parts = read_staged(&blobs, staged);
         while let Some(originals) = parts.try_next().await? {
             for ((_, original), row) in originals.iter().zip(&mut rows) {
-                self.receipts.touched(decode::<Original>(original)?.id, self.version);
+                self.note_imported(original, captures)?;
                 match row {
                     Difference::Same => {}
                     Difference::Payload => patches.push(Bytes::copy_from_slice(original)),

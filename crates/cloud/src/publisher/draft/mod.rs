@@ -8,6 +8,7 @@ mod encode;
 mod fingerprints;
 mod ground_truth;
 mod import;
+mod last_writer;
 mod pack;
 mod recall_check;
 mod repartition;
@@ -15,6 +16,7 @@ mod rollback;
 mod route;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,7 +29,7 @@ use super::metadata::{RegionMetadata, malformed};
 use super::receipts::NewReceipts;
 use super::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Link, Snapshot, Trees};
 use super::storage::{BlobWriter, Blobs, Edits, Spill, Tree, decode, encode};
-use super::{Publication, Shared};
+use super::{Publication, Shared, receipts_v1};
 use crate::Result;
 
 /// About what an edit takes in memory, besides its value.
@@ -50,7 +52,8 @@ pub struct Draft<'a> {
     edit_bytes: usize,
     /// How many more records need each anchor.
     anchor_uses: BTreeMap<AnchorId, i64>,
-    pub receipts: NewReceipts,
+    receipts: NewReceipts,
+    pub receipts_v1: receipts_v1::NewReceipts,
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
@@ -76,6 +79,7 @@ impl<'a> Draft<'a> {
             edit_bytes: 0,
             anchor_uses: BTreeMap::new(),
             receipts: NewReceipts::default(),
+            receipts_v1: Default::default(),
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
             is_skipped_rollback: false,
@@ -166,7 +170,7 @@ impl<'a> Draft<'a> {
     async fn flush(&mut self) -> Result<()> {
         for (tree, edits) in self.snapshot.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
             if !edits.is_empty() {
-                tree.append(&mut self.writer, std::mem::take(edits)).await?;
+                tree.append(&mut self.writer, take(edits)).await?;
             }
         }
         self.edit_bytes = 0;
@@ -194,8 +198,13 @@ impl<'a> Draft<'a> {
 
     /// Stores all but the snapshot itself, which the caller commits.
     pub async fn finish(mut self) -> Result<(Snapshot, RegionMetadata)> {
-        let receipts = std::mem::take(&mut self.receipts);
-        receipts.post(&self.blobs, &self.snapshot.trees.receipts, &mut self.edits.receipts).await?;
+        let (blobs, trees, edits) = (&self.blobs, &self.snapshot.trees, &mut self.edits);
+        let (receipts, receipts_v1) = (take(&mut self.receipts), take(&mut self.receipts_v1));
+        tokio::try_join!(
+            biased;
+            receipts.post(blobs, &trees.receipts, self.version, &mut edits.receipts),
+            receipts_v1.post(blobs, &trees.receipts_v1, &mut edits.receipts_v1),
+        )?;
         if self.version > self.snapshot.manifest.version {
             self.drop_unused_anchors().await?;
             self.add_version()?;
@@ -206,7 +215,7 @@ impl<'a> Draft<'a> {
         } else {
             let trees = self.snapshot.trees.each_mut();
             for (tree, edits) in trees.into_iter().zip(self.edits.each_mut()) {
-                tree.update(&mut self.writer, std::mem::take(edits)).await?;
+                tree.update(&mut self.writer, take(edits)).await?;
             }
         }
         self.writer.flush().await?;
@@ -218,7 +227,7 @@ impl<'a> Draft<'a> {
         for (id, uses) in self.snapshot.trees.anchor_uses.get_many(&self.blobs, &ids).await? {
             *self.anchor_uses.entry(id as AnchorId).or_default() += decode::<i64>(&uses)?;
         }
-        for (id, uses) in std::mem::take(&mut self.anchor_uses) {
+        for (id, uses) in take(&mut self.anchor_uses) {
             self.edits.anchor_uses.insert(id.into(), (uses > 0).then(|| encode(&uses)));
             if uses == 0 {
                 self.metadata.anchors.remove(id);

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use super::Draft;
 use super::encode::Fresh;
 use super::ground_truth::GroundTruth;
+use super::last_writer::ImportedCaptures;
 use crate::publisher::Shared;
 use crate::publisher::metadata::{POINTS_PER_TASK, Router, points_of};
 use crate::publisher::snapshot::{IdHash, Original};
@@ -30,16 +31,20 @@ impl Draft<'_> {
         arrivals.add(shared, routed).await
     }
 
-    /// Routes a tree of originals, and shows them to any ground truth. If they are `written` now, devices
-    /// get receipts for that. One batch is read while another is routed and a third is spilled.
-    pub(super) async fn route_all(&mut self, originals: Tree, written: bool) -> Result<Arrivals> {
+    /// Routes a tree of originals, and shows them to any ground truth. If they are an import's rows,
+    /// `imported` gets those of devices. One batch is read while another is routed and a third is spilled.
+    pub(super) async fn route_all(
+        &mut self,
+        originals: Tree,
+        mut imported: Option<&mut ImportedCaptures<'_>>,
+    ) -> Result<Arrivals> {
         let (blobs, router) = (self.blobs.clone(), self.router().await?);
         let (shared, mut arrivals) = (self.shared.clone(), self.no_arrivals());
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2);
         let (mut routed, mut next) = (Routed::new(), scan.next(&blobs).await?);
         while let Some(originals) = next {
-            for (_, original) in originals.iter().filter(|_| written) {
-                self.receipts.touched(decode::<Original>(original)?.id, self.version);
+            if let Some(captures) = &mut imported {
+                originals.iter().try_for_each(|(_, row)| self.note_imported(row, captures))?;
             }
             let (space, router, mut truth) =
                 (shared.space.clone(), router.clone(), self.truth.take());

@@ -34,6 +34,16 @@ pub(super) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     crate::store::stored::from_postcard(bytes).map_err(unreadable)
 }
 
+/// The stored form of a value that may gain fields. Values from before store format 4 are postcard.
+pub(super) fn encode_cbor(value: &impl minicbor::Encode<()>) -> Bytes {
+    minicbor::to_vec(value).expect("writing to memory can't fail").into()
+}
+
+/// Reads what [`encode_cbor`] wrote.
+pub(super) fn decode_cbor<'a, T: minicbor::Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T> {
+    minicbor::decode(bytes).map_err(unreadable)
+}
+
 /// Reads values that were encoded one after another.
 pub(super) fn decode_each<'a, T: Deserialize<'a>>(
     mut bytes: &'a [u8],
@@ -53,6 +63,6 @@ pub(super) fn encode_onto(buffer: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, buffer).expect("writing to memory can't fail");
 }
 
-fn unreadable(error: postcard::Error) -> Error {
+fn unreadable(error: impl std::fmt::Display) -> Error {
     Error::Damaged(format!("a published value can't be read: {error}"))
 }

@@ -28,6 +28,7 @@ async fn every_version_that_a_tablet_reaches_is_the_logs() {
 
 async fn run(seed: u64, seen: &mut Seen) {
     let mut world = World::new(seed, PublishTuning::tiny());
+    world.format = [Format::Third, Format::Fourth][seed as usize % 2];
     let mut nodes = [world.node(), world.node()];
     let mut tablets = TABLETS.map(|name| (Tablet::new(name), None));
     for seq in 1..=250 {
@@ -65,12 +66,12 @@ async fn run(seed: u64, seen: &mut Seen) {
                 let to =
                     world.publish(node).await.version.saturating_sub(world.rng.random_range(0..12));
                 if node.region(REGION).check_rollback(to, &world.model).await.is_ok() {
-                    world.log([Change::Rollback { to }]);
+                    world.log([Change::Rollback(Undo::to(to))]);
                     world.publish(other).await;
                     *seen.entry("rollback").or_default() += 1;
                 }
             }
-            75 if seq % 4 == 0 => world.log([Change::Clear]),
+            75 if seq % 4 == 0 => world.log([Change::Clear { times: DeviceTimes::new() }]),
             _ => {
                 // The last tablet is seldom online, and a step is taken some time after its poll.
                 let (tablet, planned) =

@@ -53,7 +53,11 @@ async fn an_import_keeps_receipts_only_for_ids_that_begin_with_a_device() {
     let parts = vec![region.stage(part_of(&records)).await.unwrap()];
 
     let mut draft = Draft::new(&region, &region.refresh().await.unwrap(), 2).await.unwrap();
-    let commit = Commit { slot: 2, changes: vec![(2, Change::Import { parts })], version: 2 };
+    let commit = Commit {
+        slot: 2,
+        changes: vec![unstamped(2, Change::Import { parts, times: DeviceTimes::new() })],
+        version: 2,
+    };
     draft.apply(&[commit], &world.model).await.unwrap();
-    assert_eq!(draft.receipts.receipts.len(), 1);
+    assert_eq!(draft.receipts_v1.receipts.len(), 1);
 }

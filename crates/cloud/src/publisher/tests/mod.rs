@@ -1,5 +1,6 @@
 //! The publisher against a plain model of its log, with real replicas for devices.
 
+mod arrival_order;
 mod histories;
 mod memory;
 mod mending;
@@ -13,8 +14,10 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric};
 use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::v2::Timestamp;
 use cellsync_protocol::{
-    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step, StreamId,
+    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Receipts, Resource, Route, Step,
+    StreamId, open,
 };
 use cellsync_replica::{Part, Replica, Sink, Source};
 use object_store::ObjectStore;
@@ -26,7 +29,9 @@ use rand_chacha::ChaCha8Rng;
 use super::snapshot::IdHash;
 use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, SearchQuery, Training};
 use crate::context::Context;
-use crate::region::history::{Change, Commit, History, RawRecord};
+use crate::region::DeviceTimes;
+use crate::region::history::{Change, Commit, History, LoggedChange, RawRecord, Undo};
+use crate::store::Format;
 use crate::{Error, Result, Tuning};
 
 const REGION: &str = "north";
@@ -79,8 +84,8 @@ impl Model {
                 Change::Patch { id, payload } => {
                     self.records.entry(id).and_modify(|record| record.payload = payload);
                 }
-                Change::Rollback { to } => self.roll_back(to, version),
-                Change::Clear => {
+                Change::Rollback(Undo { to, .. }) => self.roll_back(to, version),
+                Change::Clear { .. } => {
                     let cleared = (version, Receipt::Touched(Receipt::whole_region()));
                     self.receipts.values_mut().for_each(|receipts| receipts.push(cleared));
                     self.records.clear();
@@ -100,7 +105,7 @@ impl Model {
             self.version = version;
             self.versions.insert(version, self.records.clone());
         }
-        let changes = changes.into_iter().map(|change| (version, change)).collect();
+        let changes = changes.into_iter().map(|change| unstamped(version, change)).collect();
         let slot = self.commits.len() as u64 + 1;
         self.commits.push(Commit { slot, changes, version: self.version });
     }
@@ -110,7 +115,7 @@ impl Model {
         self.records =
             self.versions.range(..=to).next_back().map(|v| v.1.clone()).unwrap_or_default();
         let changes = self.commits.iter().flat_map(|commit| &commit.changes);
-        for (_, change) in changes.filter(|(version, _)| *version > to) {
+        for LoggedChange { change, .. } in changes.filter(|logged| logged.version > to) {
             match change {
                 Change::Share(given) => self.records.insert(given.id.clone(), given.clone()),
                 Change::DeviceDelete(id) => self.records.remove(id),
@@ -142,6 +147,7 @@ struct World {
     tuning: PublishTuning,
     host: Host,
     rng: ChaCha8Rng,
+    format: Format,
 }
 
 impl World {
@@ -152,6 +158,7 @@ impl World {
             tuning,
             host: Host::simulated(MemoryDisk::new(seed), seed),
             rng: ChaCha8Rng::seed_from_u64(seed),
+            format: Format::NEWEST,
         }
     }
 
@@ -163,6 +170,7 @@ impl World {
     fn node_on(&mut self, disk: Arc<MemoryDisk>) -> Publisher {
         let host = Host { disk, ..self.host.clone() };
         let context = Context::new("node", host, self.objects.clone(), Tuning::default());
+        context.store.note_format(self.format);
         Publisher::new(context, "/cache".into(), &collection(), self.tuning.clone()).unwrap()
     }
 
@@ -199,7 +207,7 @@ impl World {
         node.region(REGION).check_import(&parts, true).await.unwrap();
         let epoch = node.epoch_for_import(&[REGION.into()], REGION, &parts).await.unwrap();
         self.log([Change::Epoch(epoch)]);
-        self.model.lock().log(vec![Change::Import { parts }], records);
+        self.model.lock().log(vec![Change::Import { parts, times: DeviceTimes::new() }], records);
     }
 
     async fn retrain(&self, node: &Publisher) -> Training {
@@ -209,6 +217,10 @@ impl World {
         }
         training
     }
+}
+
+fn unstamped(version: u64, change: Change) -> LoggedChange {
+    LoggedChange { version, timestamp: Timestamp::NONE, change }
 }
 
 fn part_of(records: &[RawRecord]) -> bytes::Bytes {
@@ -277,12 +289,16 @@ impl Tablet {
     /// Takes a step, and checks all that it then holds. It fails if the step is no longer kept.
     async fn take(&mut self, world: &World, node: &Publisher, step: &Step) -> bool {
         let (region, download) = (node.region(REGION), self.replica.begin(step.clone()).unwrap());
-        let (link, mut receipts) =
-            (Link(&region, &self.name, Mutex::new(&mut self.downloaded)), Vec::new());
-        let install = |part: Part| {
-            receipts.extend(part.receipts());
-            std::future::ready(self.replica.install(part))
-        };
+        let link = Link(&region, &self.name, Mutex::new(&mut self.downloaded));
+        let mut receipts = Vec::new();
+        if let Some(after) = step.receipts_after {
+            let due = Resource::Receipts { after, through: step.target.version };
+            match region.resource(&self.name, &due).await {
+                Err(Error::Gone(_)) => return false,
+                sealed => Receipts(receipts) = open(&sealed.unwrap()).unwrap(),
+            }
+        }
+        let install = |part: Part| std::future::ready(self.replica.install(part));
         match download.finish(&link, install).await {
             Err(cellsync_replica::Error::Gone) => return false,
             outcome => outcome.unwrap(),

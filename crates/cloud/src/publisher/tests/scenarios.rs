@@ -313,7 +313,7 @@ async fn abandon_a_part(tuning: PublishTuning, kept_days: u32, gone_after_days: 
     assert!(matches!(region.check_import(&[part], true).await, Err(Error::Invalid(_))));
 
     // A node that was paused for those days may still log it, which must not stop the region.
-    world.log([Change::Import { parts: vec![part] }]);
+    world.log([Change::Import { parts: vec![part], times: DeviceTimes::new() }]);
     assert_eq!(world.publish(&node).await.count, 50);
 }
 

@@ -34,7 +34,10 @@ async fn a_new_payload_comes_without_its_code() {
     world.log(upserts.into_iter().map(Change::Upsert));
     world.publish(&node).await;
     let part = node.region(REGION).stage(part_of(&imports as &Vec<_>)).await.unwrap();
-    world.model.lock().log(vec![Change::Import { parts: vec![part] }], imports);
+    world
+        .model
+        .lock()
+        .log(vec![Change::Import { parts: vec![part], times: DeviceTimes::new() }], imports);
     world.log((50..101).map(|id| Change::Patch { id: id.to_string(), payload: "2".into() }));
     world.publish(&node).await;
     let moved = world.record("100".into());
@@ -42,8 +45,9 @@ async fn a_new_payload_comes_without_its_code() {
 
     let sent = cost(&mut new, &world, &node).await;
     let stored = node.region(REGION).refresh().await.unwrap();
-    assert_eq!(stored.known_codes, code_bytes as u64);
-    assert!(sent + code_bytes <= (stored.pack_offset - stored_before) as usize);
+    // Some records got a new payload twice, so the stored packs have their codes twice.
+    assert!(stored.known_codes > code_bytes as u64);
+    assert!(sent as u64 + stored.known_codes <= stored.pack_offset - stored_before);
     assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
 }
 
@@ -78,12 +82,12 @@ async fn a_tablet_that_missed_a_bad_import_downloads_no_record_after_its_rollbac
     world.import(&node, bad).await;
     cost(&mut online, &world, &node).await;
     world.retrain(&node).await;
-    world.log([Change::Rollback { to: good }]);
+    world.log([Change::Rollback(Undo::to(good))]);
 
     let members = 8 * RECORDS as usize;
     assert!(cost(&mut offline, &world, &node).await < members + whole / 20);
     cost(&mut online, &world, &node).await;
-    world.log([Change::Rollback { to: good }]);
+    world.log([Change::Rollback(Undo::to(good))]);
     assert!(cost(&mut online, &world, &node).await < 30);
     assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
 }
@@ -117,7 +121,7 @@ async fn a_tablet_takes_no_packs_that_a_rollback_cancels() {
             .log(bad.map(|record| Change::Upsert(RawRecord { payload: "1".repeat(20), ..record })));
         cost(&mut online, &world, &node).await;
     }
-    world.log([Change::Rollback { to: good }]);
+    world.log([Change::Rollback(Undo::to(good))]);
 
     let members = 8 * RECORDS as usize;
     let bytes = cost(&mut offline, &world, &node).await;
@@ -141,13 +145,13 @@ async fn a_rollback_brings_back_the_codes_that_a_bad_import_had_replaced() {
         let finer = world.head();
         assert!(region.refresh().await.unwrap().codes.extra_bits > 0);
 
-        world.log([Change::Rollback { to: good }]);
+        world.log([Change::Rollback(Undo::to(good))]);
         let bytes = cost(&mut offline, &world, &node).await;
         assert_eq!(bytes < 8 * RECORDS as usize + whole / 20, is_undone, "{shared}: {bytes}");
         assert_eq!(region.refresh().await.unwrap().codes.extra_bits == 0, is_undone);
         assert_eq!(region.verify().await.unwrap(), [""; 0]);
 
-        world.log([Change::Rollback { to: finer }]);
+        world.log([Change::Rollback(Undo::to(finer))]);
         cost(&mut offline, &world, &node).await;
         assert_eq!(region.verify().await.unwrap(), [""; 0]);
     }
@@ -169,8 +173,9 @@ async fn a_version_can_be_rolled_back_to_for_seven_days() {
     world.age(&node, 2).await;
     assert!(!region.keeps(good, &world.model).await.unwrap());
     let head = world.head();
-    world.log([Change::Rollback { to: head }]);
-    world.model.lock().commits.last_mut().unwrap().changes[0].1 = Change::Rollback { to: good };
+    world.log([Change::Rollback(Undo::to(head))]);
+    world.model.lock().commits.last_mut().unwrap().changes[0].change =
+        Change::Rollback(Undo::to(good));
     cost(&mut tablet, &world, &node).await;
     assert_eq!(region.skipped_rollbacks(head + 1).await.unwrap(), [head + 1]);
 }
@@ -190,9 +195,9 @@ async fn a_version_whose_log_is_collected_is_not_kept_even_if_the_node_remembers
 #[tokio::test(start_paused = true)]
 async fn what_a_rollback_a_patch_or_a_deletion_of_the_region_removes_is_erased() {
     for undo in [
-        Change::Rollback { to: 2 },
+        Change::Rollback(Undo::to(2)),
         Change::Patch { id: "secret".into(), payload: String::new() },
-        Change::Clear,
+        Change::Clear { times: DeviceTimes::new() },
     ] {
         let (mut world, node, mut tablet) = started(small(), 500).await;
         let secret =
@@ -226,7 +231,7 @@ async fn patches_and_rollbacks_are_weighed_however_many_versions_lie_between() {
     let (mut world, node, mut tablet) = started(tuning(), RECORDS).await;
     let (good, bad) = (world.head(), world.records(0..600));
     publish_bit_by_bit(&world, &node, bad.into_iter().map(Change::Upsert).collect()).await;
-    world.log([Change::Rollback { to: good }]);
+    world.log([Change::Rollback(Undo::to(good))]);
     world.publish(&node).await;
     assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
 }

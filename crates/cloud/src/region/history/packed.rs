@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use cellsync_protocol::v2::VectorHash;
 use cellsync_protocol::{Collection, Dtype, PackedVectors};
 
 use super::RawRecord;
@@ -44,6 +45,24 @@ impl PackedRecord {
     /// Sorting by it lets [`PackedRecord::unpack_all`] unpack each frame once.
     pub fn frame_order(&self) -> u64 {
         self.frame.hash
+    }
+
+    /// Its frame's vectors, and the place of its own among them.
+    pub fn vector(&self) -> (Arc<FrameVectors>, usize) {
+        (self.frame.clone(), self.at)
+    }
+
+    /// The hash of each [`PackedRecord::vector`]. One frame is unpacked at a time.
+    pub fn hashes(vectors: Vec<(Arc<FrameVectors>, usize)>) -> Result<Vec<VectorHash>> {
+        let mut hashes = Vec::new();
+        for of_frame in vectors.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0)) {
+            let (values, FrameVectors { dim, dtype, .. }) =
+                (of_frame[0].0.unpack()?, &*of_frame[0].0);
+            hashes.extend(
+                of_frame.iter().map(|(_, at)| VectorHash::of(&values[at * dim..][..*dim], *dtype)),
+            );
+        }
+        Ok(hashes)
     }
 
     pub fn unpack_all(records: Vec<PackedRecord>) -> Result<Vec<RawRecord>> {

@@ -47,7 +47,7 @@ async fn a_slot_that_unpacks_to_many_batches_is_read_packed_and_published_whole(
     let served = cloud.served(&control, "north").unwrap();
     let commits = served.replay.after(0).await.unwrap();
     let mut changes = commits.iter().flat_map(|commit| &commit.changes);
-    assert!(!changes.any(|(_, change)| matches!(change, Change::Share(_))), "it was unpacked");
+    assert!(!changes.any(|logged| matches!(logged.change, Change::Share(_))), "it was unpacked");
     assert_eq!(served.catch_up().await.unwrap().1.manifest.count, 150);
     for seq in 51..=200 {
         let record = served.publication.record(&format!("t/{}", seq % 150)).await.unwrap().unwrap();

@@ -1,44 +1,27 @@
 //! Undoing the back office's writes since an earlier version.
 //!
 //! The result is what the region would hold had only devices written since. Records come back with
-//! the very codes that they had, so a tablet that never took the undone versions downloads none.
+//! their timestamps, and with the very codes that they had, so a tablet that never took the undone
+//! versions downloads none.
+
+mod late;
+mod since;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Anchors};
-use cellsync_protocol::split_capture_id;
 
+use self::since::{KeptWrite, Since, published_after};
 use super::Draft;
 use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
 use crate::publisher::rollback::SKIPPED;
 use crate::publisher::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
-use crate::publisher::storage::{Entry, Tree, decode};
-use crate::region::Undone;
-use crate::region::carried::Writer;
-use crate::region::history::{Change, History};
+use crate::publisher::storage::{Entry, decode, decode_cbor};
+use crate::publisher::timestamps::{CaptureKey, IdState};
+use crate::region::history::{Change, History, Undo};
 use crate::{Error, Result};
-
-/// What the log holds after the snapshot that a rollback starts from.
-#[derive(Default)]
-struct Since {
-    /// The changes that lead on to the wanted version, which may never have been published alone.
-    /// They are less than one snapshot's worth.
-    up_to_version: Vec<Change>,
-    /// Each id that a device wrote after that version, with the slot of its last such write.
-    by_devices: BTreeMap<IdHash, u64>,
-    /// The ids that anyone wrote after the versions that are undone. They stay as they are.
-    rewritten: BTreeSet<IdHash>,
-    /// The patches of other ids after those versions, each with its own. They are made again.
-    patches: Vec<(u64, Change)>,
-}
-
-impl Since {
-    fn spares(&self, id: &IdHash) -> bool {
-        self.by_devices.contains_key(id) || self.rewritten.contains(id)
-    }
-}
 
 /// How a snapshot differs from the one that a rollback starts from.
 struct Difference {
@@ -56,15 +39,10 @@ struct Difference {
 }
 
 impl Draft<'_> {
-    /// Reads all that a rollback from `base` needs of it and of the log, and writes nothing.
-    pub async fn rehearse_rollback(
-        &self,
-        base: &Snapshot,
-        to: u64,
-        until: u64,
-        history: &dyn History,
-    ) -> Result<()> {
-        let since = self.read_since(base, to, until, history).await?;
+    /// Reads all that a rollback needs of the earlier version and of the log, and writes nothing.
+    pub async fn rehearse_rollback(&self, undo: Undo, history: &dyn History) -> Result<()> {
+        let Some((ref base, since)) = self.read_since(undo, history).await? else { return Ok(()) };
+        self.compare_timestamps(base, &since).await?;
         let Difference { mut keys, serials, unchanged, .. } = self.compare(base, &since).await?;
         keys.extend(unchanged);
         RegionMetadata::load(&self.shared.space, &self.blobs, base).await?;
@@ -83,124 +61,61 @@ impl Draft<'_> {
         self.is_skipped_rollback = true;
     }
 
-    pub(super) async fn roll_back(&mut self, to: u64, history: &dyn History) -> Result<()> {
-        self.roll_back_until(to, u64::MAX, history).await
-    }
-
-    /// Undoes the back office's writes after version `to`, but for ids written after `until`.
-    pub(super) async fn roll_back_until(
-        &mut self,
-        to: u64,
-        until: u64,
-        history: &dyn History,
-    ) -> Result<()> {
-        if to >= self.snapshot.manifest.version {
+    pub(super) async fn roll_back(&mut self, undo: Undo, history: &dyn History) -> Result<()> {
+        if undo.to >= self.snapshot.manifest.version {
             return Ok(());
         }
-        let base = match self.region.rollback_base(&self.snapshot, to, history).await {
-            Err(Error::Gone(cause)) => {
-                // Stopping here would stop the region for good. The caller is not told of success.
-                tracing::error!(version = self.version, cause, "a rollback was logged too late");
-                self.skip_rollback();
-                return Ok(());
-            }
-            base => base?.0,
+        let Some((base, since)) = self.read_since(undo, history).await? else {
+            // Stopping here would stop the region for good. The caller is not told of success.
+            tracing::error!(version = self.version, undo.to, "a rollback was logged too late");
+            self.skip_rollback();
+            return Ok(());
         };
-        let since = self.read_since(&base, to, until, history).await?;
-        self.receipts.look_up_devices(&self.blobs, &self.snapshot.trees.receipts).await?;
+        self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;
         let before = self.snapshot.trees.catalog.clone();
+        for (key, state) in self.compare_timestamps(&base, &since).await? {
+            self.set_state(key, state);
+            self.receipts.push(key.device, state.receipt(key.id));
+            self.flush_if_large().await?;
+        }
         self.restore(&base, &since).await?;
 
-        let mut net = NetChanges::default();
-        since.up_to_version.iter().for_each(|change| net.add(change));
-        net.0.retain(|id, _| !since.spares(id));
-        since.up_to_version.iter().filter_map(Change::id).for_each(|id| self.note_revived(id));
+        let is_due =
+            |change: &&Change| change.id().is_some_and(|id| !since.spares(&IdHash::of(id)));
+        self.write_again(since.up_to_version.iter().filter(is_due).collect()).await?;
+        self.write_kept(&since.kept, history).await?;
+        self.write_again(since.later.patches.iter().map(|(_, patch)| patch).collect()).await?;
         self.flush().await?;
-        self.write(net).await?;
-        self.write_again(&since.by_devices, history).await?;
-        if !since.patches.is_empty() {
-            let mut net = NetChanges::default();
-            since.patches.iter().for_each(|(_, patch)| net.add(patch));
-            self.flush().await?;
-            self.write(net).await?;
-        }
-        self.tell_of_revived(&before).await
+        let catalogs = [&before, &self.snapshot.trees.catalog];
+        self.receipts_v1.tell_of_revived(&self.blobs, catalogs, self.version).await
     }
 
-    /// Gives devices a receipt for each of their ids that has a record now, and had none `before`.
-    async fn tell_of_revived(&mut self, before: &Tree) -> Result<()> {
-        let mut ids = std::mem::take(&mut self.receipts.rewritten);
-        if ids.is_empty() {
-            return Ok(());
-        }
-        self.flush().await?;
-        let hashes = Vec::from_iter(ids.keys().map(|id| id.0));
-        for (id, _) in before.get_many(&self.blobs, &hashes).await? {
-            ids.remove(&IdHash(id));
-        }
-        let now = self.snapshot.trees.catalog.get_many(&self.blobs, &hashes).await?;
-        let now = BTreeSet::from_iter(now.into_iter().map(|(id, _)| IdHash(id)));
-        for (_, id) in ids.iter().filter(|(hash, _)| now.contains(hash)) {
-            self.receipts.revived(id, self.version);
-        }
-        Ok(())
-    }
-
-    async fn read_since(
+    /// The new state of each id whose winner a rollback changes.
+    async fn compare_timestamps(
         &self,
         base: &Snapshot,
-        to: u64,
-        until: u64,
-        history: &dyn History,
-    ) -> Result<Since> {
-        let (mut since, mut slot) = (Since::default(), base.slot);
-        let (mut later, mut rollbacks) = (Vec::new(), Vec::new());
-        while slot < self.snapshot.slot {
-            let commits = history.after(slot).await?;
-            if commits.is_empty() {
-                return Err(Error::Damaged("the log ends before what was published of it".into()));
-            }
-            for commit in commits {
-                slot = commit.slot;
-                let changes = commit.changes.into_iter().filter(|_| slot <= self.snapshot.slot);
-                for (version, change) in changes {
-                    if version <= to {
-                        since.up_to_version.push(change);
-                    } else if version > until && matches!(change, Change::Patch { .. }) {
-                        since.patches.push((version, change));
-                    } else if version > until && change.writer() == Writer::BackOffice {
-                        later.push((version, self.written_ids(&change).await?));
-                        if let Change::Rollback { to } = change {
-                            rollbacks.push((version, to));
-                        }
-                    } else if version > until {
-                        since.rewritten.extend(written_by_device(&change));
-                    } else if let Some(id) = written_by_device(&change) {
-                        since.by_devices.insert(id, slot);
-                    }
+        since: &Since,
+    ) -> Result<Vec<(CaptureKey, IdState)>> {
+        let (trees, bytes) = (&self.snapshot.trees, self.shared.tuning.blob_bytes);
+        let mut scan = trees.timestamps.scan_beside(&base.trees.timestamps, bytes);
+        let (mut changed, mut fallbacks) = (Vec::new(), BTreeMap::new());
+        while let Some(pairs) = scan.next(&self.blobs).await? {
+            for (key, pair) in pairs {
+                let key = CaptureKey::from(key);
+                let [now, then] = pair.map(|entry| entry.map(|it| decode_cbor::<IdState>(&it)));
+                // Only the region's deletion removes an entry, and no rollback goes back past that.
+                let (now, then) = (now.transpose()?.unwrap_or_default(), then.transpose()?);
+                if key == CaptureKey::all_of(key.device) {
+                    fallbacks.insert(key.device, now);
                 }
+                let wanted =
+                    since.states.get(&key).or(then.as_ref()).or(fallbacks.get(&key.device));
+                let wanted =
+                    IdState { tombstone: now.tombstone, ..wanted.copied().unwrap_or_default() };
+                changed.extend((wanted != now).then_some((key, wanted)));
             }
         }
-        if !rollbacks.is_empty() {
-            let skipped = self.snapshot.skipped_rollbacks(&self.blobs).await?;
-            rollbacks.retain(|(version, _)| !skipped.contains(version));
-        }
-        let undone = Undone::by(&rollbacks);
-        later.retain(|(version, _)| !undone.has(*version));
-        since.rewritten.extend(later.into_iter().flat_map(|(_, ids)| ids));
-        since.by_devices.retain(|id, _| !since.rewritten.contains(id));
-        since.patches.retain(|(version, patch)| {
-            let is_rewritten = |id| since.rewritten.contains(&IdHash::of(id));
-            !undone.has(*version) && !patch.id().is_some_and(is_rewritten)
-        });
-        Ok(since)
-    }
-
-    async fn written_ids(&self, change: &Change) -> Result<Vec<IdHash>> {
-        match change {
-            Change::Import { parts } => self.region.imported_ids(parts).await,
-            change => Ok(Vec::from_iter(change.id().map(IdHash::of))),
-        }
+        Ok(changed)
     }
 
     async fn compare(&self, base: &Snapshot, since: &Since) -> Result<Difference> {
@@ -305,20 +220,13 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn note_revived(&mut self, id: &str) {
-        if split_capture_id(id).is_some() {
-            self.snapshot.revived_at = self.version;
-            self.receipts.note_rewritten(id);
-        }
-    }
-
     /// Inserts `entries` of the tree of cells, and those of their `anchors` that have been dropped.
     fn restore_codes(&mut self, anchors: &Anchors, entries: Vec<Entry>) -> Result<()> {
         let mut needed = BTreeSet::<AnchorId>::new();
         for (_, coded) in &entries {
             let Coded { record, .. } = decode(coded)?;
             needed.extend(anchors.needed_by(record.code));
-            self.note_revived(record.id);
+            self.receipts_v1.note_rewritten(record.id);
         }
         for id in needed {
             if self.metadata.anchors.get(id).is_none() {
@@ -344,33 +252,33 @@ impl Draft<'_> {
         self.shared.offload(route).await
     }
 
-    /// Repeats the last write that a device made to each id, given its slot. That changes nothing
-    /// unless the back office wrote the id afterwards.
-    async fn write_again(
+    /// Repeats the `kept` writes. That changes only the ids that the back office has written since.
+    async fn write_kept(
         &mut self,
-        last: &BTreeMap<IdHash, u64>,
+        kept: &BTreeMap<IdHash, KeptWrite>,
         history: &dyn History,
     ) -> Result<()> {
-        let mut slots: BTreeSet<u64> = last.values().copied().collect();
-        while let Some(&first) = slots.first() {
-            let (commits, mut net) = (history.after(first - 1).await?, NetChanges::default());
-            for commit in commits.iter().filter(|commit| slots.remove(&commit.slot)) {
-                for (_, change) in &commit.changes {
-                    if written_by_device(change)
-                        .is_some_and(|id| last.get(&id) == Some(&commit.slot))
-                    {
-                        net.add(change);
-                        change.id().into_iter().for_each(|id| self.receipts.note_rewritten(id));
-                    }
-                }
+        let mut places = BTreeMap::<u64, Vec<usize>>::new();
+        kept.values().for_each(|write| places.entry(write.slot).or_default().push(write.at));
+        while let Some((&first, _)) = places.first_key_value() {
+            let (commits, mut changes) = (published_after(history, first - 1).await?, Vec::new());
+            for commit in &commits {
+                let due = places.remove(&commit.slot).into_iter().flatten();
+                changes.extend(due.map(|at| &commit.changes[at].change));
             }
-            self.flush().await?;
-            self.write(net).await?;
+            self.write_again(changes).await?;
         }
         Ok(())
     }
-}
 
-fn written_by_device(change: &Change) -> Option<IdHash> {
-    change.id().filter(|_| change.writer() == Writer::Device).map(IdHash::of)
+    /// Makes `changes`, whatever their timestamps.
+    async fn write_again(&mut self, changes: Vec<&Change>) -> Result<()> {
+        let mut net = NetChanges::default();
+        for change in changes {
+            net.add(change);
+            change.id().into_iter().for_each(|id| self.receipts_v1.note_rewritten(id));
+        }
+        self.flush().await?;
+        self.write(net).await
+    }
 }

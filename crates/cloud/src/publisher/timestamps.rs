@@ -1,0 +1,119 @@
+//! Which write decides each of the devices' ids: the one with the highest timestamp.
+//!
+//! The tree of timestamps has an entry for each id that a stamped write has touched, and keeps it
+//! for good, because an older write may arrive at any time. It holds only hashes. A device's entries
+//! lie together, so that an upload's look-ups read few blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_codec::Key;
+use cellsync_protocol::split_capture_id;
+use cellsync_protocol::v2::{Receipt, Timestamp, VectorHash};
+use minicbor::{Decode, Encode};
+
+use super::storage::{Blobs, Tree, decode_cbor};
+use crate::Result;
+
+/// Names an entry of the tree of timestamps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CaptureKey {
+    pub device: Key,
+    /// Of the whole id.
+    pub id: Key,
+}
+
+impl CaptureKey {
+    /// There is none for an id that can't be a device's.
+    pub fn of(id: &str) -> Option<CaptureKey> {
+        split_capture_id(id)
+            .map(|(device, _)| CaptureKey { device: Key::of(device), id: Key::of(id) })
+    }
+
+    /// The entry for all of a device's ids that have none of their own. Deleting the region makes
+    /// it, and it sorts before the others.
+    pub fn all_of(device: Key) -> CaptureKey {
+        CaptureKey { device, id: Key(0) }
+    }
+}
+
+impl From<CaptureKey> for u128 {
+    fn from(key: CaptureKey) -> u128 {
+        u128::from(key.device.0) << 64 | u128::from(key.id.0)
+    }
+}
+
+impl From<u128> for CaptureKey {
+    fn from(key: u128) -> CaptureKey {
+        CaptureKey { device: Key((key >> 64) as u64), id: Key(key as u64) }
+    }
+}
+
+/// A write with a timestamp, as far as ordering it takes.
+#[derive(Clone, Copy, Debug)]
+pub struct StampedWrite {
+    pub key: CaptureKey,
+    pub timestamp: Timestamp,
+    /// A delete has none.
+    pub vector: Option<VectorHash>,
+    pub is_by_device: bool,
+}
+
+/// What the stamped writes to one id come to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct IdState {
+    /// Of the write that decides the record.
+    #[n(0)]
+    pub winner: Timestamp,
+    /// Of the record, unless the winner is a delete.
+    #[n(1)]
+    pub vector: Option<VectorHash>,
+    /// Of the highest delete. No rollback lowers it, since a delete ends held captures for good.
+    #[n(2)]
+    pub tombstone: Option<Timestamp>,
+}
+
+impl Default for IdState {
+    fn default() -> IdState {
+        IdState { winner: Timestamp::NONE, vector: None, tombstone: None }
+    }
+}
+
+impl IdState {
+    /// The state after a delete that beats all earlier writes.
+    pub fn deleted_at(timestamp: Timestamp) -> IdState {
+        IdState { winner: timestamp, vector: None, tombstone: Some(timestamp) }
+    }
+
+    /// Takes in the log's next write to the id, and says whether that write wins.
+    pub fn take(&mut self, write: &StampedWrite) -> bool {
+        if write.vector.is_none() {
+            self.tombstone = self.tombstone.max(Some(write.timestamp));
+        }
+        let wins = write.timestamp.beats(self.winner);
+        if wins {
+            (self.winner, self.vector) = (write.timestamp, write.vector);
+        }
+        wins
+    }
+
+    pub fn receipt(self, id: Key) -> Receipt {
+        Receipt::Winner { key: id.0, timestamp: self.winner, vector: self.vector }
+    }
+}
+
+/// The state of each of `keys` in a tree of timestamps.
+pub async fn read(
+    blobs: &Blobs,
+    tree: &Tree,
+    keys: BTreeSet<CaptureKey>,
+) -> Result<BTreeMap<CaptureKey, IdState>> {
+    let with_fallbacks = keys.iter().flat_map(|&key| [CaptureKey::all_of(key.device), key]);
+    let wanted = Vec::from_iter(BTreeSet::from_iter(with_fallbacks.map(u128::from)));
+    let stored = BTreeMap::from_iter(tree.get_many(blobs, &wanted).await?);
+    let state = |key: CaptureKey| {
+        let entry = [key, CaptureKey::all_of(key.device)].into_iter();
+        let entry = entry.filter_map(|key| stored.get(&key.into())).next();
+        Ok((key, entry.map(|entry| decode_cbor(entry)).transpose()?.unwrap_or_default()))
+    };
+    keys.into_iter().map(state).collect()
+}

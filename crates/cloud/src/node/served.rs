@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
+use cellsync_protocol::v2::Timestamp;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use object_store::path::Path;
@@ -14,7 +15,7 @@ use super::Vectors;
 use super::changes::Backlog;
 use crate::context::{Context, stopped};
 use crate::publisher::{Goal, Publication, Published};
-use crate::region::{Head, Imports, Region, Replay};
+use crate::region::{Head, PublishedIds, Region, Replay};
 use crate::{Error, Result};
 
 type Job = Shared<BoxFuture<'static, Result<Published>>>;
@@ -152,12 +153,17 @@ impl Served {
 }
 
 #[async_trait::async_trait]
-impl Imports for Arc<Served> {
-    async fn written(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>> {
+impl PublishedIds for Arc<Served> {
+    async fn imported(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>> {
         if ids.is_empty() {
             return Ok(ids);
         }
         self.publish(version).await?;
         self.publication.touched_in(version, &ids).await
+    }
+
+    async fn beaten(&self, version: u64, adds: Vec<(String, Timestamp)>) -> Result<Vec<String>> {
+        self.publish(version).await?;
+        self.publication.beaten(version, &adds).await
     }
 }

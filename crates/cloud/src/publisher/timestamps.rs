@@ -11,6 +11,7 @@ use cellsync_protocol::split_capture_id;
 use cellsync_protocol::v2::{Receipt, Timestamp, VectorHash};
 use minicbor::{Decode, Encode};
 
+use super::Publication;
 use super::storage::{Blobs, Tree, decode_cbor};
 use crate::Result;
 
@@ -96,8 +97,29 @@ impl IdState {
         wins
     }
 
+    /// Whether the winner or the tombstone is above an `add`.
+    fn beats(&self, add: Timestamp) -> bool {
+        self.winner > add || self.tombstone > Some(add)
+    }
+
     pub fn receipt(self, id: Key) -> Receipt {
         Receipt::Winner { key: id.0, timestamp: self.winner, vector: self.vector }
+    }
+}
+
+impl Publication {
+    /// The ids of those held `adds` that a record or a tombstone beats, at `version` or later.
+    pub async fn beaten(&self, version: u64, adds: &[(String, Timestamp)]) -> Result<Vec<String>> {
+        let keys = &BTreeSet::from_iter(adds.iter().filter_map(|(id, _)| CaptureKey::of(id)));
+        let states = self
+            .reading(version, |snapshot| async move {
+                read(&self.blobs, &snapshot.trees.timestamps, keys.clone()).await
+            })
+            .await?;
+        let is_beaten = |(id, add): &&(String, Timestamp)| {
+            CaptureKey::of(id).is_some_and(|key| states[&key].beats(*add))
+        };
+        Ok(adds.iter().filter(is_beaten).map(|(id, _)| id.clone()).collect())
     }
 }
 

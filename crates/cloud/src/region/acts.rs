@@ -89,7 +89,6 @@ pub(crate) struct SentRun {
     pub effect: Effect,
     /// As in [`LoggedUpload`].
     pub cloud_time: Option<u64>,
-    #[allow(dead_code)]
     pub earlier_adds_up_to: u64,
     /// The write that had to be logged before it.
     pub after: Option<Position>,

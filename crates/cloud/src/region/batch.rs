@@ -106,7 +106,6 @@ impl Batch {
     }
 
     /// Gives its writes the timestamps that they had before, in place of new ones.
-    #[allow(dead_code)]
     pub fn keeping(self, timestamps: impl IntoIterator<Item = (String, Timestamp)>) -> Batch {
         Batch { kept: Some(Timestamps::kept(timestamps.into_iter())), ..self }
     }

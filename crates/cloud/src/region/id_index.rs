@@ -114,7 +114,7 @@ impl Replay {
     pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
         let slots = head.state.deleted_slot + 1..=head.slot;
         let found = self.find_captures(ids, u64::MAX, slots).await?;
-        Ok(found.last.into_values().flatten().map(|held| held.record).collect())
+        Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
     }
 
     /// Builds the segments that are missing, so that a promotion seldom has to.

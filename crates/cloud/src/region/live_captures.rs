@@ -1,33 +1,45 @@
 //! Finding which of some ids are live held captures.
 //!
-//! A capture is live if its add is the last write to its id, not counting the back office's upserts
-//! and imports that a rollback has undone. A delete ends a capture for good.
+//! A capture is live if its add has the highest timestamp of the writes to its id, not counting the
+//! back office's upserts and imports that a rollback has undone. A delete ends a capture for good.
+//!
+//! The search goes backwards, and ends for an id once no earlier add can be higher than what it has
+//! found. A write from before that point may still beat the capture. Only the publisher knows those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use cellsync_protocol::v2::Timestamp;
 use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::acts::Act;
+use super::acts::{Act, SentRun, SentWrite};
 use super::carried::{Carried, Effect};
 use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::WINDOW;
-use super::{Replay, Undone};
+use super::{Replay, Timestamps, Undone};
 use crate::Result;
 use crate::log::Slot;
 
 /// What a search of some slots has found.
 #[derive(Clone, Default)]
 pub(super) struct Found {
-    /// Each id that they write, with its capture if that is live but for imports.
-    pub last: BTreeMap<String, Option<Held>>,
+    /// For each id that the slots write, the write that beats the others, leaving imports aside.
+    pub highest: BTreeMap<String, Highest>,
     /// The versions of the imports that still hold, newest first. The log doesn't list their ids.
     pub imports: Vec<u64>,
-    pub has_rollback: bool,
+    /// The version of the newest rollback.
+    pub last_rollback: Option<u64>,
+}
+
+#[derive(Clone)]
+pub(super) struct Highest {
+    pub timestamp: Timestamp,
+    /// There is none unless the write is the add of a capture that can be live.
+    pub held: Option<Held>,
 }
 
 #[derive(Clone)]
@@ -39,12 +51,30 @@ pub(super) struct Held {
     pub place: u64,
 }
 
+impl Found {
+    /// The captures that are live, as far as is known, each with its timestamp.
+    pub fn live(&self) -> impl Iterator<Item = (&Held, Timestamp)> {
+        self.highest.values().filter_map(|it| Some((it.held.as_ref()?, it.timestamp)))
+    }
+
+    /// Takes in a write that was logged before all those so far.
+    fn add_earlier(&mut self, id: String, write: Highest) {
+        if !self.highest.get(&id).is_some_and(|later| later.timestamp.beats(write.timestamp)) {
+            self.highest.insert(id, write);
+        }
+    }
+}
+
 /// What bears on whether a capture is live.
 enum Event {
-    /// With its place in the feed.
-    Held(RawRecord, u64),
-    Ended(String),
-    Overwritten(String),
+    Write {
+        id: String,
+        write: Highest,
+        /// Whether it is an upsert of the back office, which a rollback undoes.
+        is_upsert: bool,
+        /// None of the device's adds in earlier slots has a higher time.
+        earlier_adds_up_to: u64,
+    },
     Import,
     Rollback {
         to: u64,
@@ -53,8 +83,8 @@ enum Event {
 }
 
 impl Replay {
-    /// Searches the kept `slots` from the newest back, until every id is found. Only the `first`
-    /// so many captures of the feed can be live.
+    /// Searches the kept `slots` from the newest back, until every id's highest add is passed. Only
+    /// the `first` so many captures of the feed can be live.
     pub(super) async fn find_captures(
         &self,
         ids: &BTreeSet<String>,
@@ -77,25 +107,25 @@ impl Replay {
             let reads = numbers.into_iter().map(|number| self.events(wanted.clone(), number));
             let mut reads = stream::iter(Vec::from_iter(reads)).buffered(WINDOW as usize);
             while let Some(events) = reads.try_next().await? {
+                let mut bounds = Vec::new();
                 for (version, event) in events.into_iter().rev() {
-                    let (id, held) = match event {
-                        Event::Overwritten(_) | Event::Import if undone.has(version) => continue,
-                        Event::Held(record, place) => {
-                            (record.id.clone(), Some(Held { record, version, place }))
+                    match event {
+                        Event::Write { is_upsert: true, .. } | Event::Import
+                            if undone.has(version) => {}
+                        Event::Write { id, write, earlier_adds_up_to, .. } => {
+                            bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
+                            found.add_earlier(id, write);
                         }
-                        Event::Ended(id) | Event::Overwritten(id) => (id, None),
-                        Event::Import => {
-                            found.imports.push(version);
-                            continue;
-                        }
+                        Event::Import => found.imports.push(version),
                         Event::Rollback { to, until } => {
                             undone.add_earlier_rollback(version, to, until);
-                            found.has_rollback = true;
-                            continue;
+                            found.last_rollback.get_or_insert(version);
                         }
-                    };
-                    if missing.remove(&id) {
-                        found.last.insert(id, held);
+                    }
+                }
+                for (id, bound) in bounds {
+                    if found.highest[&id].timestamp.beats(bound) {
+                        missing.remove(&id);
                     }
                 }
             }
@@ -112,9 +142,14 @@ impl Replay {
             let mut events = Vec::new();
             for (op, acts) in ops.iter().zip(acts) {
                 version = op.version_after(version);
-                let mut passed = captures;
+                let (mut passed, timestamps) = (captures, op.timestamps());
                 for act in acts {
-                    let found = wanted.events(act, &mut passed, &collection)?;
+                    let found = match act {
+                        Act::Upload(run) => {
+                            wanted.in_run(&run, version, &mut passed, &collection)?
+                        }
+                        act => Vec::from_iter(wanted.by_back_office(act, &timestamps)),
+                    };
                     events.extend(found.into_iter().map(|event| (version, event)));
                 }
                 captures += adds_in(op);
@@ -179,38 +214,61 @@ impl Wanted {
             && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
     }
 
-    /// What `act` does to these ids. It counts its captures onto those that the feed has `passed`.
-    fn events(&self, act: Act, passed: &mut u64, collection: &Collection) -> Result<Vec<Event>> {
-        let event = match act {
-            Act::Upload(run) => {
-                // By id, so that of each only the last add is unpacked.
-                let mut last = BTreeMap::new();
-                for write in &run.writes {
-                    *passed += u64::from(write.is_add && run.effect != Effect::InFirstMode);
-                    if matches!(run.effect, Effect::Whole | Effect::InFirstMode)
-                        && self.ids.contains(&write.id)
-                    {
-                        let is_live = write.is_add && !run.shared && *passed <= self.first;
-                        last.insert(&write.id, is_live.then(|| (write.seq, *passed - 1)));
-                    }
-                }
-                let places = BTreeMap::from_iter(last.values().flatten().copied());
-                let held = run.captures(&places.keys().copied().collect(), collection)?;
-                let held = held.into_iter().zip(places.into_values());
-                let ended = last.into_iter().filter(|(_, seq)| seq.is_none());
-                let ended = ended.map(|(id, _)| Event::Ended(id.clone()));
-                return Ok(ended
-                    .chain(held.map(|(record, place)| Event::Held(record, place)))
-                    .collect());
+    /// The highest write to each of these ids in a `run` that was logged at `version`. It counts the
+    /// run's captures onto those that the feed has `passed`.
+    fn in_run(
+        &self,
+        run: &SentRun,
+        version: u64,
+        passed: &mut u64,
+        collection: &Collection,
+    ) -> Result<Vec<Event>> {
+        // By id, so that of each only one add is unpacked.
+        let mut highest = BTreeMap::<&String, (&SentWrite, Option<u64>)>::new();
+        for write in &run.writes {
+            *passed += u64::from(write.is_add && run.effect != Effect::InFirstMode);
+            if matches!(run.effect, Effect::Whole | Effect::InFirstMode)
+                && self.ids.contains(&write.id)
+                && highest.get(&write.id).is_none_or(|(it, _)| write.timestamp.beats(it.timestamp))
+            {
+                let is_live = write.is_add && !run.shared && *passed <= self.first;
+                highest.insert(&write.id, (write, is_live.then(|| *passed - 1)));
             }
-            Act::Upsert(id) if self.ids.contains(&id) => Event::Overwritten(id),
-            Act::Remove(removal) if removal.ends_capture && self.ids.contains(&removal.id) => {
-                Event::Ended(removal.id)
+        }
+        let live = highest.values().filter(|(_, place)| place.is_some());
+        let records = run.captures(&live.map(|(write, _)| write.seq).collect(), collection)?;
+        let mut records = BTreeMap::from_iter(records.into_iter().map(|it| (it.id.clone(), it)));
+        let event = |(write, place): (&SentWrite, Option<u64>)| {
+            let held = records.remove(&write.id).zip(place);
+            let held = held.map(|(record, place)| Held { record, version, place });
+            Event::Write {
+                id: write.id.clone(),
+                write: Highest { timestamp: write.timestamp, held },
+                is_upsert: false,
+                earlier_adds_up_to: run.earlier_adds_up_to,
             }
-            Act::Import(_) => Event::Import,
-            Act::Rollback { to, until } => Event::Rollback { to, until },
-            _ => return Ok(Vec::new()),
         };
-        Ok(vec![event])
+        Ok(highest.into_values().map(event).collect())
+    }
+
+    /// What an `act` that is no upload does to these ids.
+    fn by_back_office(&self, act: Act, timestamps: &Timestamps) -> Option<Event> {
+        let (id, is_upsert) = match act {
+            Act::Upsert(id) => (id, true),
+            Act::Remove(removal) if removal.ends_capture => (removal.id, false),
+            Act::Import(_) => return Some(Event::Import),
+            Act::Rollback { to, until } => return Some(Event::Rollback { to, until }),
+            _ => return None,
+        };
+        let timestamp = self.ids.contains(&id).then(|| timestamps.of(&id))?;
+        // A new timestamp beats all that is logged. A promotion or a restore keeps an older one.
+        let is_new = timestamps.is_empty() || !timestamps.by_device().is_empty();
+        let earlier_adds_up_to = if is_new { timestamp.time } else { u64::MAX };
+        Some(Event::Write {
+            id,
+            write: Highest { timestamp, held: None },
+            is_upsert,
+            earlier_adds_up_to,
+        })
     }
 }

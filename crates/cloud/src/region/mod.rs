@@ -57,7 +57,7 @@ pub(crate) use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub(crate) use feed::{Cursor, FeedEntry};
 pub(crate) use frames::{from_format_1, open_frame};
 pub(crate) use id_index::{Fingerprint, spans};
-pub(crate) use promote::{Imports, Promotion};
+pub(crate) use promote::{Promotion, PublishedIds};
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
 pub(crate) use streams::{Stream, Streams};

@@ -2,12 +2,16 @@
 //!
 //! The ids are [looked up](super::live_captures) first, and the slots that came meanwhile are
 //! checked as part of the commit, which holds only if it wins the very next slot. So no delete can
-//! come between the check and the promotion.
+//! come between the check and the promotion. A record keeps its add's timestamp, so a delete that
+//! arrives later still ends it.
 
 use std::collections::BTreeSet;
 
+use cellsync_protocol::split_capture_id;
+use cellsync_protocol::v2::Timestamp;
+
 use super::id_index::is_capture_id;
-use super::live_captures::Found;
+use super::live_captures::{Found, Held};
 use super::retention::overtaken;
 use super::{Batch, Cursor, Head, Replay, Ticket, Write};
 use crate::{Error, Result};
@@ -20,11 +24,14 @@ pub(crate) struct Promotion {
     pub skipped: Vec<String>,
 }
 
-/// Knows which captures an import has overwritten, which the log doesn't say.
+/// What the publisher knows of a region's ids, and a search of its log doesn't find.
 #[async_trait::async_trait]
-pub(crate) trait Imports: Send + Sync {
-    /// Those of these captures' ids that the import which made `version` wrote.
-    async fn written(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>>;
+pub(crate) trait PublishedIds: Send + Sync {
+    /// Those of these ids of captures in sync format 1 that the import which made `version` wrote.
+    async fn imported(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>>;
+
+    /// The ids of those of `adds` that a record or a tombstone beats, at `version` or later.
+    async fn beaten(&self, version: u64, adds: Vec<(String, Timestamp)>) -> Result<Vec<String>>;
 }
 
 /// A promotion that waits for its commit.
@@ -45,23 +52,27 @@ impl PendingPromotion {
         if head.slot < self.checked_slot {
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
         }
-        let (mut last, unchecked) = (self.found.last.clone(), self.checked_slot + 1..=head.slot);
+        let (mut live, unchecked) =
+            (Vec::from_iter(self.found.live()), self.checked_slot + 1..=head.slot);
         if !unchecked.is_empty() && head.state.answered(self.ticket.request).is_none() {
             let newer = self.replay.find_captures(&self.ids, self.first, unchecked).await?;
             if head.state.deleted_slot > self.checked_slot {
                 return Err(Error::Conflict("the region was deleted meanwhile".into()));
             }
-            if newer.has_rollback || !newer.imports.is_empty() {
+            if newer.last_rollback.is_some() || !newer.imports.is_empty() {
                 return Err(Error::Unavailable("an import or a rollback came meanwhile".into()));
             }
             // A slot that was collected unread may have had a delete.
             if self.replay.region.log.floor().await? > self.checked_slot + 1 {
                 return Err(self.replay.region.log.expired(self.checked_slot + 1));
             }
-            last.extend(newer.last);
+            live.retain(|(held, timestamp)| {
+                !newer.highest.get(&held.record.id).is_some_and(|it| it.timestamp.beats(*timestamp))
+            });
         }
-        let records = last.into_values().flatten().map(|held| held.record);
-        Ok(Write::Change(self.ticket, Batch::of_upserts(records)))
+        let batch = Batch::of_upserts(live.iter().map(|(held, _)| held.record.clone()));
+        let timestamps = live.iter().map(|(held, timestamp)| (held.record.id.clone(), *timestamp));
+        Ok(Write::Change(self.ticket, batch.keeping(timestamps)))
     }
 }
 
@@ -74,13 +85,13 @@ impl Replay {
         ticket: Ticket,
         ids: Vec<String>,
         cursor: Option<Cursor>,
-        imports: &dyn Imports,
+        published: &dyn PublishedIds,
     ) -> Result<Promotion> {
         if let Some(cursor) = cursor {
             // It refuses one of another history.
             self.skip(Some(cursor), 0).await?;
         }
-        self.look_up_and_commit(ticket, ids, cursor, imports).await.map_err(overtaken)
+        self.look_up_and_commit(ticket, ids, cursor, published).await.map_err(overtaken)
     }
 
     async fn look_up_and_commit(
@@ -88,7 +99,7 @@ impl Replay {
         ticket: Ticket,
         ids: Vec<String>,
         cursor: Option<Cursor>,
-        imports: &dyn Imports,
+        published: &dyn PublishedIds,
     ) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
         let (head, mut found) = match self.look_up(&wanted, cursor).await {
@@ -96,13 +107,7 @@ impl Replay {
             Err(Error::Gone(_)) => self.look_up(&wanted, cursor).await,
             found => found,
         }?;
-        for &version in &found.imports {
-            let earlier = found.last.values().flatten().filter(|held| held.version < version);
-            let earlier = earlier.map(|held| held.record.id.clone()).collect();
-            for id in imports.written(version, earlier).await? {
-                found.last.insert(id, None);
-            }
-        }
+        drop_beaten(&head, &mut found, published).await?;
         let (replay, checked_slot) = (self.clone(), head.slot);
         let first = first_captures(&head, cursor);
         let pending = PendingPromotion { replay, ticket, ids: wanted, first, checked_slot, found };
@@ -145,6 +150,31 @@ impl Replay {
         }
         Ok((head, found))
     }
+}
+
+/// Takes those captures out of `found` that an import has overwritten, or that lose to a write which
+/// was logged before them.
+async fn drop_beaten(head: &Head, found: &mut Found, published: &dyn PublishedIds) -> Result<()> {
+    for version in found.imports.clone() {
+        let earlier = found.live().filter(|(held, it)| held.version < version && it.is_of_cloud());
+        let earlier = earlier.map(|(held, _)| held.record.id.clone()).collect();
+        for id in published.imported(version, earlier).await? {
+            found.highest.remove(&id);
+        }
+    }
+    // While a device's highest time is 0, its writes keep the log's order.
+    let is_stamped = |(held, timestamp): &(&Held, Timestamp)| {
+        let device = split_capture_id(&held.record.id).map(|(device, _)| device);
+        *timestamp != Timestamp::NONE || device.is_some_and(|it| head.state.highest_time(it) > 0)
+    };
+    let stamped = Vec::from_iter(found.live().filter(is_stamped));
+    let Some(logged) = stamped.iter().map(|(held, _)| held.version).max() else { return Ok(()) };
+    let later = found.imports.first().copied().max(found.last_rollback).unwrap_or(0);
+    let adds = stamped.iter().map(|(held, timestamp)| (held.record.id.clone(), *timestamp));
+    for id in published.beaten(logged.max(later), adds.collect()).await? {
+        found.highest.remove(&id);
+    }
+    Ok(())
 }
 
 /// How many of the feed's first captures the caller can have read, when the log was at `head`.

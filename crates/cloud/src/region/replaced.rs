@@ -1,6 +1,6 @@
 //! Which capture a promotion means, if it names only an id and that id has had several.
 //!
-//! Only the newest can be live. If the feed has not handed it out yet, the caller must have meant an
+//! Only the highest can be live. If the feed has not handed it out yet, the caller must have meant an
 //! earlier one, so it is skipped. Otherwise it is taken, since a job that has chosen it sends the very
 //! same request as one that has not.
 
@@ -97,8 +97,8 @@ impl Region {
 impl Replay {
     /// Takes those captures out of `found` that nobody has read, and that have replaced another.
     pub(super) async fn drop_replacements(&self, head: &Head, found: &mut Found) -> Result<()> {
-        let live = found.last.iter().filter_map(|(id, held)| Some((id, held.as_ref()?.place)));
-        let live = BTreeMap::from_iter(live.map(|(id, place)| (id.clone(), place)));
+        let live =
+            BTreeMap::from_iter(found.live().map(|(it, _)| (it.record.id.clone(), it.place)));
         if live.is_empty() {
             return Ok(());
         }
@@ -119,7 +119,7 @@ impl Replay {
                 fed.place < newest.place && (reads.count().is_some() || fed.is_in_earlier_format)
             };
             if !newest.is_in_earlier_format && captures.iter().any(may_be_meant) {
-                found.last.insert(id.clone(), None);
+                found.highest.remove(id);
             }
         }
         Ok(())

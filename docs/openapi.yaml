@@ -599,9 +599,9 @@ paths:
     post:
       summary: Makes devices follow a store that was put back from a backup
       description: |
-        It is 409 without `accept_loss`. To carry over what was revoked and deleted after the backup,
+        It is 409 without `accept_loss`, or `drill` on a copy. To carry over what was revoked and deleted after the backup,
         run `cellsync restore --store NEW --lost-store OLD` instead. A copy that `cellsync backup`
-        made serves no device until one of the two has finished.
+        made takes no write and serves no device until one of the two has finished.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
@@ -615,6 +615,10 @@ paths:
                   type: boolean
                   default: false
                   description: Accepts that later revocations and deletes are undone.
+                drill:
+                  type: boolean
+                  default: false
+                  description: Revokes every token too, so that no tablet in use can follow a rehearsal.
             example: {accept_loss: true}
       responses:
         "200":

@@ -72,7 +72,7 @@ fn is_store(place: &str) -> bool {
 #[derive(clap::Args)]
 #[command(
     after_help = "To put a backup back, copy it the other way, then run `cellsync restore`. \
-                        Until then a copy serves no tablet."
+                        Until then a copy takes no write and serves no tablet."
 )]
 pub struct Backup {
     /// The store to copy
@@ -107,6 +107,9 @@ pub struct Restore {
     // or damaged. See journal/restore-from-a-damaged-store.md.
     #[arg(long)]
     accept_loss: bool,
+    /// Rehearse: revoke every token too, so that no tablet in use can follow this copy
+    #[arg(long)]
+    drill: bool,
     /// Make every version higher than this too; needed only if a node's clock was wrong
     #[arg(long, value_name = "VERSION", default_value_t = 0)]
     above: u64,
@@ -118,7 +121,8 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self) -> Result<()> {
-        let request = api::Restore { above: self.above, accept_loss: self.accept_loss };
+        let request =
+            api::Restore { above: self.above, accept_loss: self.accept_loss, drill: self.drill };
         let restore = async {
             anyhow::Ok(match (&self.store, &self.lost_store) {
                 (Some(store), Some(lost)) => {
@@ -138,8 +142,10 @@ impl Restore {
                 rollbacks,
                 deleted_regions,
                 faults,
+                kept,
             } = carried;
             faults.iter().for_each(|fault| note(format_args!("warning: {fault}")));
+            kept.iter().for_each(|what| note(format_args!("kept as the snapshot had it: {what}")));
             note(format_args!(
                 "carried over: changes to {devices} devices and {keys} keys, {captures} captures, \
                  {deletes} deleted ids, {rollbacks} rollbacks, {deleted_regions} deleted regions"

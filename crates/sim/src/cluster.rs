@@ -194,6 +194,10 @@ impl Cluster {
     pub fn go_back_to(&mut self, backup: InMemory) -> Arc<InMemory> {
         self.world.sim.record(Fault::CloudRestored);
         self.stop();
+        // With their caches, the nodes would close the cloud before the snapshot had taken a write.
+        for machine in &mut self.machines {
+            (machine.disk, machine.old_disk) = (MemoryDisk::new(self.world.sim.seed()), None);
+        }
         std::mem::replace(&mut self.objects, Arc::new(backup))
     }
 

@@ -37,6 +37,9 @@ pub struct Restore {
     /// carried over from the lost store.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub accept_loss: bool,
+    /// Revokes every token as well, so that no tablet in use can follow a rehearsal.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub drill: bool,
 }
 
 /// The answer to a [`Restore`].
@@ -61,12 +64,15 @@ pub struct Carried {
     pub captures: u64,
     /// Ids that were deleted.
     pub deletes: u64,
-    /// Regions that were rolled back to before the backup.
+    /// Rollbacks of regions.
     pub rollbacks: u64,
     /// Regions that were deleted.
     pub deleted_regions: u64,
-    /// What could not be read, and was accepted as lost.
+    /// What could not be carried over, and was accepted as lost.
     pub faults: Vec<String>,
+    /// What a snapshot had taken by itself, and has kept in place of the lost store's writes.
+    #[serde(default)]
+    pub kept: Vec<String>,
 }
 
 /// What a check of the whole store found.

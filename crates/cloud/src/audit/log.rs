@@ -1,7 +1,7 @@
 //! The audit's own log, `audit/`, and the notes that wait to be copied into it.
 
 use std::str::FromStr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
@@ -62,7 +62,7 @@ pub(crate) struct Round {
     pub region_slots: Vec<(String, u64)>,
     pub notes: Vec<Digest>,
     pub events: Vec<Event>,
-    /// If a restore wrote it: a lost history may have had other slots after this one.
+    /// If a restore by release 0.2.0 wrote it: a lost history may have had other slots after this one.
     pub common_slot: Option<u64>,
 }
 
@@ -90,6 +90,17 @@ pub(crate) struct Cursor {
     /// The start of that slot's digest. After a restore, the same numbers mean other events.
     /// Cursors from before 0.2.0 have none.
     check: Option<u32>,
+}
+
+impl Cursor {
+    /// Refuses a cursor that a release before 0.2.0 gave, as it may be of any history.
+    pub fn check_names_history(self) -> Result<()> {
+        if self.slot > 0 && self.check.is_none() { Err(foreign_cursor()) } else { Ok(()) }
+    }
+}
+
+fn foreign_cursor() -> Error {
+    Error::Gone("the cursor is not from this history; read from the start".into())
 }
 
 fn check_of(Digest([a, b, c, d, ..]): Digest) -> u32 {
@@ -124,8 +135,6 @@ pub(crate) struct AuditLog {
     pub log: Log<Copied>,
     /// Callers that arrive together share one round of copying.
     pub copying: Coalesced<Result<()>>,
-    /// The last slot when this node started.
-    pub slot_at_start: OnceLock<u64>,
 }
 
 impl AuditLog {
@@ -134,7 +143,6 @@ impl AuditLog {
             log: Log::new(context.clone(), FOLDER.into()),
             context,
             copying: Default::default(),
-            slot_at_start: OnceLock::new(),
         }
     }
 
@@ -201,10 +209,8 @@ impl AuditLog {
         let (last, floor) = tokio::try_join!(biased; self.log.refresh(), self.log.floor())?;
         let common_slot = last.state.common_slot.unwrap_or(u64::MAX);
         let (last, mut next, mut events) = (last.slot, after, Vec::new());
-        let lost =
-            || Error::Gone("the cursor is not from this history; read from the start".into());
         if after.slot > last {
-            return Err(lost());
+            return Err(foreign_cursor());
         }
         let mut number = after.slot.max(floor);
         while number <= last && events.len() < limit {
@@ -218,7 +224,7 @@ impl AuditLog {
                 let is_foreign = slot.number == after.slot
                     && after.check.map_or(needs_check, |own| own != check);
                 if is_foreign || first > slot.entry.events.len() {
-                    return Err(lost());
+                    return Err(foreign_cursor());
                 }
                 let unread = slot.entry.events.iter().enumerate().skip(first);
                 for (at, event) in unread.take(limit - events.len()) {

@@ -36,8 +36,6 @@ pub(super) struct Decided {
 pub(crate) struct Edited {
     devices: BTreeMap<String, Decided>,
     revoked_key_names: BTreeSet<String>,
-    /// The regions that were made.
-    pub regions: BTreeSet<String>,
     embedding: bool,
     default_captures: bool,
 }
@@ -83,12 +81,14 @@ impl Edited {
                 decided.token |= !is_reassignment;
                 decided.regions |= is_reassignment || !(device.is_revoked() || names_no_regions);
             }
-            if let Edit::Region(name) = edit {
-                self.regions.insert(name.clone());
-            }
             self.embedding |= matches!(edit, Edit::Embedding(_));
             self.default_captures |= matches!(edit, Edit::DefaultCaptures(_));
         }
+    }
+
+    /// The names of the devices that were decided on.
+    pub fn devices(&self) -> impl Iterator<Item = &String> {
+        self.devices.keys()
     }
 
     fn device(&mut self, name: &str) -> &mut Decided {
@@ -112,7 +112,7 @@ impl Control {
         }
         for (name, theirs) in &lost.devices {
             let mut decided = edited.devices.get(name).copied().unwrap_or_default();
-            // Whatever the logs' dates say, a token that was ended here is the older one.
+            // A token that was ended here is the older one.
             if !decided.token && theirs.secret.is_some_and(|secret| self.has_retired(name, secret))
             {
                 (decided.token, decided.regions) = (true, true);

@@ -181,6 +181,14 @@ impl Control {
         Ok(vec![Edit::Device(name.into(), revoked), Edit::RetiredTokens(name.into(), wiped)])
     }
 
+    /// The edits that end every token.
+    pub fn revoke_all(&self) -> Vec<Edit> {
+        let revoked = |(name, device): (&String, &Device)| {
+            self.device_edit(name, Device { secret: None, ..device.clone() })
+        };
+        self.devices.iter().filter_map(revoked).collect()
+    }
+
     /// The edits that give a device the token and regions that it has in a `lost` history. It keeps
     /// what was `decided` in this history since the two parted, but for a token that `lost` has ended.
     /// Either way it has had the tokens of both histories, and may upload where either let it.

@@ -62,6 +62,11 @@ impl Control {
     pub fn restored_history(&self) -> Option<HistoryId> {
         self.history.map(|history| history.id).filter(|id| id.version > 0)
     }
+
+    /// The version that the last restore moved every region up to, or 0 if no history names one.
+    pub fn restored_version(&self) -> u64 {
+        self.history.map_or(0, |history| history.id.version)
+    }
 }
 
 impl Cloud {
@@ -76,7 +81,6 @@ impl Cloud {
 
     /// Ends the present history, for a restore that moves every region up to `version`. The time's
     /// floor never falls. Any `other_edits` take effect in the same slot.
-    #[allow(dead_code)]
     pub async fn begin_history(
         &self,
         author: Author,

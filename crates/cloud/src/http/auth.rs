@@ -183,10 +183,10 @@ pub(super) async fn guard(
         return refuse(request, error.into()).await;
     }
     if may_write
-        && !cloud.awaited_restore.is_over()
-        && let Err(error) = Box::pin(cloud.context.store.keep_unrestored()).await
+        && request.uri().path() != "/v1/restore"
+        && let Err(error) = super::check_restored(&cloud).await
     {
-        return refuse(request, error.into()).await;
+        return refuse(request, error).await;
     }
     request.extensions_mut().insert(access);
     let Some(caller) = caller else { return next.run(request).await };

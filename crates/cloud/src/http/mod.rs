@@ -87,8 +87,8 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
     let answer = async {
         let mut refusal = turned_away(&cloud, &request);
         let is_sync = request.uri().path().starts_with("/sync/");
-        if refusal.is_none() && is_sync && !cloud.awaited_restore.is_over() {
-            refusal = Box::pin(check_restored(&cloud)).await.err();
+        if refusal.is_none() && is_sync {
+            refusal = check_restored(&cloud).await.err();
         }
         match refusal {
             Some(error) => refuse(request, error).await,
@@ -131,10 +131,13 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
 }
 
-/// It comes before the check of a token, as a backup would call a newer one wrong.
+/// Refuses a copy's requests. For a device it comes before the check of its token, as a backup would
+/// call a newer one wrong.
 async fn check_restored(cloud: &Cloud) -> Answer<()> {
-    let look = cloud.awaited_restore.check_mark(&cloud.context.store);
-    match auth::promptly(cloud, look).await? {
+    if cloud.awaited_restore.is_over() {
+        return Ok(());
+    }
+    match Box::pin(auth::promptly(cloud, cloud.is_unrestored())).await? {
         true => Err(Error::unrestored().into()),
         false => Ok(()),
     }

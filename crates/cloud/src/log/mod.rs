@@ -18,6 +18,7 @@ mod checkpoint;
 mod coalesce;
 mod floor;
 mod fork;
+mod graft;
 mod loss;
 mod slot;
 mod verify;

@@ -16,6 +16,9 @@ const CONTROL_SLOTS_AT_ONCE: u64 = 16;
 impl Cloud {
     /// A page of the audit, which covers every write that was confirmed before this call.
     pub async fn audit_page(&self, after: Cursor, limit: usize) -> Result<Audit> {
+        if self.control.refresh().await?.state.restored_version() > 0 {
+            after.check_names_history()?;
+        }
         let (mut events, mut next) = self.audit.page(after, limit).await?;
         if events.len() < limit {
             self.update_audit().await?;
@@ -31,7 +34,6 @@ impl Cloud {
     pub async fn begin_audit(&self) -> Result<()> {
         let log = &self.audit.log;
         let Some(tip) = skipping_damage(log.refresh().await)? else { return Ok(()) };
-        self.audit.slot_at_start.get_or_init(|| tip.slot);
         if tip.slot > 0 {
             return Ok(());
         }
@@ -44,27 +46,6 @@ impl Cloud {
         let region_slots = regions.map(slot_of).buffered(PARALLEL_REGIONS).try_collect().await?;
         let first = Round { control_slot: control.slot, region_slots, ..Round::default() };
         log.append(&Default::default(), first, Body::default()).await.map(drop)
-    }
-
-    /// Notes where the audit parts from that of a restore's `lost` history, so that a cursor of
-    /// an earlier format, which names no history, is refused from there on.
-    pub async fn part_audit_from(&self, lost: Option<&Cloud>) -> Result<()> {
-        let log = &self.audit.log;
-        let Some(&slot_at_start) = self.audit.slot_at_start.get() else { return Ok(()) };
-        let common_slot = match lost {
-            // If that can't be read, no such cursor is taken.
-            Some(lost) => {
-                log.compare(&lost.audit.log).await.ok().and_then(|fork| fork.common).or(Some(0))
-            }
-            None => {
-                let copied = self.context.store.copied_ends().await?;
-                Some(copied.map_or(slot_at_start, |ends| ends.audit_slot))
-            }
-        };
-        let round = |copied: &Copied| {
-            Ok(Some(Round { control_slot: copied.control_slot, common_slot, ..Round::default() }))
-        };
-        skipping_damage(log.update(round).await).map(drop)
     }
 
     /// Copies every write that was confirmed before this call.

@@ -11,11 +11,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
 
 use super::Node;
+use super::clock::UNKNOWN_TIME;
 use super::restore::RESTORED_VERSION;
 use crate::context::Context;
 use crate::control::Control;
@@ -31,12 +33,9 @@ const FIRST_WRITES: Duration = Duration::from_secs(10);
 const PARALLEL_COPIES: usize = 8;
 /// How often a copy starts again because what it was copying got collected.
 const ATTEMPTS: usize = 5;
-/// How often a call is repeated: for about five minutes if the store asks for fewer requests, and
-/// for a few seconds after any other failure.
-const THROTTLED_RETRIES: u32 = 24;
-const OTHER_RETRIES: u32 = 3;
+/// How often a call that failed is repeated. A bucket's client waits out throttling by itself.
+const RETRIES: usize = 3;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
 /// Copies all that a store can't do without to an empty one, or finishes such a copy.
 pub(crate) async fn back_up(
@@ -64,7 +63,7 @@ pub(crate) async fn back_up(
         }
     }
     copier.folder(REQUESTS).await?;
-    copier.object(&RESTORED_VERSION.into()).await?;
+    copier.objects(vec![RESTORED_VERSION.into(), UNKNOWN_TIME.into()]).await?;
     with_retries(|| to.store.mark_unrestored()).await?;
     let mark = Path::from(UNFINISHED);
     if with_retries(|| to.store.get(&mark)).await?.is_none() {
@@ -108,26 +107,8 @@ pub(crate) async fn with_retries<T, F>(call: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
-    let (mut retries, mut pause) = (0, FIRST_PAUSE);
-    loop {
-        match call().await {
-            Err(error) if retries < retries_after(&error) => tokio::time::sleep(pause).await,
-            outcome => return outcome,
-        }
-        (retries, pause) = (retries + 1, (2 * pause).min(LONGEST_PAUSE));
-    }
-}
-
-fn retries_after(error: &Error) -> u32 {
-    // The S3 client gives a status only as text.
-    let signs = ["SlowDown", "503 Service Unavailable", "429 Too Many Requests"];
-    match error {
-        Error::Store(_) if signs.iter().any(|sign| error.to_string().contains(sign)) => {
-            THROTTLED_RETRIES
-        }
-        Error::Store(_) | Error::Unavailable(_) => OTHER_RETRIES,
-        _ => 0,
-    }
+    let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_times(RETRIES);
+    call.retry(backoff).when(|error| matches!(error, Error::Store(_) | Error::Unavailable(_))).await
 }
 
 struct Copier<'a> {
@@ -436,11 +417,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_call_outlasts_minutes_of_throttling_but_not_of_other_failures() {
-        for (answer, outlasts) in [("<Code>SlowDown</Code>", true), ("connection refused", false)] {
-            let end = tokio::time::Instant::now() + Duration::from_secs(180);
+    async fn a_call_outlasts_seconds_of_failures_but_not_minutes() {
+        for (seconds, outlasts) in [(3, true), (60, false)] {
+            let end = tokio::time::Instant::now() + Duration::from_secs(seconds);
             let call = || async move {
-                let error = object_store::Error::Generic { store: "S3", source: answer.into() };
+                let error = object_store::Error::Generic { store: "S3", source: "refused".into() };
                 if tokio::time::Instant::now() < end { Err(error.into()) } else { Ok(()) }
             };
             assert_eq!(with_retries(call).await.is_ok(), outlasts);

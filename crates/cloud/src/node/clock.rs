@@ -17,7 +17,7 @@ use crate::{Error, Result};
 pub(super) const MARK: &str = "clock";
 /// How long each outage counts for, by the mark that it began with.
 const OUTAGES: &str = "outages";
-const UNKNOWN_TIME: &str = "unknown-time";
+pub(super) const UNKNOWN_TIME: &str = "unknown-time";
 const PARALLEL_LOGS: usize = 16;
 /// For how long after its retention a deleted record may still be stored.
 const LAST_STEPS_OF_ERASURE: Duration = Duration::from_hours(16 * 24);

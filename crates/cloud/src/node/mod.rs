@@ -77,7 +77,7 @@ impl Node {
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
         cloud.load_sightings();
-        if cloud.unrestored().await?.is_some() {
+        if cloud.is_unrestored().await? {
             tracing::warn!("{}", Error::unrestored());
         }
         cloud.start_clock(store_now_ms).await?;

@@ -15,7 +15,6 @@ use tokio::time::sleep;
 use super::Cloud;
 use crate::api::CaptureMode;
 use crate::control::Control;
-use crate::store::Unrestored;
 use crate::{Error, Result};
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.
@@ -47,7 +46,7 @@ impl Cloud {
             }),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || {
-                self.unless_untouched_copy(self.keep_up_epochs())
+                self.unless_unrestored(self.keep_up_epochs())
             }),
             self.every(publish * ROUNDS_TO_AUDIT, "update the audit", || async {
                 match self.cluster.writer(CLOUD_WIDE) {
@@ -56,21 +55,18 @@ impl Cloud {
                 }
             }),
             self.every(tuning.collect_interval, "collect", || {
-                self.unless_untouched_copy(self.collect_own())
+                self.unless_unrestored(self.collect_own())
             }),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "switch the store's format", || {
-                self.unless_untouched_copy(self.switch_format_when_due())
+                self.unless_unrestored(self.switch_format_when_due())
             }),
         );
     }
 
     /// For a duty that writes to the logs. A store that awaits its restore keeps them as they are.
-    async fn unless_untouched_copy(&self, duty: impl Future<Output = Result<()>>) -> Result<()> {
-        match self.unrestored().await? {
-            Some(Unrestored::Untouched) => Ok(()),
-            _ if !is_open(self.check_open().await)? => Ok(()),
-            _ => duty.await,
-        }
+    async fn unless_unrestored(&self, duty: impl Future<Output = Result<()>>) -> Result<()> {
+        let is_due = !self.is_unrestored().await? && is_open(self.check_open().await)?;
+        if is_due { duty.await } else { Ok(()) }
     }
 
     /// Publishes what this node has logged, so that a poll seldom has to wait for it.

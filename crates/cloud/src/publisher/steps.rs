@@ -125,7 +125,10 @@ impl Publication {
             Some(held) if !restored && held.version == newest.version => {
                 (newest.clone(), Route::Stay)
             }
-            Some(held) if !restored && held.version >= snapshot.bridged_from => {
+            // The packs before a restore lead through versions that meant other records at first.
+            Some(held)
+                if !restored && held.version >= snapshot.bridged_from.max(snapshot.restored_at) =>
+            {
                 let goal = goal.filter(|goal| (held.version + 1..newest.version).contains(goal));
                 match self.bridge(snapshot, held.version..goal.unwrap_or(newest.version)).await {
                     Err(error @ Error::Damaged(_)) => {

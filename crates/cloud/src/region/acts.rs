@@ -10,7 +10,7 @@ use cellsync_protocol::{Collection, Digest, Position, StreamId, capture_id};
 use futures::stream::{self, BoxStream, StreamExt};
 
 use super::carried::{Carried, Effect, Removal, Writer};
-use super::entry::{Entry, LoggedUpload, Op, Run};
+use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
 use super::frames::{self, first_frame, split_frame};
 use super::history::{Change, RawRecord};
 use super::replay::WINDOW;
@@ -23,14 +23,8 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub(crate) struct SlotActs {
     pub number: u64,
-    /// There is none if the slot is unreadable.
-    pub digest: Option<Digest>,
     /// The region's version after it.
     pub version: u64,
-    /// When it was written, by its writer's calendar.
-    pub unix_ms: u64,
-    /// Whether a restore wrote it, from a lost history.
-    pub is_carried: bool,
     /// Whether it answers a request that none of its ops names, such as one for settings.
     pub has_verdict: bool,
     /// In order.
@@ -44,7 +38,6 @@ pub(crate) struct LoggedAct {
     /// The same in the history that first had it, if a restore has recorded that.
     pub origin: Option<u64>,
     /// Those of the back office's write that it is part of.
-    #[allow(dead_code)]
     pub timestamps: Timestamps,
 }
 
@@ -58,10 +51,6 @@ pub(crate) enum Act {
     Upload(SentRun),
     /// The back office wrote a record.
     Upsert(String),
-    Patch {
-        id: String,
-        payload: String,
-    },
     Remove(Removal),
     Import(Vec<Digest>),
     /// It undid the back office's writes after version `to`, up to `until`.
@@ -74,8 +63,6 @@ pub(crate) enum Act {
     Restore,
     /// A restore passed the versions of the history that it was about to carry over.
     Jump,
-    /// It found that the back office had written to its backup after this version.
-    BackupEnd(u64),
     Settings(RegionSettings),
     /// Something is damaged or collected.
     Unreadable(Error),
@@ -106,8 +93,9 @@ pub(crate) struct SentWrite {
 }
 
 impl SentRun {
-    pub fn numbers(&self) -> RangeInclusive<u64> {
-        self.writes[0].seq..=self.writes[self.writes.len() - 1].seq
+    /// Whether its device gave its writes their timestamps.
+    pub fn has_device_times(&self) -> bool {
+        self.cloud_time.is_none()
     }
 
     /// Its adds that have these numbers. Only their frames are unpacked, one at a time.
@@ -192,7 +180,6 @@ impl Act {
         match self {
             Act::Upload(run) => run.frames.iter().map(|(_, frame)| frame.len()).sum(),
             Act::Upsert(id) | Act::Remove(Removal { id, .. }) => id.len() + size_of::<Removal>(),
-            Act::Patch { id, payload } => id.len() + payload.len(),
             _ => size_of::<Act>(),
         }
     }
@@ -223,7 +210,6 @@ impl Region {
                 return Ok(SlotActs { acts, ..found });
             }
         };
-        (found.digest, found.unix_ms) = (Some(slot.digest), slot.unix_ms);
         found.has_verdict = !slot.entry.verdicts.is_empty();
         let mut whole = match self.acts_by_op(&slot, |_, _| true).await {
             Ok(acts) => Some(acts.into_iter()),
@@ -232,7 +218,6 @@ impl Region {
         let (mut version, mut origin) = (slot.entry.version, None);
         for (at, op) in slot.entry.ops.iter().enumerate() {
             version = op.version_after(version);
-            found.is_carried |= matches!(op, Op::Carried(Carried::Progress(_)));
             let acts = match whole.as_mut().and_then(Iterator::next) {
                 Some(acts) => acts,
                 // One by one, so that damage costs only the write that it is in.
@@ -271,10 +256,13 @@ impl Region {
         let sources = Vec::from_iter(ops.map(|(at, op)| is_read(at, op).then(|| op.sources(true))));
         let all = Vec::from_iter(sources.iter().flatten().flatten().copied());
         let (mut bodies, slot) = (self.bodies(slot, &all).await?.into_iter(), slot.clone());
+        let is_lost_time = self.is_lost_time(slot.number);
         let decode = move || {
-            let acts = |(op, sources): (&Op, Option<Vec<_>>)| match sources {
-                Some(sources) => acts_of(op, bodies.by_ref().take(sources.len()).collect()),
-                None => Ok(Vec::new()),
+            let acts = |(op, sources): (&Op, Option<Vec<_>>)| {
+                let Some(sources) = sources else { return Ok(Vec::new()) };
+                let mut acts = acts_of(op, bodies.by_ref().take(sources.len()).collect())?;
+                acts.retain(|act| !is_lost_time || act.outlasts_restore());
+                Ok(acts)
             };
             slot.entry.ops.iter().zip(sources).map(acts).collect()
         };
@@ -306,7 +294,6 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         Op::Delete { .. } => vec![Act::DeleteRegion],
         Op::Restore { .. } => vec![Act::Restore],
         Op::Carried(Carried::Jump { .. }) => vec![Act::Jump],
-        &Op::Carried(Carried::BackupEnd(version)) => vec![Act::BackupEnd(version)],
         Op::Settings(settings) => vec![Act::Settings(*settings)],
         _ => Vec::new(),
     })
@@ -315,19 +302,28 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
 fn act_of_change(change: Change) -> Option<Act> {
     match change {
         Change::Upsert(record) => Some(Act::Upsert(record.id)),
-        Change::Patch { id, payload } => Some(Act::Patch { id, payload }),
         Change::Delete(id) => Some(Act::Remove(Removal::whole(id, Writer::BackOffice))),
         _ => None,
     }
 }
 
 /// An upload's entry lists its deletes, so those are known even without its frames.
-fn listed_deletes(op: &Op) -> impl Iterator<Item = Act> {
-    let uploads = op.upload().filter(|_| !matches!(op, Op::Carried(_))).into_iter();
-    uploads.flat_map(|LoggedUpload { device, runs, .. }| {
-        let keys = runs.iter().flat_map(|run| &run.deletes);
-        keys.map(|it| Act::Remove(Removal::whole(capture_id(device, &it.key), Writer::Device)))
-    })
+fn listed_deletes(op: &Op) -> Vec<Act> {
+    let Some(upload) = op.upload().filter(|_| !matches!(op, Op::Carried(_))) else {
+        return Vec::new();
+    };
+    let act = |(run, delete): (&Run, &LoggedDelete)| {
+        // In format 1 a run would stand for the writes before it too.
+        if upload.is_of_format_1() {
+            let id = capture_id(&upload.device, &delete.key);
+            return Some(Act::Remove(Removal::whole(id, Writer::Device)));
+        }
+        let (seq, times, deletes) = (delete.seq, run.times.clone(), vec![delete.clone()]);
+        let alone = Run { stream: run.stream, first: seq, last: seq, times, deletes, frames: None };
+        SentRun::read(upload, &alone, Bytes::new(), op).ok().map(Act::Upload)
+    };
+    let deletes = upload.runs.iter().flat_map(|run| run.deletes.iter().map(move |it| (run, it)));
+    deletes.filter_map(act).collect()
 }
 
 fn unreadable(error: Error) -> Result<Act> {

@@ -100,7 +100,6 @@ impl Batch {
     }
 
     /// Deletes of ids that were checked when they were first logged.
-    #[allow(dead_code)]
     pub fn of_deletes(ids: impl IntoIterator<Item = String>) -> Batch {
         Stored { deletes: Vec::from_iter(ids), ..Stored::default() }.into()
     }
@@ -112,20 +111,6 @@ impl Batch {
 
     pub(super) fn timestamps_after(&self, state: &RegionState) -> Timestamps {
         self.kept.clone().unwrap_or_else(|| Timestamps::new(&self.times, state))
-    }
-
-    /// The same for the back office's changes. Upserts come before patches, and those before deletes.
-    pub(super) fn of_changes(changes: impl Iterator<Item = Change>) -> Batch {
-        let mut stored = Stored::default();
-        for change in changes {
-            match change {
-                Change::Upsert(it) => stored.upserts.push((it.id, it.payload, it.vector)),
-                Change::Patch { id, payload } => stored.patches.push((id, payload)),
-                Change::Delete(id) => stored.deletes.push(id),
-                _ => {}
-            }
-        }
-        stored.into()
     }
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::bodies::Source;
 use super::carried::Carried;
 use super::id_index::Fingerprint;
+use super::lost_time::Rewind;
 use super::{Cursor, Stream, Timestamps};
 use crate::api::RegionSettings;
 use crate::audit::Author;
@@ -95,6 +96,7 @@ pub(crate) enum Op {
         floor: u64,
     },
     Carried(Carried),
+    Rewind(Rewind),
     /// No later slot has frames from a lower generation of this device's uploads in format 1.
     Generation {
         device: String,
@@ -248,6 +250,7 @@ impl Op {
             Op::Carried(carried) => carried.version_after(version),
             Op::Settings(_)
             | Op::Reserve
+            | Op::Rewind(_)
             | Op::Archive { .. }
             | Op::Pad
             | Op::Fence { .. }

@@ -37,13 +37,16 @@ pub(crate) struct Cursor {
     passed: u64,
     /// The next capture is in this slot or a later one.
     slot: u64,
-    /// The start of that slot's digest. After a restore, the same numbers mean other captures.
+    /// The start of that slot's digest. After a restore the same numbers mean other captures, or
+    /// captures whose promotions are undone, so in a lost time it is salted.
     check: u32,
 }
 
 impl Cursor {
-    fn new(passed: u64, slot: u64, Digest([a, b, c, d, ..]): Digest) -> Cursor {
-        Cursor { passed, slot, check: u32::from_be_bytes([a, b, c, d]) }
+    fn new(passed: u64, slot: &Slot<Entry>, head: &Head) -> Cursor {
+        let Digest([a, b, c, d, ..]) = slot.digest;
+        let salt = head.state.lost_times.salt(slot.number) as u32;
+        Cursor { passed, slot: slot.number, check: u32::from_be_bytes([a, b, c, d]) ^ salt }
     }
 
     pub fn passed(self) -> u64 {
@@ -55,9 +58,8 @@ impl Cursor {
     }
 
     /// Whether it was made from this very slot.
-    pub(super) fn is_in(self, slot: &Slot<Entry>) -> bool {
-        self == Cursor::new(self.passed, slot.number, slot.digest)
-            && self.passed <= slot.entry.captures_after()
+    pub(super) fn is_in(self, slot: &Slot<Entry>, head: &Head) -> bool {
+        self == Cursor::new(self.passed, slot, head) && self.passed <= slot.entry.captures_after()
     }
 }
 
@@ -112,7 +114,7 @@ impl Replay {
         let passed = head.state.captures.min(cursor.passed.saturating_add(count));
         let slot = async { self.slot(self.seek(passed, first.number..head.slot).await?).await };
         let slot = slot.await.map_err(overtaken)?;
-        Ok((Cursor::new(passed, slot.number, slot.digest), passed - cursor.passed == count))
+        Ok((Cursor::new(passed, &slot, &head), passed - cursor.passed == count))
     }
 
     async fn page(
@@ -151,8 +153,7 @@ impl Replay {
             let wanted = cursor.passed..end;
             slots.retain(|slot| !overlap(&wanted, &slot.entry).is_empty());
             if let Some(newest) = slots.last() {
-                cursor =
-                    Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
+                cursor = Cursor::new(overlap(&wanted, &newest.entry).end, newest, head);
             }
             let reads = try_join_all(slots.into_iter().map(|slot| self.read(slot, wanted.clone())));
             let following = self.following(head, last, cursor.passed..end);
@@ -179,10 +180,8 @@ impl Replay {
         let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await.map_err(overtaken)?;
         let kept_from = slot.entry.captures;
         match after {
-            None if kept_from > 0 => {
-                Ok((Cursor::new(kept_from, slot.number, slot.digest), vec![slot]))
-            }
-            _ if slot.number == cursor.slot && !cursor.is_in(&slot) => Err(lost()),
+            None if kept_from > 0 => Ok((Cursor::new(kept_from, &slot, head), vec![slot])),
+            _ if slot.number == cursor.slot && !cursor.is_in(&slot, head) => Err(lost()),
             // Its own slot is gone, but it can't have passed captures that came after that one.
             _ if slot.number > cursor.slot && cursor.passed > kept_from => Err(lost()),
             _ if cursor.passed < kept_from => Err(Error::Gone(format!(

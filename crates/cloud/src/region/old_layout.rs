@@ -155,7 +155,7 @@ impl OldOp {
                 let (upload, fingerprints) = (OldUpload::of(upload)?, fingerprints.clone());
                 OldOp::StoredUpload { upload, object, fingerprints }
             }
-            Op::Reserve => return None,
+            Op::Reserve | Op::Rewind(_) => return None,
             _ if !op.timestamps().is_empty() => return None,
             Op::Change { request, body, upserts, .. } => OldOp::Change { request, body, upserts },
             Op::Import { request, ref parts, .. } => {
@@ -251,6 +251,7 @@ impl Layout for RegionState {
             last_held_slot: old.last_held_slot,
             acknowledged: old.acknowledged,
             fences: Fences { generations: old.generations, gaps: old.gaps, ..Fences::default() },
+            lost_times: Default::default(),
             verdicts: Verdicts::default(),
         }
     }

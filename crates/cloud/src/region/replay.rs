@@ -63,6 +63,9 @@ impl History for Replay {
             next += slots.len() as u64;
             commits.extend(try_join_all(slots.into_iter().map(|slot| self.commit(slot))).await?);
         }
+        for commit in commits.iter_mut().filter(|it| head.state.lost_times.has_slot(it.slot)) {
+            commit.changes.retain(|logged| logged.change.outlasts_restore());
+        }
         Ok(commits)
     }
 }
@@ -150,7 +153,8 @@ fn decode(
             | Op::Archive { .. }
             | Op::Pad
             | Op::Fence { .. }
-            | Op::Generation { .. } => {}
+            | Op::Generation { .. }
+            | Op::Rewind(_) => {}
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);

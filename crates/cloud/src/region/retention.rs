@@ -60,7 +60,7 @@ impl Region {
         let head = self.head().await?;
         let is_foreign = cursor.slot() > head.slot
             || cursor.passed() > head.state.captures
-            || self.kept_slot(cursor.slot()).await?.is_some_and(|slot| !cursor.is_in(&slot));
+            || self.kept_slot(cursor.slot()).await?.is_some_and(|slot| !cursor.is_in(&slot, &head));
         if is_foreign {
             return Err(Error::Gone("the cursor is not from this history".into()));
         }
@@ -148,7 +148,8 @@ impl Region {
     /// The acknowledged cursor, or the feed's start if that isn't in this history's kept slots.
     pub(super) async fn acknowledged(&self) -> Result<Cursor> {
         let if_kept = async |cursor: Cursor| {
-            Ok(self.kept_slot(cursor.slot()).await?.filter(|s| cursor.is_in(s)).map(|_| cursor))
+            let (slot, head) = (self.kept_slot(cursor.slot()).await?, self.seen().await?);
+            Ok(slot.filter(|slot| cursor.is_in(slot, &head)).map(|_| cursor))
         };
         let read = async {
             let logged = self.seen().await?.state.acknowledged;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::carried::{Carried, LogEnd};
 use super::entry::{Entry, LoggedUpload, Op};
 use super::fences::Fences;
+use super::lost_time::LostTimes;
 use super::{Cursor, Stream};
 use crate::api::CaptureMode;
 use crate::log::State;
@@ -42,7 +43,7 @@ pub(crate) struct RegionState {
     pub uploads_fence: u64,
     /// For each period that kept slots refer to, the first and the last of them.
     pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
-    /// How far each lost history has been carried over. It is never forgotten.
+    /// How far release 0.2.0 had carried over each lost history. Only that release reads it.
     pub carried: Vec<LogEnd>,
     /// Whether nothing has been written to the region yet.
     pub is_new: bool,
@@ -51,6 +52,8 @@ pub(crate) struct RegionState {
     /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
     pub acknowledged: Cursor,
     pub fences: Fences,
+    #[serde(default)]
+    pub lost_times: LostTimes,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -99,6 +102,7 @@ impl Default for RegionState {
             last_held_slot: None,
             acknowledged: Cursor::default(),
             fences: Fences::default(),
+            lost_times: LostTimes::default(),
             verdicts: Verdicts::default(),
         }
     }
@@ -128,7 +132,7 @@ impl RegionState {
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
         let only_fences = op.upload().is_some_and(|upload| upload.runs.is_empty());
-        self.is_new &= only_fences || matches!(op, Op::Generation { .. });
+        self.is_new &= only_fences || matches!(op, Op::Generation { .. } | Op::Restore { .. });
         self.is_deleted &= !op.revives();
         if let Some(upload) = op.upload() {
             self.apply_upload(upload);
@@ -158,6 +162,7 @@ impl RegionState {
                 (self.is_deleted, self.deleted_slot) = (true, slot);
                 self.keep_captures = DEFAULT_KEEP_CAPTURES;
             }
+            Op::Rewind(rewind) => self.rewind(slot, rewind),
             Op::Reserve => self.is_deleted = true,
             Op::Epoch(epoch) => self.epoch = *epoch,
             Op::Settings(settings) => {
@@ -221,7 +226,6 @@ impl RegionState {
     }
 
     /// Each device, with its [highest time](RegionState::highest_time).
-    #[allow(dead_code)]
     pub fn highest_times(&self) -> impl Iterator<Item = (&str, u64)> {
         self.devices.iter().map(|(name, device)| (name.as_str(), device.highest_time()))
     }

@@ -211,6 +211,26 @@ impl Region {
         }
     }
 
+    /// The archives that the state at `end` names, and that at the `earlier` head doesn't.
+    pub(super) fn archives_after(&self, earlier: &Head, end: &Head) -> Vec<Path> {
+        let devices = end.state.devices.iter();
+        let newer = devices.filter(|(name, device)| {
+            device.archive_slot > earlier.state.devices.get(*name).map_or(0, |it| it.archive_slot)
+        });
+        newer.map(|(name, device)| self.archive_path(name, device.archive_slot)).collect()
+    }
+
+    /// Whether the store has each of those archives, and sound.
+    pub async fn has_archives_after(&self, earlier: &Head, end: &Head) -> Result<bool> {
+        for path in self.archives_after(earlier, end) {
+            let bytes = self.context.store.get(&path).await?;
+            if bytes.is_none_or(|bytes| stored::digest(&path, &bytes).is_err()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn archive_path(&self, device: &str, slot: u64) -> Path {
         numbered(&self.folder.clone().join("marks").join(device), slot)
     }

@@ -10,15 +10,7 @@ impl Region {
         if version >= head.state.version {
             return Ok(());
         }
-        // The last slot that starts at or below the version is the one that leaves it.
-        let (mut low, mut high) = (self.log.floor().await?, head.slot);
-        while low < high {
-            let middle = (low + high).div_ceil(2);
-            match self.log.read(middle, middle).await?[0].entry.version <= version {
-                true => low = middle,
-                false => high = middle - 1,
-            }
-        }
+        let low = self.slot_leaving(head, version).await?;
         let entry = &self.log.read(low, low).await?[0].entry;
         if low <= head.state.deleted_slot {
             return Err(Error::Gone(format!("version {version} went when the region was deleted")));
@@ -27,13 +19,25 @@ impl Region {
             true => op.version_after(before),
             false => before,
         });
-        if entry.version < version && version < reached {
-            return Err(Error::Gone(format!(
-                "version {version} is of a history that was lost in a restore: the last that the \
-                 backup has is {} or later",
-                entry.version
-            )));
+        if (entry.version < version && version < reached)
+            || head.state.lost_times.has_version(version)
+        {
+            let cause = format!("version {version} is of a history that was lost in a restore");
+            return Err(Error::Gone(cause));
         }
         Ok(())
+    }
+
+    /// The last kept slot that starts at or below `version`, or else the first that is kept.
+    pub async fn slot_leaving(&self, head: &Head, version: u64) -> Result<u64> {
+        let (mut low, mut high) = (self.log.floor().await?, head.slot);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            match self.log.read(middle, middle).await?[0].entry.version <= version {
+                true => low = middle,
+                false => high = middle - 1,
+            }
+        }
+        Ok(low)
     }
 }

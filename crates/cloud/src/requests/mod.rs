@@ -186,7 +186,9 @@ impl Cloud {
             Scope::Control => place.is_in(&self.control, &*self.control.refresh().await?).await,
             Scope::Region(name) => {
                 let region = self.region(name);
-                place.is_in(region.log(), &*region.head().await?).await
+                let head = region.head().await?;
+                Ok(!head.state.lost_times.has_slot(place.slot)
+                    && place.is_in(region.log(), &head).await?)
             }
             Scope::Unlogged => Ok(!is_from_lost),
         }
@@ -200,7 +202,16 @@ impl Cloud {
     ) -> Result<Option<Fate>> {
         match scope {
             Scope::Control => fate_since(&self.control, since, ticket).await,
-            Scope::Region(region) => fate_since(self.region(region).log(), since, ticket).await,
+            Scope::Region(name) => {
+                let region = self.region(name);
+                match fate_since(region.log(), since, ticket).await? {
+                    // Its upserts no longer count.
+                    Some(Fate::Done(done)) if region.is_lost_time(done.slot) => {
+                        Err(verdicts::before_restore())
+                    }
+                    fate => Ok(fate),
+                }
+            }
             Scope::Unlogged => Ok(None),
         }
     }

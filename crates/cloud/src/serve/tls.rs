@@ -15,7 +15,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::{AUTHORITY, Store, Unrestored};
+use crate::store::{AUTHORITY, Store};
 use crate::{Error, Result};
 
 /// How often the operator's certificate files are read again.
@@ -75,10 +75,7 @@ impl Identity {
     /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
         let path = AUTHORITY.into();
-        // One that has been written to may have been restored by an earlier release.
-        if store.get(&path).await?.is_none()
-            && store.unrestored().await? == Some(Unrestored::Untouched)
-        {
+        if store.get(&path).await?.is_none() && store.is_unrestored().await? {
             return Err(Error::Conflict(
                 "this store is a backup with no certificate authority, and tablets may trust the \
                  lost store's: run `cellsync restore --store` on it first"

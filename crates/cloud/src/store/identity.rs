@@ -43,16 +43,6 @@ impl Store {
         }
     }
 
-    /// Whether nodes may have written to the logs. It is false for a copy that `backup` has made, until
-    /// a node is asked to, or one of an earlier release starts on that.
-    pub async fn has_had_nodes(&self) -> Result<bool> {
-        if self.is_untouched_copy().await? {
-            return Ok(false);
-        }
-        // Earlier releases leave only their heartbeats.
-        Ok(self.get(&IDENTITY.into()).await?.is_some() || !self.is_empty(&"nodes".into()).await?)
-    }
-
     /// Fails if the identity is damaged. A backup has none.
     pub async fn verify_identity(&self) -> Result<()> {
         self.get_value::<[u8; 16]>(&Path::from(IDENTITY)).await.map(drop)

@@ -4,6 +4,7 @@
 //! write may land twice, as it may through the S3 client's own retries.
 
 mod answers;
+mod copy;
 mod format;
 mod hedge;
 mod identity;
@@ -44,7 +45,6 @@ pub(crate) use probe::probe;
 use progress::Progress;
 use trouble::Trouble;
 pub(crate) use trouble::{MOST_TRIAL_BYTES, usual_time};
-pub(crate) use unrestored::Unrestored;
 pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 
 /// The objects that S3 lists in one call.
@@ -360,7 +360,8 @@ impl Store {
     /// The numbers that [`numbered`] objects under a folder have, rising.
     pub async fn list_numbers(&self, folder: &Path) -> Result<Vec<u64>> {
         let objects = self.list(folder).await?;
-        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
+        let number = |path: &Path| path.filename().filter(|name| name.len() == 16)?.parse().ok();
+        Ok(objects.iter().filter_map(|object| number(&object.location)).collect())
     }
 
     async fn read(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>> {

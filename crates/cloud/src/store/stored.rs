@@ -126,22 +126,34 @@ pub(crate) fn open_as<T: Layout>(path: &Path, bytes: &[u8]) -> Result<(T, Digest
     unwrap(path, bytes, T::from_old)
 }
 
+/// The digest of the value that the object at `path` starts with, once that is checked.
+pub(crate) fn digest(path: &Path, bytes: &[u8]) -> Result<Digest> {
+    header(path, bytes)?;
+    checked(path, bytes).map(|(_, digest)| digest)
+}
+
+/// The body of a value, and its digest.
+fn checked<'a>(path: &Path, bytes: &'a [u8]) -> Result<(&'a [u8], Digest)> {
+    let Parts { body, covered, checksum: digest, .. } =
+        ENVELOPE.split(bytes).ok_or_else(|| damaged(path, "is cut off"))?;
+    if Digest::of(covered) != Digest(digest) {
+        return Err(damaged(path, "fails its checksum"));
+    }
+    Ok((body, Digest(digest)))
+}
+
 fn unwrap<T: DeserializeOwned, Old: DeserializeOwned>(
     path: &Path,
     bytes: &[u8],
     from_old: impl FnOnce(Old) -> T,
 ) -> Result<(T, Digest)> {
     let (format, _) = header(path, bytes)?;
-    let Parts { body, covered, checksum: digest, .. } =
-        ENVELOPE.split(bytes).ok_or_else(|| damaged(path, "is cut off"))?;
-    if Digest::of(covered) != Digest(digest) {
-        return Err(damaged(path, "fails its checksum"));
-    }
+    let (body, digest) = checked(path, bytes)?;
     let value = match format >= Format::Fourth {
         true => minicbor_serde::from_slice(body).ok(),
         false => from_postcard(body).map(from_old).ok(),
     };
-    Ok((value.ok_or_else(|| damaged(path, "doesn't parse"))?, Digest(digest)))
+    Ok((value.ok_or_else(|| damaged(path, "doesn't parse"))?, digest))
 }
 
 /// Says what is wrong with the object at `path`.

@@ -5,11 +5,11 @@ mod beginnings;
 mod branches;
 mod carrying;
 mod damage;
-mod deleted_regions;
-mod early;
+mod lost_time;
 mod model;
 mod random;
 mod settings;
+mod snapshots;
 mod unrestored;
 mod versions;
 
@@ -28,6 +28,21 @@ const CHANGE: &str = "POST /v1/regions/north/changes";
 async fn restore(node: &Member, lost: &Cluster, accept_loss: bool) -> Result<Carried, Error> {
     let restore = Restore { accept_loss, ..Restore::default() };
     Ok(node.node.restore_after(lost.objects.clone(), restore).await?.carried.unwrap())
+}
+
+/// Checks that a restore stops because of `cause`, and that it lists that once loss is accepted.
+async fn restore_accepting(node: &Member, lost: &Cluster, cause: &str) -> Carried {
+    let refusal = restore(node, lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains(cause) && refusal.contains("--accept-loss"), "{refusal}");
+    let carried = restore(node, lost, true).await.unwrap();
+    assert!(carried.faults.iter().any(|fault| fault.contains(cause)), "{carried:?}");
+    carried
+}
+
+/// Checks that a copy which awaits its restore refuses a write.
+async fn assert_refused(node: &Member, line: &str, body: Value) {
+    let (status, answer) = node.ask(line, body).await;
+    assert!(status == 503 && answer.to_string().contains("cellsync restore"), "{line}: {answer}");
 }
 
 /// Those of `ids` that the region `north` has.
@@ -285,7 +300,7 @@ async fn a_lost_store_that_has_erased_some_of_its_deletes_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over() {
     let mut faults = Vec::new();
-    for delay_ms in (5..3000).step_by(50) {
+    for delay_ms in (5..6000).step_by(100) {
         let lost = Cluster::new(Tuning { store_timeout: seconds(3600), ..Tuning::tiny() });
         let node = lost.start_idle().await;
         let tablet = Tablet::enroll(&node, "t", "north").await;
@@ -309,11 +324,13 @@ async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over
             paused.link.cut.send_replace(false);
         });
         match carried {
+            Ok(carried) if carried.faults.is_empty() => {
+                let node = backup.start_idle().await;
+                assert_eq!(present(&node, "a b c t%2F1").await, "c", "after {delay_ms} ms");
+            }
             Ok(carried) => faults.extend(carried.faults),
             Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{delay_ms}: {error}"),
         }
     }
-    for what in ["the rollbacks of north", "the uploads to north"] {
-        assert!(faults.iter().any(|fault| fault.starts_with(what)), "{what}: {faults:?}");
-    }
+    assert!(faults.iter().any(|fault| fault.starts_with("the writes to north")), "{faults:?}");
 }

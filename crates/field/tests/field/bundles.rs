@@ -384,23 +384,18 @@ async fn a_lost_store_that_comes_back_revives_nothing_that_was_deleted_since_its
     assert_eq!(tablet.found(), set(2..50));
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_has_met_the_node_of_a_restore_drill_follows_the_live_cloud_again() {
+    let mut site = Site::new("hold").await;
+    let (tablet, drill) = (site.tablet().await, site.store.fork());
+    site.delete(&["r0"]).await;
+    tablet.sync().await;
+    let live = site.store.fork();
+    site.go_back_to(drill).await;
+    site.call("POST", "restore", json!({"accept_loss": true, "drill": true})).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
 
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "Forked")]
-    async fn a_tablet_that_has_met_the_node_of_a_restore_drill_follows_the_live_cloud_again() {
-        let mut site = Site::new("hold").await;
-        let (tablet, drill) = (site.tablet().await, site.store.fork());
-        site.delete(&["r0"]).await;
-        tablet.sync().await;
-        let live = site.store.fork();
-        site.go_back_to(drill).await;
-        site.call("POST", "restore", json!({"accept_loss": true})).await;
-        _ = tablet.try_sync(MINUTE).await;
-
-        site.go_back_to(live).await;
-        tablet.sync().await;
-        assert_eq!(tablet.found(), set(1..50));
-    }
+    site.go_back_to(live).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(1..50));
 }

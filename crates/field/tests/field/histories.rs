@@ -322,8 +322,8 @@ async fn a_capture_that_went_with_its_region_is_not_held_after_a_restore() {
         tablet.sync().await;
 
         site.go_back_to(backup).await;
-        site.insert("r", [51]).await;
         site.restore_after(lost).await;
+        site.insert("r", [51]).await;
         site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
         tablet.sync().await;
         assert_eq!(tablet.found(), set([51]), "rolled back: {is_rolled_back}");

@@ -133,7 +133,8 @@ impl Run {
     }
 
     /// Holds each region to all of the lost history's removals, except those that the restore says
-    /// it couldn't carry over. With a long retention, those can only be a lost rollback's.
+    /// it couldn't carry over. With a long retention, those can only be a lost rollback's or
+    /// deletion's.
     fn note_carried(&self, fork: &mut Fork, backups: &[Backup], carried: Carried) -> Result<()> {
         let mut faults = carried.faults;
         for (region, backup) in REGIONS.into_iter().zip(backups) {
@@ -148,6 +149,12 @@ impl Run {
                 let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
                 fork.whole.insert(region);
                 fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
+            }
+            // The snapshot has taken writes, so a deletion of the region is listed and not repeated.
+            let deletion =
+                format!("the writes to {region} can't all be carried over: the region was");
+            if self.world.sim.has_injected(Fault::RegionDeleted) {
+                faults.retain(|fault| !fault.starts_with(&deletion));
             }
         }
         ensure!(faults.is_empty() || self.world.short_retention, "a restore lost {faults:?}");

@@ -106,6 +106,10 @@ impl Cloud {
         let control = self.control.refresh().await?;
         let doubted = self.context.sightings.doubted();
         let lost = self.lost_among(&control.state, doubted.clone()).await?;
+        // A restore puts the lost slots back before the revocations, and opens the cloud as it ends.
+        if lost.is_empty() && self.context.store.is_unrestored().await? {
+            return Err(Error::unrestored());
+        }
         for harmless in doubted.iter().filter(|sighting| !lost.contains(sighting)) {
             self.context.sightings.dismiss(harmless);
         }

@@ -1,17 +1,17 @@
 //! Making a store that was put back from a backup the true history.
 //!
-//! A backup knows nothing of what was captured, revoked or deleted after it. That is carried over
-//! from the lost store, or else the operator has to accept that it is undone.
+//! A backup knows nothing of what was captured, revoked or deleted after it. That is taken from the
+//! [lost store](lost_store), or else the operator has to accept that it is undone. Either way every
+//! region then jumps to a version that was never issued, and a new history begins.
+//!
+//! Each step can be made again, so an interrupted restore is finished by running it once more.
 
 mod awaited;
-mod backup_end;
-mod carrier;
-mod decide;
-mod faults;
-mod lost_history;
+mod lost_region;
 mod lost_store;
+mod mend;
 mod own_writes;
-mod rewind;
+mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,22 +35,36 @@ const IMPLAUSIBLE: u64 = 1 << 52;
 /// How far a restore jumps if the calendar is behind the versions. It is more than a region makes
 /// between backups.
 const VERSION_MARGIN: u64 = 1 << 32;
-/// The version that a restore led to, if the store had no region to show it.
+/// The version that a restore by release 0.2.0 led to, if the store had no region to show it.
 pub(super) const RESTORED_VERSION: &str = "control/restored-version";
 
+/// The highest version and the highest time of a device that a store is known to have issued.
+#[derive(Clone, Copy, Default)]
+struct Issued {
+    version: u64,
+    time: u64,
+}
+
+impl Issued {
+    fn note(&mut self, state: &crate::region::RegionState) {
+        self.version = self.version.max(state.version);
+        self.time = state.highest_times().map(|(_, time)| time).fold(self.time, u64::max);
+    }
+}
+
 impl Cloud {
-    /// Writes every region anew, at a version above any that a lost history can have issued. It only
-    /// reads `lost`.
+    /// Restores this node's store. It only reads `lost`.
     pub async fn restore(
         &self,
-        Restore { above, accept_loss }: Restore,
+        Restore { above, accept_loss, drill }: Restore,
         lost: Option<&Cloud>,
         command: Command,
     ) -> Result<Restored> {
         if above >= IMPLAUSIBLE {
             return Err(Error::Invalid(format!("above must be less than {IMPLAUSIBLE}")));
         }
-        if lost.is_none() && !accept_loss {
+        let store = &self.context.store;
+        if lost.is_none() && !accept_loss && !(drill && store.is_unrestored().await?) {
             return Err(Error::Conflict(
                 "tokens and keys that were revoked after the backup would work again, and records \
                  that were deleted would return. Carry those over with `cellsync restore --store \
@@ -58,9 +72,64 @@ impl Cloud {
                     .into(),
             ));
         }
-        let store = &self.context.store;
-        // That removes a mark which has lapsed, so that the rest can go by the mark alone.
-        self.read_unrestored().await?;
+        self.remove_unfinished_grafts().await?;
+        if let Some(lost) = lost {
+            self.check_is_other_store_of_this_cloud(lost).await?;
+            Box::pin(self.mend_from(lost)).await?;
+        }
+        Box::pin(self.check_whole()).await?;
+        self.check_nodes_read(Format::NEWEST).await?;
+
+        let restore = async {
+            let mut issued = Issued { version: above, time: 0 };
+            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
+            let carried = match lost {
+                Some(lost) => Some(
+                    Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))
+                        .await?,
+                ),
+                None => None,
+            };
+            self.require_history().await?;
+            if may_lack_tokens {
+                self.note_lacked_tokens(command.author).await?;
+            }
+            let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
+            // Nothing says whether the lost feeds had readers.
+            for region in versions.keys().filter(|_| lost.is_none()) {
+                self.region(region).note_lost_reader().await?;
+            }
+            let has_every_write = carried.as_ref().is_some_and(|it| it.faults.is_empty());
+            let time_floor = if has_every_write { 0 } else { version.max(issued.time) };
+            let end_tokens =
+                |control: &Control| Ok(if drill { control.revoke_all() } else { vec![] });
+            self.begin_history(command.author, version, time_floor, end_tokens).await?;
+            store.mark_restored().await?;
+            Ok(Restored { versions, carried })
+        };
+        self.begin_audit().await?;
+        self.audited(command, None, Box::pin(restore)).await
+    }
+
+    /// Restores the store for a command that works on it directly, and so has no key.
+    pub async fn restore_without_key(
+        &self,
+        restore: Restore,
+        lost: Option<&Cloud>,
+    ) -> Result<Restored> {
+        let author = Author { key: KeyId::default(), action: Action::Restore };
+        let command = Command { request: Digest(self.context.host.random()), author };
+        self.restore(restore, lost, command).await
+    }
+
+    async fn remove_unfinished_grafts(&self) -> Result<()> {
+        for region in self.context.store.list_folders(&"regions".into()).await? {
+            self.region(&region).log().remove_unfinished_graft().await?;
+        }
+        self.control.remove_unfinished_graft().await
+    }
+
+    async fn check_whole(&self) -> Result<()> {
         let control = &self.control.refresh().await?.state;
         for region in &control.regions {
             self.check_publishable(control, region).await.map_err(|error| match error {
@@ -70,41 +139,7 @@ impl Cloud {
                 error => error,
             })?;
         }
-        let restore = async {
-            let (mut carried, mut above) = (None, above);
-            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
-            if let Some(lost) = lost {
-                let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
-                (carried, above) = (Some(counts), above.max(issued));
-            } else {
-                store.keep_unrestored().await?;
-            }
-            if may_lack_tokens {
-                self.note_lacked_tokens(command.author).await?;
-            }
-            self.part_audit_from(lost).await?;
-            let has_every_region = carried.as_ref().is_some_and(|it| it.faults.is_empty());
-            let versions = self.jump_versions(above, has_every_region, command).await?;
-            // Nothing says whether the lost feeds had readers.
-            for region in versions.keys().filter(|_| lost.is_none()) {
-                self.region(region).note_lost_reader().await?;
-            }
-            store.mark_restored().await?;
-            Ok(Restored { versions, carried })
-        };
-        self.begin_audit().await?;
-        self.audited(command, None, restore).await
-    }
-
-    /// The same for a command that works on the store directly.
-    pub async fn restore_without_key(
-        &self,
-        restore: Restore,
-        lost: Option<&Cloud>,
-    ) -> Result<Restored> {
-        let author = Author { key: KeyId::default(), action: Action::Restore };
-        let command = Command { request: Digest(self.context.host.random()), author };
-        self.restore(restore, lost, command).await
+        Ok(())
     }
 
     /// Has a new `region` start where the others are, if the store has been restored. The lost
@@ -121,8 +156,12 @@ impl Cloud {
         Ok(())
     }
 
-    /// The version of any region, or else that of the last restore, or 0.
+    /// A version at or above that of the last restore, or a small one if there has been none.
     async fn version_reached(&self, control: &Control) -> Result<u64> {
+        if control.restored_version() > 0 {
+            return Ok(control.restored_version());
+        }
+        // Earlier releases named no history.
         for region in &control.regions {
             match self.region(region).head().await {
                 Err(Error::Damaged(_)) => {}
@@ -135,43 +174,40 @@ impl Cloud {
         }
     }
 
+    /// Moves every region above all that was `issued`, and publishes it. Returns the least that it
+    /// jumped to, and each region's version.
     async fn jump_versions(
         &self,
-        above: u64,
-        has_every_region: bool,
+        issued: &mut Issued,
         command: Command,
-    ) -> Result<BTreeMap<String, u64>> {
+    ) -> Result<(u64, BTreeMap<String, u64>)> {
         let control = &self.control.refresh().await?.state;
-        // A device may hold a region that began after the backup, unless the lost store lacked it too.
-        let polling = control.devices.values().filter(|it| !has_every_region && !it.is_revoked());
-        let assigned = polling.flat_map(|device| &device.regions);
+        // A device may hold a region that began after the backup. Its log jumps, but gets no name.
+        let working = control.devices.values().filter(|device| !device.is_revoked());
+        let assigned = working.flat_map(|device| &device.regions);
         let mut versions = BTreeMap::new();
         for region in BTreeSet::from_iter(control.regions.iter().chain(assigned)) {
-            versions.insert(region.clone(), self.region(region).head().await?.state.version);
+            let head = self.region(region).head().await?;
+            issued.note(&head.state);
+            versions.insert(region.clone(), head.state.version);
         }
         let reported =
             self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
         let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
-        let known = above.max(held).max(self.version_reached(control).await?);
-        let issued = versions.values().fold(known, |issued, &own| issued.max(own));
+        let highest = issued.version.max(held).max(self.version_reached(control).await?);
         let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);
         // Never ahead of the calendar without need, or the next restore would land below this one.
-        let at_least = if by_time > issued { by_time } else { issued + VERSION_MARGIN };
+        let at_least = if by_time > highest { by_time } else { highest + VERSION_MARGIN };
         let at_least = self.first_proposal(command.request, at_least).await?;
-        if versions.is_empty() {
-            self.context.store.put_value(&Path::from(RESTORED_VERSION), &at_least).await?;
-        }
 
         for (region, version) in versions.iter_mut().filter(|(_, version)| **version < at_least) {
-            if !control.regions.contains(region) {
-                self.prepare(control, region, None).await?;
-            }
             *version = self.region(region).write(Write::Restore { at_least }).await?;
             tracing::warn!(region, version, "restored");
         }
+        versions.retain(|region, _| control.regions.contains(region));
         if control.collection().is_some() {
             self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), 0).await?;
         }
-        Ok(versions)
+        Ok((at_least, versions))
     }
 }

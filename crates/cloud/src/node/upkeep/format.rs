@@ -13,14 +13,21 @@ impl Cloud {
 
     /// Switches the store if need be, or else names a running node that couldn't follow.
     pub async fn require_format(&self, format: Format) -> Result<()> {
-        match self.switch_unless_lacked(format).await? {
-            None => Ok(()),
-            Some(url) => Err(Error::Conflict(format!(
-                "this needs store format {}, but the node {url} runs a release that can't read \
-                 that: upgrade it first. One that was killed counts as running for two minutes",
-                format as u8
-            ))),
+        self.check_nodes_read(format).await?;
+        if self.has_format(format) { Ok(()) } else { self.switch_to(format).await }
+    }
+
+    /// Fails if the store lacks `format`, and a node of the cluster couldn't follow a switch to it.
+    pub async fn check_nodes_read(&self, format: Format) -> Result<()> {
+        if self.has_format(format) {
+            return Ok(());
         }
+        let Some(url) = self.cluster.find_node_lacking(format).await? else { return Ok(()) };
+        Err(Error::Conflict(format!(
+            "this needs store format {}, but the node {url} runs a release that can't read that: \
+             upgrade it first. One that was killed counts as running for two minutes",
+            format as u8
+        )))
     }
 
     /// Gives the store a format that this release writes, before a node's first write.
@@ -31,7 +38,7 @@ impl Cloud {
         }
         self.check_no_node_lacks(Format::OLDEST_WRITTEN).await?;
         // A copy stays as `backup` left it until it is restored.
-        if self.unrestored().await?.is_some() {
+        if self.is_unrestored().await? {
             return Ok(());
         }
         // A store that nothing was written to has no upgrade to take back.
@@ -69,17 +76,5 @@ impl Cloud {
             Entry::of(Vec::from_iter((format >= Format::Fourth).then(first_history)))
         };
         self.control.switch_to(format, entry).await
-    }
-
-    /// Switches the store if need be, or else returns the URL of a node that couldn't follow.
-    async fn switch_unless_lacked(&self, format: Format) -> Result<Option<String>> {
-        if self.has_format(format) {
-            return Ok(None);
-        }
-        let lacking = self.cluster.find_node_lacking(format).await?;
-        if lacking.is_none() {
-            self.switch_to(format).await?;
-        }
-        Ok(lacking)
     }
 }

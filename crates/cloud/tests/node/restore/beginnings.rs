@@ -36,7 +36,8 @@ async fn a_backup_from_before_the_first_write_issues_tokens_of_the_same_collecti
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_from_longer_before_it_than_the_logs_retention() {
+async fn a_backup_from_over_a_retention_before_the_first_write_issues_tokens_of_the_same_collection()
+ {
     let lost = Cluster::new(Tuning::tiny());
     let node = lost.start().await;
     let backup = lost.backup_by_command(&node).await;
@@ -74,7 +75,7 @@ async fn so_does_one_from_before_a_first_write_that_an_earlier_release_took() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_backup_may_take_writes_before_the_lost_store_is_carried_over() {
+async fn a_snapshot_from_before_the_first_write_may_take_writes_before_its_restore() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     let restored = lost.backup().start_idle().await;
@@ -98,6 +99,7 @@ async fn a_backup_with_no_region_starts_its_first_above_the_lost_versions() {
     restore_alone(&backup.start_idle().await).await;
     let copy = Cluster::new(Tuning::default());
     backup.start_idle().await.node.back_up(copy.objects.clone()).await.unwrap();
+    restore_alone(&copy.start_idle().await).await;
     for store in [backup, copy] {
         assert!(store.start_idle().await.upsert("north", &["c"]).await > issued);
     }
@@ -119,7 +121,7 @@ async fn a_restore_makes_no_region_that_a_tablet_was_only_enrolled_ahead_of() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_one_of_a_revoked_tablet_if_the_lost_store_is_gone() {
+async fn a_restore_with_no_lost_store_makes_no_region_of_a_revoked_tablet() {
     let node = Cluster::lone().await;
     Tablet::enroll(&node, "t", "nrth").await;
     node.ok("DELETE /v1/devices/t", Value::Null).await;
@@ -128,7 +130,6 @@ async fn nor_one_of_a_revoked_tablet_if_the_lost_store_is_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the region exists")]
 async fn a_restore_with_no_lost_store_makes_no_region_that_a_tablet_awaits() {
     let node = Cluster::lone().await;
     Tablet::enroll(&node, "t", "north").await;

@@ -67,7 +67,7 @@ async fn a_delete_that_an_older_backup_took_before_its_restore_holds_in_a_newer_
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write_in_silence() {
+async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write() {
     for (misdated, days) in (0..4).flat_map(|step| [(step, -400), (step, 400)]) {
         let date = |node: &Member, step| {
             node.calendar.set_error_days(if step == misdated { days } else { 0 });
@@ -90,10 +90,8 @@ async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write_in_
         date(&third, 2);
         third.upsert("north", &["a"]).await;
         date(&third, 3);
-        match restore(&third, &monday, false).await {
-            Ok(_) => assert_eq!(present(&third, "a b").await, "a", "{misdated}, {days}"),
-            Err(error) => assert!(error.to_string().contains("calendar"), "{error}"),
-        }
+        restore(&third, &monday, false).await.unwrap();
+        assert_eq!(present(&third, "a b").await, "a", "{misdated}, {days}");
     }
 }
 
@@ -151,94 +149,102 @@ async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calend
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_restore_takes_back_a_delete_that_the_lost_store_has_rolled_back_since() {
-    let lost = Cluster::new(Tuning::default());
-    let node = lost.start_idle().await;
-    let good = node.upsert("north", &["a"]).await;
-    let restored = lost.backup().start_idle().await;
-    node.ok(CHANGE, json!({"delete": ["a"]})).await;
-    restore(&restored, &lost, false).await.unwrap();
-    roll_back(&node, good).await;
-    restore(&restored, &lost, false).await.unwrap();
-    assert_eq!(present(&restored, "a").await, "a");
-}
-
-/// Restores that stop and say why, though the lost store is sound.
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "other writes in place of version 2")]
-    async fn a_lost_rollback_to_a_number_that_an_early_delete_has_here_is_carried_over() {
-        let first = Cluster::new(Tuning::default());
-        let node = first.start_idle().await;
-        node.upsert("north", &["a", "b"]).await;
-        let monday = first.backup();
-        delete_b(&node, 0).await;
-        let tuesday = first.backup();
-        let second = monday.start_idle().await;
-        second.ok(CHANGE, json!({"delete": ["a"]})).await;
-        restore(&second, &first, false).await.unwrap();
-
-        wait(600).await;
-        let third = tuesday.start_idle().await;
-        restore(&third, &monday, false).await.unwrap();
-        roll_back(&third, 2).await;
-        let fourth = monday.backup().start_idle().await;
-        restore(&fourth, &tuesday, false).await.unwrap();
-        assert_eq!(present(&fourth, "a b").await, "a");
-    }
-
-    /// The backup's last write may as well be one that a node has taken since.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a calendar was wrong")]
-    async fn a_backup_on_which_a_node_has_run_is_restored_after_one_under_a_wrong_calendar() {
-        let first = Cluster::new(Tuning::default());
-        let node = first.start_idle().await;
-        node.upsert("north", &["a"]).await;
-        let monday = first.backup();
-        node.upsert("north", &["b"]).await;
-        let tuesday = first.backup();
-        node.upsert("north", &["c"]).await;
-        let second = monday.start_idle().await;
-        second.calendar.set_error_days(400);
-        restore(&second, &first, false).await.unwrap();
-        restore(&tuesday.start_idle().await, &monday, false).await.unwrap();
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a new copy of the backup")]
-    async fn a_second_restore_takes_back_a_delete_that_it_logged_after_a_write_of_its_own() {
+async fn a_rollback_that_the_lost_store_made_after_the_restore_needs_a_new_copy() {
+    for writes_first in [false, true] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
         let good = node.upsert("north", &["a"]).await;
-        let restored = lost.backup().start_idle().await;
+        let backup = lost.backup();
+        let restored = backup.backup().start_idle().await;
         node.ok(CHANGE, json!({"delete": ["a"]})).await;
-        restored.upsert("north", &["b"]).await;
+        if writes_first {
+            restored.upsert("north", &["b"]).await;
+        }
         restore(&restored, &lost, false).await.unwrap();
         roll_back(&node, good).await;
-        restore(&restored, &lost, false).await.unwrap();
-        assert_eq!(present(&restored, "a b").await, "a b");
+        restore_accepting(&restored, &lost, "the rollbacks of north").await;
+
+        let again = backup.start_idle().await;
+        restore(&again, &lost, false).await.unwrap();
+        assert_eq!(present(&again, "a").await, "a");
     }
 }
 
-/// A known bug: the lost store has only the removals of the ids that it had itself.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a record of the deleted region is back")]
-async fn a_deletion_that_only_emptied_an_older_backups_region_holds_in_a_newer_one() {
+async fn a_lost_rollback_to_a_version_between_two_backups_is_carried_over() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a", "b"]).await;
+    let monday = first.backup_by_command(&node).await;
+    delete_b(&node, 0).await;
+    let tuesday = first.backup_by_command(&node).await;
+    let second = monday.start_idle().await;
+    assert_refused(&second, CHANGE, json!({"delete": ["a"]})).await;
+    restore(&second, &first, false).await.unwrap();
+    second.ok(CHANGE, json!({"delete": ["a"]})).await;
+
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    roll_back(&third, 2).await;
+    let fourth = monday.backup().start_idle().await;
+    restore(&fourth, &tuesday, false).await.unwrap();
+    assert_eq!(present(&fourth, "a b").await, "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_on_which_a_node_has_run_is_restored_after_one_under_a_wrong_calendar() {
     let first = Cluster::new(Tuning::default());
     let node = first.start_idle().await;
     node.upsert("north", &["a"]).await;
     let monday = first.backup();
     node.upsert("north", &["b"]).await;
     let tuesday = first.backup();
-    node.ok("DELETE /v1/regions/north", Value::Null).await;
-
-    wait(600).await;
+    node.upsert("north", &["c"]).await;
     let second = monday.start_idle().await;
-    second.upsert("north", &["c"]).await;
+    second.calendar.set_error_days(400);
     restore(&second, &first, false).await.unwrap();
     let third = tuesday.start_idle().await;
     restore(&third, &monday, false).await.unwrap();
+    assert_eq!(present(&third, "a b c").await, "a b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regions_deletion_holds_in_an_older_backup_and_then_in_a_newer_one() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let monday = first.backup_by_command(&node).await;
+    node.upsert("north", &["b"]).await;
+    let tuesday = first.backup_by_command(&node).await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+
+    let second = monday.start_idle().await;
+    assert_refused(&second, CHANGE, upserts(&["c"])).await;
+    restore(&second, &first, false).await.unwrap();
+    second.upsert("north", &["c"]).await;
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
     assert_eq!(present(&third, "a b").await, "", "a record of the deleted region is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_replaced_history_takes_the_deletes_of_the_one_that_replaced_it() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let monday = first.backup_by_command(&node).await;
+    node.upsert("north", &["b", "c"]).await;
+    node.upsert("south", &["a"]).await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    let tuesday = first.backup_by_command(&node).await;
+
+    let second = monday.start_idle().await;
+    second.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    second.ok(CHANGE, json!({"delete": ["b"]})).await;
+    tablet.capture(&second, 1).await;
+    let third = tuesday.start_idle().await;
+    restore(&third, &monday, false).await.unwrap();
+    assert_eq!(present(&third, "a b c t%2F1").await, "a c t%2F1");
+    assert_eq!(third.get("/v1/devices/t").await["regions"], json!(["north"]));
 }

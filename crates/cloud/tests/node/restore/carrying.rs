@@ -84,7 +84,8 @@ async fn a_second_restore_repeats_nothing_however_much_was_written_since() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_the_back_office_wrote_after_going_back_outlasts_a_lost_rollback_or_delete() {
+async fn a_lost_store_that_is_found_later_undoes_no_write_and_lists_its_rollbacks_and_deleted_regions()
+ {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     let good = node.upsert("north", &["a", "b"]).await;
@@ -100,9 +101,9 @@ async fn what_the_back_office_wrote_after_going_back_outlasts_a_lost_rollback_or
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     restored.upsert("north", &["a", "c"]).await;
     restored.upsert("south", &["new"]).await;
-    restore(&restored, &lost, false).await.unwrap();
-    assert_eq!(present(&restored, "a b c mistake").await, "a c");
-    assert_eq!(restored.region("south").await.1, 1);
+    let faults = restore_accepting(&restored, &lost, "the rollbacks of north").await.faults;
+    assert!(faults.len() == 2 && faults[1].contains("south") && faults[1].contains("deleted"));
+    assert_eq!(present(&restored, "a b c").await, "a c");
     restored.get("/v1/regions/south/records/new").await;
 }
 
@@ -293,20 +294,15 @@ async fn a_rollback_whose_version_is_collected_during_a_restore_is_never_dropped
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_store_that_went_on_to_undo_what_was_carried_over_is_followed() {
+async fn a_lost_store_that_went_on_after_the_restore_gives_its_later_deletes() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
-    let good = node.upsert("north", &["a", "b"]).await;
+    node.upsert("north", &["a", "b", "c"]).await;
     let restored = lost.backup().start_idle().await;
-    let later = node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
     restore(&restored, &lost, false).await.unwrap();
-    node.ok(CHANGE, json!({"delete": ["b"]})).await;
-    node.ok("POST /v1/regions/north/rollback", later).await;
-    restore(&restored, &lost, false).await.unwrap();
-    assert_eq!(present(&restored, "a b").await, "b");
-
-    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
-    restored.upsert("north", &["c"]).await;
-    restore(&restored, &lost, false).await.unwrap();
-    assert_eq!(present(&restored, "a b c").await, "a b c");
+    node.ok(CHANGE, json!({"delete": ["b", "c"]})).await;
+    restored.upsert("north", &["a", "c"]).await;
+    assert_eq!(restore(&restored, &lost, false).await.unwrap().deletes, 1);
+    assert_eq!(present(&restored, "a b c").await, "a c");
 }

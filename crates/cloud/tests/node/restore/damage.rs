@@ -97,7 +97,7 @@ async fn faults(cluster: &Cluster) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_that_lacks_all_of_a_region_which_verify_reports_too() {
+async fn a_lost_store_that_lacks_all_of_a_region_is_refused_and_fails_verify() {
     for is_in_backup in [false, true] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
@@ -132,6 +132,7 @@ async fn a_copy_that_lacks_what_was_published_is_unsound_and_serves_no_version_w
         assert!(faults(&backup).await.contains("published/north"));
 
         let restored = backup.start_idle().await;
+        remove(&cluster, "published").await;
         let refusal = restore(&restored, &cluster, true).await.unwrap_err().to_string();
         assert!(refusal.contains("is not whole"), "{refusal}");
         assert_eq!(
@@ -139,6 +140,74 @@ async fn a_copy_that_lacks_what_was_published_is_unsound_and_serves_no_version_w
             500
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_backup_has_damaged_or_lacks_is_taken_from_the_lost_store() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for seq in 1..=2 {
+        node.upsert("north", &["a", &seq.to_string()]).await;
+        tablet.capture(&node, seq).await;
+        node.region("north").await;
+    }
+    let backup = lost.backup_by_command(&node).await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+
+    let stored = backup.stored("").await;
+    let is_first = |name: &str| name.ends_with("/0000000000000001");
+    let is_needed = |name: &&String| {
+        name.starts_with("regions/north/slots") || name.contains("blobs") || is_first(name)
+    };
+    for name in stored.keys().filter(is_needed).filter(|name| !name.starts_with("audit")) {
+        for flipped in [None, Some(stored[name].len() / 2), Some(stored[name].len() - 1)] {
+            let copy = backup.backup();
+            let restored = copy.start_idle().await;
+            copy.objects.delete(&name.as_str().into()).await.unwrap();
+            if let Some(at) = flipped {
+                let mut bytes = stored[name].to_vec();
+                bytes[at] ^= 1;
+                copy.objects.put(&name.as_str().into(), bytes.into()).await.unwrap();
+            }
+            restore(&restored, &lost, false)
+                .await
+                .unwrap_or_else(|error| panic!("{name}: {error}"));
+            assert_eq!(faults(&copy).await, "[]", "{name}, {flipped:?}");
+            assert_eq!(present(&restored, "a 1 t%2F1 t%2F2").await, "1 t%2F1 t%2F2", "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_sends_again_the_capture_of_a_damaged_slot_though_later_ones_can_be_read() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    let restored = lost.backup_by_command(&node).await.start_idle().await;
+    let frames = [(2, add("2")), (3, delete("1")), (4, add("4"))]
+        .map(|(seq, write)| Tablet::frame((1, seq), Some((1, seq - 1)), &[write]));
+    for frame in frames.chunks(1) {
+        tablet.upload(&node, &[], frame).await;
+    }
+    damage(&lost, "regions/north", 2, false).await;
+
+    restore_accepting(&restored, &lost, "the writes to north").await;
+    assert_eq!(present(&restored, "t%2F1").await, "");
+    assert_eq!(tablet.upload(&restored, &[1], &[]).await.marks, [1]);
+    tablet.upload(&restored, &[], &frames).await;
+    assert_eq!(restored.captured("north").await, ["t/1", "t/2", "t/4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_file_that_is_named_by_a_number_is_no_slot() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    cluster.objects.put(&"regions/north/slots/77".into(), "a note".into()).await.unwrap();
+    assert_eq!(faults(&cluster).await, "[]");
+    assert_eq!(faults(&cluster.backup_by_command(&node).await).await, "[]");
 }
 
 #[tokio::test(start_paused = true)]

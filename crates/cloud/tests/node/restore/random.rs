@@ -20,14 +20,14 @@ struct History {
     tablet: Tablet,
     random: ChaCha8Rng,
     now: Moment,
-    /// Whether it writes to a backup that has yet to be restored.
+    /// Whether it writes to a snapshot that has yet to be restored.
     is_early: bool,
     frames: BTreeMap<Moment, Vec<u8>>,
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
     backups: Vec<(Cluster, Model)>,
-    /// Whether the back office deletes from a backup before it is restored.
-    deletes_early: bool,
+    /// Whether it makes only writes that can be salvaged: no rollback, and no deletion of the region.
+    is_salvageable: bool,
 }
 
 impl History {
@@ -53,7 +53,7 @@ impl History {
             frames,
             versions,
             backups,
-            deletes_early: false,
+            is_salvageable: false,
         }
     }
 
@@ -103,7 +103,9 @@ impl History {
                 node.ok("POST /v1/regions/north/import", import).await;
                 self.note(Op::Upsert(id, now));
             }
-            35..39 if state.records.contains_key(&id) => {
+            44..51 | 59.. if self.is_salvageable => {}
+            // A patch yields to a lost capture of its id.
+            35..39 if state.records.contains_key(&id) && !self.is_early => {
                 node.ok(CHANGE, json!({"patch": [{"id": id, "payload": now}]})).await;
                 self.note(Op::Patch(id));
             }
@@ -174,27 +176,14 @@ impl History {
         }
     }
 
-    /// Goes back to any backup. The restore may be killed, and may find writes sent again.
+    async fn back_up(&mut self) {
+        self.backups.push((self.cluster.backup_by_command(&self.node).await, self.model.clone()));
+    }
+
+    /// Goes back to any backup. The restore may be killed.
     async fn restore(&mut self) {
         let (backup, model) = self.backups.choose(&mut self.random).unwrap();
-        let (copy, mut model) = (backup.backup(), model.clone());
-        let unsent = self.model.0.iter().filter(|(moment, _)| !model.0.contains_key(moment));
-        let alike = unsent.take_while(|(_, op)| !matches!(op, Op::Mode(_) | Op::DeleteRegion));
-        let frames = alike.filter_map(|(moment, _)| self.frames.get(moment).cloned());
-        let frames = Vec::from_iter(frames.take(self.random.random_range(0..4)));
-        if !frames.is_empty() {
-            self.tablet.upload(&copy.start_idle().await, &[], &frames).await;
-            // Its versions now have the numbers of lost ones.
-            self.versions.retain(|(moment, _)| model.0.contains_key(moment));
-        }
-        if self.deletes_early && self.random.random_bool(0.5) {
-            let id = format!("t/{}", self.random.random_range(0..KEYS));
-            copy.start_idle().await.ok(CHANGE, json!({"delete": [id]})).await;
-            // No rollback is carried across it.
-            self.versions.clear();
-            model.0.insert(self.now, Op::Delete(id));
-            self.now += 1;
-        }
+        let (copy, model) = (backup.backup(), model.clone());
         for _ in 0..self.random.random_range(0..3) {
             restore_until_killed(&copy, &self.cluster, self.random.random_range(0..25)).await;
         }
@@ -246,16 +235,11 @@ async fn restore_five_times(mut history: History, seed: u64) {
         for step in 0..14 {
             history.write().await;
             if (round, step) == (0, 4) || history.random.random_bool(0.07) {
-                history.backups.push((history.cluster.backup(), history.model.clone()));
+                history.back_up().await;
             }
         }
         history.restore().await;
-        let (mut found, mut expected) =
-            (observe(&history.cluster).await, history.model.state().to_json());
-        if history.deletes_early {
-            // Its feed outlasts a deletion that the region was spared.
-            _ = (found["feed"].take(), expected["feed"].take());
-        }
+        let (found, expected) = (observe(&history.cluster).await, history.model.state().to_json());
         assert_eq!(found, expected, "seed {seed}, round {round}: {:?}", history.model);
     }
 }
@@ -268,16 +252,36 @@ async fn a_restored_store_has_its_backup_and_all_that_is_carried_over_whatever_c
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_it_has_if_backups_took_deletes_before_they_were_restored() {
-    for seed in 0..20 {
-        restore_five_times(History { deletes_early: true, ..History::new(seed).await }, seed).await;
+async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
+    for seed in 0..40 {
+        let mut history = History { is_salvageable: true, ..History::new(seed).await };
+        for _ in 0..8 {
+            history.write().await;
+        }
+        let (snapshot, model, taken) =
+            (history.cluster.backup(), history.model.clone(), history.now);
+        for _ in 0..20 {
+            history.write().await;
+        }
+        // The snapshot would give any later ones its own mode.
+        let alike = history.model.0.range(taken..).take_while(|(_, op)| !matches!(op, Op::Mode(_)));
+        let frames = alike.filter_map(|(moment, _)| history.frames.get(moment).cloned());
+        let frames = Vec::from_iter(frames.take(history.random.random_range(1..5)));
+        history.tablet.upload(&snapshot.start_idle().await, &[], &frames).await;
+        for _ in 0..2 {
+            restore_until_killed(&snapshot, &history.cluster, history.random.random_range(0..25))
+                .await;
+        }
+        restore(&snapshot.start_idle().await, &history.cluster, false).await.unwrap();
+        let model = model.restored_after(&history.model);
+        assert_eq!(observe(&snapshot).await, model.state().to_json(), "seed {seed}: {model:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn each_restore_after_a_lost_store_that_has_run_on_carries_over_the_rest() {
     for seed in 0..30 {
-        let mut history = History::new(seed).await;
+        let mut history = History { is_salvageable: true, ..History::new(seed).await };
         for _ in 0..8 {
             history.write().await;
         }
@@ -285,10 +289,6 @@ async fn each_restore_after_a_lost_store_that_has_run_on_carries_over_the_rest()
         for round in 0..4 {
             for _ in 0..8 {
                 history.write().await;
-            }
-            if history.random.random_bool(0.5) {
-                history.roll_back().await;
-                history.note_version().await;
             }
             restore_until_killed(&copy, &history.cluster, history.random.random_range(0..25)).await;
             restore(&copy.start_idle().await, &history.cluster, false).await.unwrap();
@@ -324,9 +324,9 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_backup_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
+async fn what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
     for seed in 0..200_u64 {
-        let mut history = History::new(seed).await;
+        let mut history = History { is_salvageable: true, ..History::new(seed).await };
         for step in 0..24 {
             history.write().await;
             if step == 9 {
@@ -347,7 +347,7 @@ async fn what_a_backup_takes_before_it_is_restored_comes_after_all_that_is_carri
         restore(&history.node, &lost, false).await.unwrap();
         let model = history.model.restored_after(&lost_model);
         let (mut found, mut expected) = (observe(&history.cluster).await, model.state().to_json());
-        // Its feed is in the order of arrival, and outlasts a deletion that the region was spared.
+        // Its feed is in the order of arrival.
         _ = (found["feed"].take(), expected["feed"].take());
         assert_eq!(found, expected, "seed {seed}: {model:?}");
     }

@@ -78,62 +78,28 @@ async fn a_region_that_holds_captures_shares_none_at_any_point_of_a_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn captures_that_are_sent_again_before_the_restore_keep_the_mode_that_they_were_confirmed_in()
-{
-    send_again_in_another_mode("hold", "share").await;
-}
+async fn captures_that_are_sent_again_keep_the_mode_that_they_were_confirmed_in() {
+    for (before, after) in [("hold", "share"), ("share", "hold")] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.ok(NORTH, json!({"captures": before})).await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let copy = lost.backup_by_command(&node).await;
+        node.ok(NORTH, json!({"captures": after})).await;
+        let writes = ["kept", "own", "office", "reused"].map(add);
+        let later = [delete("own"), delete("reused"), add("reused")];
+        let frames = [Tablet::frame((1, 1), None, &writes), Tablet::frame((1, 5), None, &later)];
+        tablet.upload(&node, &[], &frames).await;
+        node.ok(CHANGE, json!({"delete": ["t/office"]})).await;
 
-/// A known bug: the backup has shared them, and their tablet may have let go of them.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "they have the backup's mode")]
-async fn so_do_held_ones() {
-    send_again_in_another_mode("share", "hold").await;
-}
-
-async fn send_again_in_another_mode(before: &str, after: &str) {
-    let lost = Cluster::new(Tuning::default());
-    let node = lost.start_idle().await;
-    node.upsert("north", &["a"]).await;
-    node.ok("PUT /v1/regions/north", json!({"captures": before})).await;
-    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
-    node.ok("PUT /v1/regions/north", json!({"captures": after})).await;
-    let writes = [add("kept"), add("own"), add("office"), add("reused"), add("rewritten")];
-    let later = [delete("own"), delete("reused"), add("reused"), add("not sent again")];
-    let frames = [Tablet::frame((1, 1), None, &writes), Tablet::frame((1, 6), None, &later[..3])];
-    tablet.upload(&node, &[], &frames).await;
-    tablet.upload(&node, &[], &[Tablet::frame((1, 9), None, &later[3..])]).await;
-    node.ok(CHANGE, json!({"delete": ["t/office"]})).await;
-    let newer = lost.backup();
-
-    wait(600).await;
-    let (copy, all) = (backup.backup(), "kept own office reused rewritten");
-    let early = copy.start_idle().await;
-    tablet.upload(&early, &[], &frames).await;
-    let unrestored = copy.backup();
-    early.upsert("north", &["t/rewritten"]).await;
-    let ids = Vec::from_iter(all.split(' ').map(|key| format!("t/{key}")));
-    let check = async |store: &Cluster| {
-        let (copy, asked) =
-            (store.backup().start_idle().await, "t%2Fkept t%2Fown t%2Foffice t%2Freused");
-        let live = "t%2Fkept t%2Freused";
-        assert_eq!(
-            present(&copy, asked).await,
-            if after == "share" { live } else { "" },
-            "they have the backup's mode"
-        );
-        assert_eq!(copy.captured("north").await, node.captured("north").await);
-        copy.promote_newest(&ids).await;
-        assert_eq!(present(&copy, asked).await, live);
-        assert_eq!(copy.get("/v1/verify").await["faults"], json!([]));
-    };
-    for _ in 0..2 {
-        restore(&early, &lost, false).await.unwrap();
-        check(&copy).await;
-        let rewritten = early.get("/v1/regions/north/records/t%2Frewritten").await;
-        assert_eq!(rewritten["payload"], json!({"of": "t/rewritten"}));
-    }
-    for next in [backup, newer, unrestored] {
-        restore(&next.start_idle().await, &copy, false).await.unwrap();
-        check(&next).await;
+        let restored = copy.start_idle().await;
+        assert_eq!(tablet.send(&restored, Tablet::body(&[], &frames)).await.status(), 503);
+        restore(&restored, &lost, false).await.unwrap();
+        tablet.upload(&restored, &[], &frames).await;
+        let (asked, live) = ("t%2Fkept t%2Fown t%2Foffice t%2Freused", "t%2Fkept t%2Freused");
+        assert_eq!(present(&restored, asked).await, if after == "share" { live } else { "" });
+        assert_eq!(restored.captured("north").await, node.captured("north").await);
+        restored.promote_newest(writes.map(|write| format!("t/{}", write.key))).await;
+        assert_eq!(present(&restored, asked).await, live);
     }
 }

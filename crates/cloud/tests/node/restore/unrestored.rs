@@ -1,8 +1,6 @@
-//! A copy that `cellsync backup` has made serves no tablet until its restore.
+//! A copy that `cellsync backup` has made takes no write and serves no tablet until its restore.
 
 use super::*;
-
-const MARK: &str = "unrestored-backup";
 
 /// A cloud that is about to be lost, its node, its tablet `t` and a backup of it.
 async fn backed_up(tuning: Tuning) -> (Cluster, Member, Tablet, Cluster) {
@@ -68,26 +66,68 @@ async fn a_backup_serves_no_tablet_until_its_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_takes_the_back_offices_writes_and_a_node_on_it_can_be_asked_to_restore_it() {
+async fn a_backup_takes_no_write_until_a_node_on_it_is_asked_to_restore_it() {
     let (_, _, tablet, copy) = backed_up(Tuning::default()).await;
-    let (early, other) = (copy.start().await, copy.start().await);
-    early.upsert("north", &["c"]).await;
-    early.ok("PUT /v1/regions/south", json!({})).await;
-    assert_eq!(early.ask("POST /v1/restore", json!({})).await.0, 409);
-    wait(120).await;
-    let nodes = [early, other, copy.start().await];
-    for node in &nodes {
-        assert!(is_refused(&tablet, node).await);
+    let nodes = [copy.start().await, copy.start().await];
+    let cursor = nodes[0].get("/v1/regions/north/captures").await["next"].take();
+    let (before, version) = (slots(&copy).await, nodes[0].region("north").await.0);
+    for (line, body) in [
+        (CHANGE, upserts(&["c"])),
+        (CHANGE, json!({"delete": ["a"]})),
+        ("POST /v1/regions/north/parts", json!({})),
+        ("POST /v1/regions/north/import", json!({"parts": []})),
+        ("POST /v1/regions/north/promote", json!({"ids": ["t/1"]})),
+        ("POST /v1/regions/north/rollback", json!({"version": version})),
+        ("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})),
+        ("PUT /v1/regions/south", json!({})),
+        ("DELETE /v1/regions/north", Value::Null),
+        ("PUT /v1/collection", json!({"captures": "hold"})),
+        ("POST /v1/devices", json!({"devices": [{"name": "u", "regions": ["north"]}]})),
+        ("PUT /v1/devices/t", json!({"regions": ["south"]})),
+        ("DELETE /v1/devices/t", Value::Null),
+        ("POST /v1/keys", json!({"role": "admin"})),
+        ("POST /v1/retrain", json!({})),
+    ] {
+        for node in &nodes {
+            assert_refused(node, line, body.clone()).await;
+        }
     }
+    assert_eq!(nodes[0].ask("POST /v1/restore", json!({})).await.0, 409);
+    assert_eq!(slots(&copy).await, before);
+
     nodes[0].ok("POST /v1/restore", json!({"accept_loss": true})).await;
     for node in &nodes {
         assert!(!is_refused(&tablet, node).await);
+        node.upsert("north", &["c"]).await;
     }
     assert!(!copy.stored("").await.keys().any(|name| name.contains("unrestored")));
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_stays_closed_if_its_restore_is_killed_after_any_write() {
+async fn a_drill_serves_no_token_that_either_store_has_issued() {
+    for has_lost_store in [false, true] {
+        let (live, node, tablet, copy) = backed_up(Tuning::default()).await;
+        let newer = Tablet::enroll(&node, "newer", "north").await;
+        assert_eq!(node.ask("POST /v1/restore", json!({"drill": true})).await.0, 409);
+
+        let (drill, restore) =
+            (copy.start_idle().await, Restore { drill: true, ..Restore::default() });
+        match has_lost_store {
+            true => drop(drill.node.restore_after(live.objects.clone(), restore).await.unwrap()),
+            false => drop(drill.ok("POST /v1/restore", json!(restore)).await),
+        }
+        for tablet in [&tablet, &newer] {
+            assert_eq!(tablet.poll(&drill, &Poll::default()).await, Err(401));
+            assert!(!crate::devices::is_ordered_to_wipe(tablet, &drill).await);
+            tablet.capture(&node, 1).await;
+        }
+        Tablet::enroll(&drill, "t", "north").await.capture(&drill, 1).await;
+        assert_eq!(present(&drill, "a t%2F1").await, "a t%2F1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_stays_closed_if_its_restore_is_killed_after_any_write() {
     let (lost, node, tablet, original) = backed_up(Tuning::default()).await;
     node.ok(CHANGE, json!({"delete": ["a"]})).await;
     tablet.capture(&node, 1).await;
@@ -112,23 +152,35 @@ async fn it_stays_closed_if_its_restore_is_killed_after_any_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_an_earlier_release_has_written_to_is_open() {
-    let (_, _, tablet, copy) = backed_up(Tuning::default()).await;
-    let (running, mark) = (copy.start().await, copy.stored("").await.remove(MARK).unwrap());
-    // Such a release doesn't see the mark, and leaves it there.
-    copy.objects.delete(&MARK.into()).await.unwrap();
-    copy.start_idle().await.upsert("north", &["c"]).await;
-    let upgraded = copy.backup();
-    for store in [&copy, &upgraded] {
-        store.objects.put(&MARK.into(), mark.clone().into()).await.unwrap();
+async fn a_closed_snapshot_serves_no_revoked_tablet_if_its_restore_is_killed_after_any_write() {
+    for writes in 1.. {
+        let cluster = Cluster::new(Tuning::default());
+        let node = cluster.start_idle().await;
+        node.upsert("north", &["a", "b"]).await;
+        let stolen = Tablet::enroll(&node, "t", "north").await;
+        let snapshot = cluster.backup();
+        node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        // The node on the snapshot has seen the delete, and not the revocation.
+        let lost = cluster.backup();
+        lost.start_idle().await.ok("DELETE /v1/devices/t", Value::Null).await;
+        cluster.put_back(&snapshot).await;
+        assert_refused(&node, CHANGE, upserts(&["c"])).await;
+
+        let killed = cluster.start_idle().await;
+        *killed.link.write_delay.lock() = seconds(1);
+        let life = seconds(writes) + Duration::from_millis(500);
+        let has_ended = tokio::time::timeout(life, restore(&killed, &lost, false)).await.is_ok();
+        cluster.kill(&killed);
+        assert!(stolen.poll(&node, &Poll::default()).await.is_err(), "after {writes} writes");
+        if has_ended {
+            node.upsert("north", &["c"]).await;
+            break;
+        }
     }
-    assert!(!is_refused(&tablet, &upgraded.start_idle().await).await);
-    wait(120).await;
-    assert!(!is_refused(&tablet, &running).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_has_only_read_it_leaves_the_restore_no_need_of_dates() {
+async fn a_wrong_calendar_at_an_earlier_restore_revives_nothing_in_a_newer_backup() {
     let first = Cluster::new(Tuning::default());
     let node = first.start_idle().await;
     node.upsert("north", &["a"]).await;
@@ -145,7 +197,7 @@ async fn a_node_that_has_only_read_it_leaves_the_restore_no_need_of_dates() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn its_misdated_wipe_spares_a_later_token_though_it_is_past_the_logs_retention() {
+async fn a_misdated_wipe_in_a_backup_past_the_logs_retention_spares_a_later_token() {
     let lost = Cluster::new(Tuning::tiny());
     let node = lost.start().await;
     Tablet::enroll(&node, "t", "north").await;

@@ -1,4 +1,4 @@
-//! Writes that a backup takes before `restore` runs come after all that the lost store had.
+//! Writes that a snapshot takes before `restore` runs come after all that the lost store had.
 
 use super::carrying::promoted;
 use super::*;
@@ -17,10 +17,6 @@ async fn cloud() -> (Cluster, Member, Tablet) {
     (lost, node, tablet)
 }
 
-async fn patch(node: &Member, id: &str, payload: &str) {
-    node.ok(CHANGE, json!({"patch": [{"id": id, "payload": payload}]})).await;
-}
-
 async fn replace_token(node: &Member) -> Tablet {
     let devices = json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]});
     let token = node.ok("POST /v1/devices", devices).await["tokens"][0].take();
@@ -32,42 +28,60 @@ async fn works(tablet: &Tablet, node: &Member) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_patch_that_comes_before_the_restore_outlasts_a_lost_capture() {
+async fn the_writes_that_a_snapshot_has_taken_are_kept_and_listed() {
     let (lost, node, tablet) = cloud().await;
-    tablet.capture(&node, 1).await;
+    node.upsert("north", &["a", "b"]).await;
     let restored = lost.backup().start_idle().await;
-    tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
+    tablet.capture(&node, 1).await;
+    node.ok(CHANGE, json!({"delete": ["a", "b"]})).await;
 
-    patch(&restored, "t/1", "first").await;
-    patch(&restored, "t/1", "patched").await;
-    let good = restored.region("north").await.0;
-    patch(&restored, "t/1", "undone").await;
-    restored.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
-    for _ in 0..2 {
-        restore(&restored, &lost, false).await.unwrap();
-        assert_eq!(restored.get(RECORD).await["payload"], "patched");
-    }
-    let feed = restored.get("/v1/regions/north/captures").await;
-    assert_eq!(feed["captures"][1]["payload"], json!({"key": "1"}));
+    tablet.capture(&restored, 1).await;
+    restored.upsert("north", &["b", "c"]).await;
+    restored.upsert("south", &["d"]).await;
+    restored.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    let kept = restore(&restored, &lost, false).await.unwrap().kept;
+    let listed = ["2 ids of north, such as b, c", "1 ids of south, such as d", "the device t"];
+    assert!(
+        kept.len() == 3 && kept.iter().zip(listed).all(|(it, end)| it.ends_with(end)),
+        "{kept:?}"
+    );
+    assert_eq!(present(&restored, "a b c t%2F1").await, "b c t%2F1");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_patch_keeps_no_upsert_that_a_lost_rollback_undid() {
-    let (lost, node, _) = cloud().await;
-    let good = node.upsert("north", &["a"]).await;
-    let record = node.get("/v1/regions/north/records/a").await;
-    let bad = |id| json!({"id": id, "vector": vector("bad")});
-    node.ok(CHANGE, json!({"upsert": [bad("a"), bad("b")]})).await;
-    let restored = lost.backup().start_idle().await;
-    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+async fn a_lost_rollback_or_deletion_stops_the_restore_of_a_snapshot_that_was_written_to() {
+    for (line, cause) in [
+        ("POST /v1/regions/south/rollback", "the rollbacks of south"),
+        ("DELETE /v1/regions/south", "the region was deleted"),
+    ] {
+        let (lost, node, _) = cloud().await;
+        let version = node.upsert("south", &["a"]).await;
+        node.upsert("south", &["b"]).await;
+        let snapshot = lost.backup();
+        let is_rollback = line.starts_with("POST");
+        node.ok(line, if is_rollback { json!({"version": version}) } else { Value::Null }).await;
 
-    for id in ["a", "b"] {
-        patch(&restored, id, "patched").await;
+        let restored = snapshot.start_idle().await;
+        restored.upsert("south", &["c"]).await;
+        let before = snapshot.stored("regions").await;
+        assert!(restore(&restored, &lost, false).await.is_err());
+        assert_eq!(snapshot.stored("regions").await, before);
+        assert_eq!(restore_accepting(&restored, &lost, cause).await.faults.len(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_delete_removes_a_record_and_spares_a_newer_held_capture_of_its_id() {
+    let (lost, node, tablet) = cloud().await;
+    tablet.capture(&node, 1).await;
+    node.hold("north").await;
+    let restored = lost.backup().start_idle().await;
+    node.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+
+    tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[add("1")])]).await;
     restore(&restored, &lost, false).await.unwrap();
-    let found = restored.get("/v1/regions/north/records/a").await;
-    assert_eq!((&found["vector"], &found["payload"]), (&record["vector"], &json!("patched")));
-    assert_eq!(present(&restored, "a b").await, "a");
+    assert_eq!(present(&restored, "t%2F1").await, "");
+    assert!(promoted(&restored, "t/1").await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -169,7 +183,7 @@ async fn a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing()
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_a_revocation_or_a_wipe_and_a_later_token() {
+async fn a_revocation_or_a_wipe_leaves_a_lost_reassignment_standing() {
     for (wipe, lost_has_new_token) in [(false, false), (true, false), (false, true), (true, true)] {
         let (lost, node, _) = cloud().await;
         let restored = lost.backup().start_idle().await;
@@ -209,7 +223,7 @@ async fn of_one_enrolment_only_the_tablets_that_name_regions_keep_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_since() {
+async fn a_snapshot_past_the_logs_retention_keeps_its_new_tokens_and_takes_the_lost_assignments() {
     let lost = Cluster::new(Tuning::tiny());
     let node = lost.start().await;
     let set = async |node: &Member, name: &str, region: &str| {
@@ -244,24 +258,9 @@ async fn a_backup_past_the_logs_retention_keeps_only_what_was_decided_on_it_sinc
     assert!(restore(&restored, &lost, false).await.is_err());
     restore(&restored, &lost, true).await.unwrap();
     assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
-    assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["west"]));
+    assert_eq!(restored.get("/v1/devices/u").await["regions"], json!(["south"]));
     assert!(works(&renewed, &restored).await && works(&heir, &restored).await);
     assert_eq!(restored.get("/v1/collection").await["captures"], "hold");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_wipe_after_a_restore_spares_a_token_that_an_earlier_release_may_have_issued_since() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&cluster, 3, seconds(1)).await;
-    let node = cluster.start_idle().await;
-    old.abort();
-    let stolen = Tablet::enroll(&node, "t", "north").await;
-    let mut token: cellsync_protocol::Token = stolen.token.parse().unwrap();
-    token.secret = [7; 32];
-    let heir = Tablet { token: token.expose(), ..stolen.clone() };
-    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
-    assert!(is_ordered_to_wipe(&stolen, &node).await && !is_ordered_to_wipe(&heir, &node).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -307,10 +306,8 @@ async fn a_certificate_authority_that_is_newer_than_the_backup_is_carried_over()
     restore(&restored, &lost, false).await.unwrap();
 }
 
-/// A known bug: nothing says which of the two the tablets have been given.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node's authority stays")]
-async fn so_is_it_if_a_node_has_made_another_on_the_backup() {
+async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
     let (lost, ..) = cloud().await;
     let backup = lost.backup();
     for (store, text) in [(&lost, b"trusted"), (&backup, b"a newer")] {
@@ -321,50 +318,12 @@ async fn so_is_it_if_a_node_has_made_another_on_the_backup() {
     assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
 }
 
-#[tokio::test(start_paused = true)]
-async fn what_a_tablet_sends_again_before_the_restore_undoes_no_write_of_the_back_office() {
-    for mode in ["share", "hold"] {
-        let lost = Cluster::new(Tuning::default());
-        let node = lost.start_idle().await;
-        node.upsert("north", &["a"]).await;
-        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
-        let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
-        let keys = ["upserted", "patched", "deleted", "freed", "reused"];
-        let writes = [&keys.map(add)[..], &[delete("freed")]].concat();
-        let frames = [Tablet::frame((1, 1), None, &writes)];
-        tablet.upload(&node, &[], &frames).await;
-
-        let early = backup.start_idle().await;
-        early.upsert("north", &["t/upserted", "t/patched", "t/freed", "t/reused"]).await;
-        let change = json!({"delete": ["t/deleted"], "patch": [{"id": "t/patched", "payload": 7}]});
-        early.ok(CHANGE, change).await;
-        tablet.upload(&early, &[], &frames).await;
-        let newer = [delete("reused"), add("reused")];
-        tablet.upload(&early, &[], &[Tablet::frame((1, 7), None, &newer)]).await;
-        for _ in 0..2 {
-            restore(&early, &lost, false).await.unwrap();
-            let copy = backup.backup().start_idle().await;
-            copy.promote_newest(keys.map(|key| format!("t/{key}"))).await;
-            let mut records = super::random::records(&copy).await;
-            assert_ne!(records.remove("t/reused").unwrap(), json!({"of": "t/reused"}));
-            let expected = json!({
-                "a": {"of": "a"},
-                "t/upserted": {"of": "t/upserted"},
-                "t/patched": 7,
-                "t/freed": {"of": "t/freed"},
-            });
-            assert_eq!(json!(records), expected, "{mode}");
-        }
-    }
-}
-
-/// A known bug: that store can't tell it from a new capture of an id that was deleted before.
+/// A limit of 0.2.0's tablets: without a timestamp, the capture looks like a new one.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deleted capture is back")]
-async fn nor_does_it_after_a_restore_without_the_lost_store() {
-    let lost = Cluster::new(Tuning::default());
-    let node = lost.start_idle().await;
-    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+async fn an_old_tablets_resent_capture_undoes_no_delete_after_a_restore_without_the_lost_store() {
+    let (lost, node, tablet) = cloud().await;
+    let backup = lost.backup();
     tablet.capture(&node, 1).await;
     let restored = backup.start_idle().await;
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
@@ -387,42 +346,4 @@ async fn a_capture_that_the_restored_store_had_first_stays_as_it_is() {
     tablet.capture(&node, 1).await;
     restore(&restored, &lost, false).await.unwrap();
     assert_eq!(present(&restored, "t%2F1").await, "t%2F1");
-}
-
-/// Sends a lost capture again after the back office has written its id, by an import or an upsert.
-async fn send_again_over_a_write(is_import: bool, error_days: i64) {
-    let lost = Cluster::new(Tuning::default());
-    let node = lost.start_idle().await;
-    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
-    tablet.capture(&node, 1).await;
-    let early = backup.start_idle().await;
-    early.calendar.set_error_days(error_days);
-    early.upsert("north", &["t/1"]).await;
-    if is_import {
-        let mut part = cellsync_cloud::ImportPart::new();
-        part.push("t/1", r#"{"of":"t/1"}"#, &vector("imported"));
-        let staged = early.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
-        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
-        early
-            .ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true}))
-            .await;
-    }
-    tablet.capture(&early, 1).await;
-    restore(&early, &lost, false).await.unwrap();
-    let payload = early.get("/v1/regions/north/records/t%2F1").await["payload"].take();
-    assert_eq!(payload, json!({"of": "t/1"}), "the write is undone");
-}
-
-/// A known bug: the log doesn't have an import's records.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write is undone")]
-async fn a_capture_that_is_sent_again_before_the_restore_undoes_no_import() {
-    send_again_over_a_write(true, 0).await;
-}
-
-/// A known bug: by the dates, the restored store had that capture first.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write is undone")]
-async fn nor_an_upsert_if_the_calendar_of_the_backups_node_is_behind() {
-    send_again_over_a_write(false, -1).await;
 }

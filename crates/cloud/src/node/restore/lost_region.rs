@@ -1,0 +1,265 @@
+//! One region of a lost store: what can be grafted, what must be salvaged, and what is lost.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+
+use super::lost_store::{LostStore, Report, RestoredStore, TOO_OLD};
+use crate::api::Carried;
+use crate::control::Control;
+use crate::log::{ATTEMPTS, Divergence};
+use crate::node::Cloud;
+use crate::node::verify::{lacks_log, short_log};
+use crate::region::{Act, Head, Region};
+use crate::{Error, Result};
+
+/// The part of a lost region's log that the restored store lacks.
+pub(super) struct LostRegion {
+    pub name: String,
+    pub log: Arc<Region>,
+    /// What its readable slots add up to.
+    pub head: Head,
+    /// The last slot that both logs have, unless they no longer reach back to that.
+    pub common: Option<u64>,
+    /// The first slot that is salvaged. It is past the end if there is none.
+    pub first_salvaged: u64,
+    /// Whether one of the slots that it still keeps can't be read.
+    pub has_hole: bool,
+    graft: Option<Graft>,
+}
+
+struct Graft {
+    backup: Head,
+    end: Head,
+    counts: Carried,
+}
+
+/// What one reading of the lost slots has found.
+#[derive(Default)]
+struct Survey {
+    /// The first slot that can't be grafted, and what the slots before it did.
+    obstacle: Option<u64>,
+    counts: Carried,
+    damage: Vec<Error>,
+    /// Each slot with a rollback, and the version that it went back to.
+    rollbacks: Vec<(u64, u64)>,
+}
+
+impl Cloud {
+    /// Reads all that the `lost` store has of a region and this one lacks. It writes nothing.
+    pub(super) async fn examine_region(
+        &self,
+        name: &str,
+        lost: &LostStore<'_>,
+        report: &mut Report,
+    ) -> Result<Option<LostRegion>> {
+        let (own, log, what) = (self.region(name), lost.cloud.region(name), writes_to(name));
+        let backup = own.head().await?;
+        if backup.slot == 0 && self.control.refresh().await?.state.regions.contains(name) {
+            report.note_loss("the backup's records", lacks_log(name))?;
+        }
+        let Some(Divergence { tip: head, common, fault }) =
+            report.unless_lost(&what, own.log().compare(log.log()).await)?
+        else {
+            return Ok(None);
+        };
+        let floor = log.log().floor().await?;
+        if common.is_none() {
+            report.note_loss(&what, TOO_OLD)?;
+            // The lost slots are not known to come after the backup.
+            if floor < own.log().floor().await? {
+                return Ok(None);
+            }
+        }
+        let (published, skipped) = lost.cloud.last_published(&lost.control.state, name).await?;
+        log.set_skipped_rollbacks(skipped.clone());
+        let start = common.unwrap_or(floor - 1);
+        let survey = survey(&log, start, &head, &skipped).await?;
+
+        let mut graft = None;
+        if common == Some(backup.slot) {
+            let last = survey.obstacle.map_or(head.slot, |slot| slot - 1);
+            let end = log.log().leads_on_from(backup.clone(), last).await?;
+            if end.slot > backup.slot && log.has_archives_after(&backup, &end).await? {
+                graft = Some(Graft { backup: backup.clone(), end, counts: survey.counts });
+            }
+        }
+        let first_salvaged = graft.as_ref().map_or(start, |graft| graft.end.slot) + 1;
+        let has_hole = !survey.damage.is_empty();
+        let region =
+            LostRegion { name: name.into(), log, head, common, first_salvaged, has_hole, graft };
+
+        let short = self.lost_end(&region, published, lost).await?;
+        for cause in fault.or(short).filter(|_| !has_hole).into_iter().chain(survey.damage) {
+            report.note_loss(&what, cause)?;
+        }
+        for (slot, to) in survey.rollbacks {
+            let outcome = match slot < first_salvaged {
+                true => self.check_backup_keeps(name, to).await,
+                false => Err(Error::Gone(format!(
+                    "the one to version {to} comes after the two logs part"
+                ))),
+            };
+            report.unless_lost(&format!("the rollbacks of {name}"), outcome)?;
+        }
+        let deleted_slot = region.head.state.deleted_slot;
+        if deleted_slot >= first_salvaged || (common.is_none() && deleted_slot > backup.slot) {
+            let cause = "the region was deleted after the two logs part, so delete it again";
+            report.note_loss(&what, cause)?;
+        }
+        Ok(Some(region))
+    }
+
+    /// Checks that a lost rollback to `version` can be made, if that reaches into the backup's versions.
+    async fn check_backup_keeps(&self, name: &str, version: u64) -> Result<()> {
+        let control = &self.control.refresh().await?.state;
+        if control.collection().is_none() {
+            return Ok(());
+        }
+        let served = self.served(control, name)?;
+        let (publication, history) = (&served.publication, &served.replay);
+        if version >= publication.published(u64::MAX).await?.manifest.version {
+            return Ok(());
+        }
+        match publication.keeps(version, history).await? {
+            true => publication.check_readable(version, history).await,
+            false => Err(Error::Gone(format!("version {version} is no longer kept"))),
+        }
+    }
+
+    /// What shows that a lost log, which looks whole, has lost its last slots.
+    async fn lost_end(
+        &self,
+        LostRegion { name, head, common, .. }: &LostRegion,
+        published: u64,
+        lost: &LostStore<'_>,
+    ) -> Result<Option<Error>> {
+        let (own, end) = (self.region(name), head.slot);
+        let mut backup_goes_on = false;
+        if lost.restored == RestoredStore::Copy
+            && *common == Some(end)
+            && own.head().await?.slot > end
+        {
+            let next = own.acts(end + 1..=end + 1).try_next().await?.unwrap_or_default();
+            backup_goes_on = !next.acts.iter().any(|it| matches!(it.act, Act::Jump | Act::Restore));
+        }
+        Ok(if published > end {
+            Some(Error::Damaged(format!(
+                "it has published slot {published}, but its log ends at {end}"
+            )))
+        } else if end == 0 && lost.control.state.regions.contains(name) {
+            Some(lacks_log(name))
+        } else if backup_goes_on {
+            Some(Error::Damaged(format!("its log ends at {end}, before the backup's does")))
+        } else {
+            short_log(name, end, lost.audited.region_slots.get(name).copied().unwrap_or(0))
+        })
+    }
+
+    /// The last slot that a region has published, and the versions of the rollbacks that it has
+    /// skipped. A damaged publication says nothing.
+    pub(super) async fn last_published(
+        &self,
+        control: &Control,
+        name: &str,
+    ) -> Result<(u64, Vec<u64>)> {
+        if control.collection().is_none() {
+            return Ok(Default::default());
+        }
+        let publication = &self.served(control, name)?.publication;
+        let read = async {
+            let slot = publication.published(u64::MAX).await?.slot;
+            Ok((slot, publication.skipped_rollbacks(u64::MAX).await?))
+        };
+        match read.await {
+            Err(Error::Damaged(_)) => Ok(Default::default()),
+            read => read,
+        }
+    }
+
+    pub(super) async fn carry_region(
+        &self,
+        mut region: LostRegion,
+        lost: &LostStore<'_>,
+        report: &mut Report,
+    ) -> Result<()> {
+        let own = self.region(&region.name);
+        if region.log.reads().await?.count().is_some() {
+            own.note_lost_reader().await?;
+        }
+        for _ in 0..ATTEMPTS {
+            if let Some(Graft { backup, end, counts }) = &region.graft {
+                if !own.graft(backup, &region.log, end).await? {
+                    // A running node has written first.
+                    match Box::pin(self.examine_region(&region.name, lost, report)).await? {
+                        Some(again) => region = again,
+                        None => return Ok(()),
+                    }
+                    continue;
+                }
+                let carried = &mut report.carried;
+                carried.captures += end.state.captures - backup.state.captures;
+                carried.deletes += counts.deletes;
+                carried.rollbacks += counts.rollbacks;
+                carried.deleted_regions += counts.deleted_regions;
+                region.common = Some(end.slot);
+            }
+            // A running node may collect its own writes meanwhile.
+            let salvaged = Box::pin(self.salvage(&region, lost, &mut report.carried)).await;
+            return report.unless_lost(&writes_to(&region.name), salvaged).map(drop);
+        }
+        Err(own.log().contended())
+    }
+
+    /// Publishes a region's lost time. A running node may have collected what a rollback in it needs.
+    pub(super) async fn check_rollbacks_were_made(
+        &self,
+        control: &Control,
+        name: &str,
+        report: &mut Report,
+    ) -> Result<()> {
+        let served = self.served(control, name)?;
+        let (head, _) = served.catch_up().await?;
+        for version in served.publication.skipped_rollbacks(head.state.version).await? {
+            if version > control.restored_version() && head.state.lost_times.has_version(version) {
+                let cause =
+                    format!("what the one that made version {version} needs is damaged or gone");
+                report.note_loss(&format!("the rollbacks of {name}"), cause)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the slots after `start`, with their bodies.
+async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> Result<Survey> {
+    let (mut slots, mut survey) = (log.acts(start + 1..=head.slot), Survey::default());
+    while let Some(slot) = slots.try_next().await? {
+        let is_damaged = slot.acts.iter().any(|logged| matches!(logged.act, Act::Unreadable(_)));
+        // Published again, a rollback that was skipped and refused might take effect.
+        if is_damaged || skipped.contains(&slot.version) {
+            survey.obstacle.get_or_insert(slot.number);
+        }
+        let (counts, one) = (&mut survey.counts, u64::from(survey.obstacle.is_none()));
+        for logged in slot.acts {
+            match logged.act {
+                Act::Unreadable(error) => survey.damage.push(error),
+                Act::Upload(run) => {
+                    counts.deletes += one * run.writes.iter().filter(|it| !it.is_add).count() as u64
+                }
+                Act::Remove(_) => counts.deletes += one,
+                Act::DeleteRegion => counts.deleted_regions += one,
+                Act::Rollback { to, until } if to < until => {
+                    counts.rollbacks += one;
+                    survey.rollbacks.push((slot.number, to));
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(survey)
+}
+
+fn writes_to(region: &str) -> String {
+    format!("the writes to {region}")
+}

@@ -1,0 +1,272 @@
+//! Logging anew the writes of a lost region that can't be grafted.
+//!
+//! A device's writes keep their ids, timestamps and modes, so their order doesn't matter. Other
+//! deletes, and the writes of 0.2.0's tablets, follow the log's order. They yield to a write to the
+//! same id that the restored store has taken, unless the lost log had that very write earlier.
+//!
+//! Each commit holds only if it wins the slot after the head that it was decided on, so nodes may
+//! run meanwhile. What an earlier run has logged is found in the log, and is not logged again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_protocol::v2::Timestamp;
+use futures::TryStreamExt;
+
+use super::lost_region::LostRegion;
+use super::lost_store::{LostStore, RestoredStore};
+use super::own_writes::{Later, OwnWrites, WriteId, WriteSet};
+use crate::Result;
+use crate::api::{Carried, RegionSettings};
+use crate::log::ATTEMPTS;
+use crate::node::{Cloud, Served};
+use crate::region::carried::{Effect, Removal, Writer};
+use crate::region::{Act, Head, LoggedAct, Region, Salvaged, SentRun, SentWrite, SlotActs};
+
+/// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
+const MAX_COMMIT_ACTS: usize = 4096;
+const MAX_LISTED_IDS: usize = 100;
+
+struct Salvage<'a> {
+    log: Arc<Region>,
+    /// There is none while the collection has no records.
+    served: Option<Arc<Served>>,
+    lost: &'a LostRegion,
+    own: OwnWrites,
+    /// The devices that may yet send again what can't be read.
+    awaited: BTreeSet<&'a String>,
+    /// Whether the restored store's own writes came before any restore in the lost log.
+    is_older: bool,
+    progress: Progress,
+}
+
+/// How far the lost log has been followed.
+#[derive(Clone, Default)]
+struct Progress {
+    passed: WriteSet,
+    /// Whether all that follows is later than the restored store's own writes.
+    is_past_own: bool,
+    captures: u64,
+    deletes: u64,
+}
+
+impl Cloud {
+    pub(super) async fn salvage(
+        &self,
+        region: &LostRegion,
+        lost: &LostStore<'_>,
+        carried: &mut Carried,
+    ) -> Result<()> {
+        let (name, log) = (&region.name, self.region(&region.name));
+        let is_snapshot = lost.restored == RestoredStore::Snapshot;
+        if region.first_salvaged > region.head.slot && !is_snapshot {
+            return Ok(());
+        }
+        let fork = match region.common {
+            Some(slot) => slot,
+            // The lost log would share any other slot from its floor on, or with a higher version.
+            None => {
+                let head = log.head().await?;
+                let higher = log.slot_leaving(&head, region.head.state.version).await?;
+                head.slot.min(higher).min(region.first_salvaged - 1)
+            }
+        };
+        let control = &self.control.refresh().await?.state;
+        let devices = lost.control.state.devices.iter();
+        let awaited = devices.filter(|(_, device)| region.has_hole && !device.is_revoked());
+        let mut salvage = Salvage {
+            served: control.collection().map(|_| self.served(control, name)).transpose()?,
+            log,
+            lost: region,
+            own: OwnWrites::after(fork),
+            awaited: awaited.map(|(name, _)| name).collect(),
+            is_older: lost.restored == RestoredStore::Copy,
+            progress: Progress::default(),
+        };
+        salvage.run(self.context.tuning.commit_bytes).await?;
+
+        carried.captures += salvage.progress.captures;
+        carried.deletes += salvage.progress.deletes;
+        let (count, ids) = salvage.own.new_to(&salvage.progress.passed, MAX_LISTED_IDS);
+        if salvage.own.has_deleted_region {
+            carried.kept.push(format!(
+                "the deletion of {name}, so none of its lost writes is carried over"
+            ));
+        } else if is_snapshot && count > 0 {
+            carried
+                .kept
+                .push(format!("the writes to {count} ids of {name}, such as {}", ids.join(", ")));
+        }
+        Ok(())
+    }
+}
+
+impl Salvage<'_> {
+    async fn run(&mut self, commit_bytes: usize) -> Result<()> {
+        let mut slots = self.lost.log.acts(self.lost.first_salvaged..=self.lost.head.slot);
+        let (mut group, mut bytes, mut acts) = (Vec::new(), 0, 0);
+        while let Some(slot) = slots.try_next().await? {
+            for logged in slot.acts.iter().filter(|_| !self.lost.has_hole) {
+                // It has come since the first reading, and so was never accepted.
+                if let Act::Unreadable(error) = &logged.act {
+                    return Err(error.clone());
+                }
+            }
+            bytes += slot.acts.iter().map(|logged| logged.act.bytes()).sum::<usize>();
+            acts += slot.acts.len();
+            group.push(slot);
+            if bytes >= commit_bytes || acts >= MAX_COMMIT_ACTS {
+                self.commit(&std::mem::take(&mut group)).await?;
+                (bytes, acts) = (0, 0);
+            }
+        }
+        self.commit(&group).await
+    }
+
+    async fn commit(&mut self, slots: &[SlotActs]) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let head = self.log.head().await?;
+            self.own.catch_up(&self.log, head.slot, self.served.as_deref()).await?;
+            if self.own.has_deleted_region || self.lost.first_salvaged > self.lost.head.slot {
+                return Ok(());
+            }
+            let (mut commit, mut progress) =
+                (Salvaged::after(&head, &self.lost.head.state), self.progress.clone());
+            if !self.lost.head.state.is_deleted() {
+                commit.set(self.settings());
+            }
+            for acts in
+                slots.iter().flat_map(|slot| slot.acts.chunk_by(|a, b| a.version == b.version))
+            {
+                self.take(&head, acts, &mut commit, &mut progress).await?;
+            }
+            if let Some(head) = self.log.log_salvaged(commit).await? {
+                (self.own.through, self.progress) = (head.slot, progress);
+                return Ok(());
+            }
+        }
+        Err(self.log.log().contended())
+    }
+
+    /// The settings that the lost region ended with, but for those that an operator has chosen since.
+    fn settings(&self) -> RegionSettings {
+        let (chosen, lost) = (self.own.settings, &self.lost.head.state);
+        RegionSettings {
+            captures: chosen.captures.or(Some(lost.mode)),
+            keep_captures: chosen.keep_captures.or(Some(lost.keep_captures)),
+        }
+    }
+
+    /// Adds to `commit` the `acts` that made one version of the lost log, or came after it and made none.
+    async fn take(
+        &self,
+        head: &Head,
+        acts: &[LoggedAct],
+        commit: &mut Salvaged,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let (mut removals, origin) = (Vec::new(), acts[0].first_version());
+        for logged in acts {
+            match &logged.act {
+                Act::Upload(run) if self.is_left_to_device(head, run, progress).await? => {
+                    let deletes = run.writes.iter().filter(|write| !write.is_add);
+                    let whole = |it: &SentWrite| {
+                        (Removal::whole(it.id.clone(), Writer::Device), it.timestamp)
+                    };
+                    removals.extend(deletes.map(whole));
+                }
+                Act::Upload(run) => {
+                    self.remove(std::mem::take(&mut removals), origin, commit, progress);
+                    self.upload(head, run, commit, progress).await?
+                }
+                Act::Remove(it) => removals.push((it.clone(), logged.timestamps.of(&it.id))),
+                Act::Restore => progress.is_past_own = self.is_older,
+                _ => {}
+            }
+        }
+        self.remove(removals, origin, commit, progress);
+        Ok(())
+    }
+
+    fn later(&self, id: &str, timestamp: Timestamp, progress: &Progress) -> Later {
+        match progress.is_past_own {
+            true => Later::Nothing,
+            false => self.own.later(id, &progress.passed, timestamp != Timestamp::NONE),
+        }
+    }
+
+    fn remove(
+        &self,
+        mut removals: Vec<(Removal, Timestamp)>,
+        origin: u64,
+        commit: &mut Salvaged,
+        progress: &mut Progress,
+    ) {
+        if removals.is_empty() {
+            return;
+        }
+        removals.retain_mut(|(removal, timestamp)| {
+            let later = self.later(&removal.id, *timestamp, progress);
+            removal.ends_capture &= later == Later::Nothing;
+            later != Later::Writes && (removal.ends_capture || removal.record.is_some())
+        });
+        if !self.own.names.contains(&WriteId::Deletes(origin)) {
+            progress.deletes += removals.len() as u64;
+            commit.remove(removals, origin);
+        }
+        progress.passed.insert(WriteId::Deletes(origin));
+    }
+
+    async fn upload(
+        &self,
+        head: &Head,
+        run: &SentRun,
+        commit: &mut Salvaged,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let stream = self.log.streams(head.clone(), &run.device, &[run.stream]).await?.1.remove(0);
+        let mut effects = Vec::new();
+        for write in &run.writes {
+            let name = WriteId::of(run, write);
+            // A mark also covers the writes that a 0.2.0 tablet has passed over, so the log says more.
+            let is_logged = match self.lost.common.is_some() && !run.has_device_times() {
+                true => self.own.names.contains(&name),
+                false => stream.logged.contains(write.seq),
+            };
+            let effect = match self.later(&write.id, write.timestamp, progress) {
+                _ if run.has_device_times() || run.effect == Effect::Overtaken => run.effect,
+                Later::Nothing => run.effect,
+                Later::HeldCaptures if run.shared && write.is_add => Effect::BeforeHeld,
+                Later::HeldCaptures | Later::Writes => Effect::Overtaken,
+            };
+            effects.push((!is_logged && run.effect != Effect::InFirstMode).then_some(effect));
+            progress.passed.insert(name);
+        }
+        let mut rest = &run.writes[..];
+        for alike in effects.chunk_by(|a, b| a == b) {
+            let writes = rest.split_off(..alike.len()).expect("each write has an effect");
+            let Some(effect) = alike[0] else { continue };
+            commit.upload(run, writes, effect, &stream);
+            let adds = writes.iter().filter(|write| write.is_add).count();
+            progress.captures += adds as u64;
+            progress.deletes += (writes.len() - adds) as u64;
+        }
+        Ok(())
+    }
+
+    /// Whether `run` is a 0.2.0 tablet's, and follows writes that can't be read. If it were logged,
+    /// its tablet would take those for confirmed, and never send them again.
+    async fn is_left_to_device(
+        &self,
+        head: &Head,
+        run: &SentRun,
+        progress: &Progress,
+    ) -> Result<bool> {
+        let is_awaited = !run.has_device_times() && self.awaited.contains(&run.device);
+        let Some(after) = run.after.filter(|_| is_awaited) else {
+            return Ok(false);
+        };
+        Ok(!progress.passed.contains(&WriteId::Device(run.device.clone(), after))
+            && self.log.marks(head.clone(), &run.device, &[after.stream]).await?[0] < after.seq)
+    }
+}

@@ -1,0 +1,33 @@
+# A restore grafts the lost log, and drops its upserts on reading
+
+`restore --lost-store` used to replay the lost history into the backup as new entries. The two logs then differed for good, so the next restore of
+another backup had to merge two writable histories, and it ordered them by their slots' dates. That took 2,123 lines. One misdated write still made it
+bring deleted records back, and five rows of the known issues were its own.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the replay, and give every write a timestamp | Ids of no device and the writes of 0.2.0's tablets have none. Each restore still forks the log. |
+| Copy the lost slots and publication, then roll back while keeping deletes | The log stays one chain. But a 0.2.0 tablet would get a receipt for each lost promotion, and stop searching that capture for good. The backup's version may have been collected, and so may the parts of an import that is published only to be undone. |
+| **Copy the lost slots, keep the backup's publication, and read those slots without their upserts** | We do this. It needs no new kind of rollback, no import's parts and no epoch. Lost rollbacks and deleted regions replay as they are. |
+
+These were weighed on paper.
+
+A copy now takes no write, so its logs are prefixes of the lost ones, and every backup stays a prefix of the restored store. The code for a backup of a
+replaced history, for a rollback across an earlier restore, and for dates all went.
+
+Dropping on reading is only right if no node publishes a grafted slot before it knows of the rewind. A flag beside the log would cost each publish a read,
+and a paused node could miss it. So a graft stores its first slot last: a reader stops at the first gap, and sees all or nothing. The price is that an
+interrupted graft leaves slots beyond the end, which look like damage. A note names them, and the next restore removes them.
+
+The versions of the lost time are published again with other records than they first had. So a rollback to one is refused, and a tablet from before the
+restore compares cells instead of stepping through them.
+
+## Salvage
+
+Beyond a hole, or where a snapshot has taken writes, the rest is logged anew. Timestamps order the tablets' writes. For the others, a write of the
+snapshot counts as later than the lost log until that log turns out to have the very same write. That one rule replaced the places, the arrivals and the
+dates. It also makes a second run repeat nothing, with no record of progress, since a salvaged write is found in the log by its name.
+
+It gives up four things that the replay tried, all on a snapshot that was written to. A lost rollback or deleted region is listed and not repeated.
+A capture that was sent again keeps the snapshot's mode. Such a capture can undo a write of the back office, and a salvaged capture replaces a patch.
+Nodes now close the cloud when they learn that its store has gone back, which leaves little time for such writes.

@@ -30,7 +30,6 @@ _ECHOED = {"metric", "captures", "regions", "wipe"}
 _CHECKED_END = "cellsync-checked-end"
 _DISTINCT_IDS = "cellsync-distinct-ids"
 _END_MARK = b"cellsync-end"
-_STREAM_TYPES = ("application/jsonl", "application/octet-stream")
 # A bundle's bytes differ between releases. A request with this header promises to check for that.
 LAYOUT = "cellsync-layout"
 
@@ -96,10 +95,7 @@ class Connection:
         response = self._send("GET", path, None, stream=True)
         if response.status != 200:
             self._decode(response)
-        # A 0.1.0 node marks no end. A login page has another type, and a cut head no length.
-        has_end = response.chunked or "Content-Length" in response.headers
-        is_old_node = has_end and response.headers.get("Content-Type") in _STREAM_TYPES
-        if _CHECKED_END not in response.headers and not is_old_node:
+        if _CHECKED_END not in response.headers:
             response.close()
             raise CloudError(f"what answered at {self.url} is not a cellsync node, or broke off")
         return response
@@ -124,7 +120,7 @@ class Connection:
     ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
         headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
-        headers |= {_CHECKED_END: "1", LAYOUT: "1", _DISTINCT_IDS: "1"}
+        headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn
@@ -162,8 +158,7 @@ def _is_cut(response: urllib3.BaseHTTPResponse) -> bool:
 
 def save_stream(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:
     """Write a streamed body without its end, and say whether it was whole."""
-    is_checked = _CHECKED_END in response.headers
-    end_bytes = len(_END_MARK) + 8 if is_checked else 0
+    end_bytes = len(_END_MARK) + 8
     start, tail = out.tell(), b""
     try:
         for chunk in response.stream():
@@ -173,4 +168,4 @@ def save_stream(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:
             tail = tail[body_bytes:]
     except urllib3.exceptions.HTTPError:
         return False
-    return not is_checked or tail == _END_MARK + (out.tell() - start).to_bytes(8, "little")
+    return tail == _END_MARK + (out.tell() - start).to_bytes(8, "little")

@@ -35,8 +35,8 @@ class Original(NamedTuple):
 class Capture(Original):
     """A device's add, as the cloud confirmed it."""
 
-    time: datetime | None
-    """When the cloud logged it. A 0.1.0 cloud doesn't say."""
+    time: datetime
+    """When the cloud logged it."""
 
 
 class _ThisThread(threading.local):
@@ -193,19 +193,13 @@ class Cloud:
         No page has an id twice, so that an id names one capture while a loop is at its page.
         Reading lets nothing expire: `ack` does.
         """
-        size = limit
         while True:
             cursor = {} if after is None else {"after": after}
-            query = urlencode({"limit": size, "encoding": "base64"} | cursor)
+            query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
             page = self._http.call("GET", f"{_path('regions', region, 'captures')}?{query}")
             if not page["captures"]:
                 return
-            size = _count_until_repeat(capture["id"] for capture in page["captures"])
-            # Only a node of an earlier release gives such a page.
-            if size < len(page["captures"]):
-                continue
-            # Pages grow back slowly, or a feed full of corrections would be read many times over.
-            after, size = str(page["next"]), min(limit, 2 * size)
+            after = str(page["next"])
             opened = Page([_capture(capture) for capture in page["captures"]], after)
             loop, open_pages = (self, region, object()), _this_thread.open_pages
             open_pages[loop] = opened
@@ -227,9 +221,7 @@ class Cloud:
         pages = [page for loop, page in open_pages.items() if loop[:2] == (self, region)]
         ends = {page.next for page in pages if {one.id for one in page.captures}.issuperset(ids)}
         if cursor is None and len(ends) == 1:
-            # Nodes of earlier releases refuse a cursor.
-            with suppress(InvalidError):
-                return self.promote(region, ids, cursor=ends.pop())
+            cursor = ends.pop()
         bound = {} if cursor is None else {"cursor": cursor}
         answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
@@ -278,12 +270,7 @@ class Cloud:
     # or stolen. See journal/wipe-misses-old-tokens.md.
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
-        if wipe:
-            self.device(name)  # A 0.1.0 node fails this, where it would ignore `wipe`.
-        path = _path("devices", name) + ("?wipe=true" if wipe else "")
-        answer = self._http.write("DELETE", path)
-        if wipe and not answer.get("wipe"):
-            raise CloudError("a node that runs 0.1.0 only revoked it: upgrade that, and wipe again")
+        self._http.write("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
 
     def device(self, name: str) -> dict[str, Any]:
         """One device's line of the status."""
@@ -334,19 +321,10 @@ def _path(*segments: str) -> str:
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
 
 
-def _count_until_repeat(ids: Iterable[str]) -> int:
-    seen: set[str] = set()
-    for one in ids:
-        if one in seen:
-            break
-        seen.add(one)
-    return len(seen)
-
-
 def _capture(fields: Mapping[str, Any]) -> Capture:
     vector = np.frombuffer(base64.b64decode(fields["vector"]), "<f4").astype(np.float32)
     capture = Capture(fields["id"], vector, fields["payload"])
-    capture.time = _time(fields["time"]) if "time" in fields else None
+    capture.time = _time(fields["time"])
     return capture
 
 

@@ -49,12 +49,6 @@ def test_a_login_page_or_a_cut_head_replaces_no_file(
     assert file.read_text() == "earlier"
 
 
-def test_a_bundle_of_the_first_release_needs_no_end_mark(tmp_path: Path) -> None:
-    with answering(BUNDLE + b"Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n") as cloud:
-        cloud.bundle("north", tmp_path / "bundle")
-    assert (tmp_path / "bundle").read_text() == "hi"
-
-
 def test_a_bundle_is_not_resumed_in_another_layout(tmp_path: Path) -> None:
     replies = RESUMABLE + b"\r\n" + b"x" * 30, RESUMABLE + b"cellsync-layout: a\r\n" + REST
     with answering(*replies) as cloud, pytest.raises(cellsync.CloudError, match="broke off"):

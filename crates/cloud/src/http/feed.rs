@@ -22,7 +22,7 @@ use crate::requests::{Attempt, Scope};
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.
 const VALUE_BYTES: usize = 16;
 const OTHER_BYTES: usize = 5 << 10;
-/// Asks for a page with no id twice. Nodes of earlier releases would refuse a query parameter.
+/// Asks for a page with no id twice.
 const DISTINCT_HEADER: &str = "cellsync-distinct-ids";
 
 #[derive(Deserialize)]

@@ -116,11 +116,11 @@ impl RegionClients {
     }
 
     /// Reads the feed as it grows, offers its captures to the writers, and acknowledges some.
-    pub fn follow_feed(&self, nodes: &Client, acks: bool, pace: &mut Pace) -> Result<()> {
+    pub fn follow_feed(&self, nodes: &Client, pace: &mut Pace) -> Result<()> {
         let mut cursor = Cursor::default();
         while pace.wait_ms(100) {
             let page = nodes.feed(&mut cursor).unwrap_or_default();
-            if acks && !page.is_empty() && cursor.skipped % 5 == 0 {
+            if !page.is_empty() && cursor.skipped % 5 == 0 {
                 nodes.ack(&cursor).ok();
             }
             // An add that is still being retried is left alone: after a delete, a retry is a new add.

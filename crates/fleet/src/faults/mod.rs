@@ -77,11 +77,6 @@ pub struct Plan {
     /// What regions do with captures
     #[arg(long, value_enum, default_value_t = Mode::Mixed)]
     mode: Mode,
-    /// Leave out what 0.1.0 lacks: promotions, acknowledgements, patches, rollbacks and a wipe
-    // Off by default, as it tests less. It lets the test run against 0.1.0, which is no gain to
-    // measure. Turn it on when a node or a tablet is of that release. It has no journal entry.
-    #[arg(long)]
-    basic_writes: bool,
     #[command(flatten)]
     pub deployment: Deployment,
 }
@@ -152,10 +147,8 @@ impl Fleet<'_> {
             tablet.sync()?;
             self.remote.push(tablet);
         }
-        if !plan.basic_writes {
-            let (office, first_row) = (&self.regions[0].office, rows.take(Rows::PLENTY).start);
-            self.lost = Some(LostTablet::start(harness, &self.cloud, office, first_row)?);
-        }
+        let (office, first_row) = (&self.regions[0].office, rows.take(Rows::PLENTY).start);
+        self.lost = Some(LostTablet::start(harness, &self.cloud, office, first_row)?);
         // These start empty, so their first downloads meet the faults too.
         self.processes =
             for_each(&uneven_regions(plan.tablets, plan.regions), 4, |index, &home| {
@@ -197,9 +190,7 @@ impl Fleet<'_> {
                 jobs.push(Box::new(move |pace| region.read(&reader, pace)));
             }
             let follower = client(region, &self.cloud.endpoints);
-            jobs.push(Box::new(move |pace| {
-                region.follow_feed(&follower, !self.plan.basic_writes, pace)
-            }));
+            jobs.push(Box::new(move |pace| region.follow_feed(&follower, pace)));
         }
         for (region, tablet) in self.tablets() {
             jobs.push(Box::new(|pace| region.capture(tablet, pace)));
@@ -214,8 +205,7 @@ impl Fleet<'_> {
             Ok(())
         }));
         jobs.push(Box::new(|pace| nemesis::inject(self, pace, &results)));
-        // A job's place decides its random stream, so those that can be left out come last.
-        for region in self.regions.iter().filter(|_| !self.plan.basic_writes) {
+        for region in &self.regions {
             for node in self.cloud.endpoints.chunks(1) {
                 let (promoter, patcher) = (client(region, node), client(region, node));
                 jobs.push(Box::new(move |pace| region.promote(&promoter, pace)));

@@ -100,6 +100,8 @@ impl Control {
     /// The edits that bring in all of a `lost` history, but for what has been `edited` here.
     pub fn adopt(&self, lost: &Control, edited: &Edited) -> Vec<Edit> {
         let mut edits = self.adopt_keys(lost, &edited.revoked_key_names);
+        edits
+            .extend((lost.may_lack_tokens && !self.may_lack_tokens).then_some(Edit::MayLackTokens));
         if self.collection_id.is_none() {
             let fixed = lost.collection();
             if lost.embedding != self.embedding && (fixed.is_some() || !edited.embedding) {

@@ -14,9 +14,6 @@ const MAX_DEVICE_REGIONS: usize = 64;
 const REMEMBERED: &[u8; 4] = b"kept";
 /// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
 const FORGOTTEN: Digest = Digest([0; 16]);
-/// Stands among the revoked keys once a restore may have lost tokens that have no mark. The
-/// checkpoints of earlier releases would drop a field of its own.
-pub(crate) const LACKED_TOKENS: Digest = Digest(*b"lacks its tokens");
 
 /// An enrolled device.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,15 +93,11 @@ impl Control {
         // Any other that is unknown was issued after the backup that this store was restored from.
         // Its tablet may have the only copy of captures that were confirmed since.
         let may_be_forgotten = !token.secret.ends_with(REMEMBERED)
-            && !self.may_lack_tokens()
+            && !self.may_lack_tokens
             && self.holder(token).is_none()
             && self.collection_id == Some(token.collection.id);
         let forgotten = || retired(FORGOTTEN).filter(|_| may_be_forgotten);
         retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
-    }
-
-    pub(super) fn may_lack_tokens(&self) -> bool {
-        self.keys.contains_key(&LACKED_TOKENS)
     }
 
     /// The hash of the secret that a revoked device had last, if that is known.

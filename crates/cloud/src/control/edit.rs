@@ -1,6 +1,6 @@
 //! Appending to the control log.
 
-use super::{Control, Edit, Entry, LACKED_TOKENS, Subject};
+use super::{Control, Edit, Entry, Subject};
 use crate::Result;
 use crate::admission::Caller;
 use crate::audit::Author;
@@ -61,16 +61,6 @@ impl Cloud {
             (_, Some(Fate::Refused)) => Err(refused_before()),
             (control, _) => Ok(control),
         }
-    }
-
-    /// From here on a wipe reaches only known tokens: an unknown one may be a healthy tablet's.
-    pub async fn note_lacked_tokens(&self, author: Author) -> Result<()> {
-        let note = |control: &Control| {
-            Ok(Vec::from_iter(
-                (!control.may_lack_tokens()).then_some(Edit::Key(LACKED_TOKENS, None)),
-            ))
-        };
-        self.edit(Some(author), note).await.map(drop)
     }
 
     /// Logs that a request is refused, and says so, unless it has taken effect.

@@ -10,6 +10,7 @@ mod devices;
 mod edit;
 mod history;
 mod keys;
+mod old_layout;
 mod witness;
 
 use cellsync_protocol::Digest;
@@ -21,12 +22,11 @@ use crate::audit::{Author, KeyId};
 use crate::context::{Context, Era};
 use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
-use crate::store::stored::same_layout;
 pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
 use deletions::Deletion;
+pub(crate) use devices::Device;
 use devices::RetiredToken;
-pub(crate) use devices::{Device, LACKED_TOKENS};
 pub(crate) use history::History;
 
 /// The verdicts that stay in memory. Older ones are read from the log.
@@ -53,6 +53,10 @@ pub(crate) struct Control {
     /// There is none before store format 4.
     #[serde(default)]
     history: Option<History>,
+    /// Whether a restore may have lost tokens that were issued before 0.2.0. From then on a wipe
+    /// reaches only known tokens, as an unknown one may be a healthy tablet's.
+    #[serde(default)]
+    may_lack_tokens: bool,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -93,6 +97,8 @@ pub(crate) enum Edit {
     DefaultCaptures(CaptureMode),
     /// It needs store format 4.
     History(History),
+    /// It needs store format 4.
+    MayLackTokens,
 }
 
 impl Edit {
@@ -101,8 +107,6 @@ impl Edit {
         if let Edit::Device(name, _) = self { Some(name) } else { None }
     }
 }
-
-same_layout!(Control, Entry);
 
 impl State for Control {
     type Entry = Entry;
@@ -126,6 +130,7 @@ impl State for Control {
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
                 Edit::History(history) => self.history = Some(*history),
+                Edit::MayLackTokens => self.may_lack_tokens = true,
             }
         }
     }

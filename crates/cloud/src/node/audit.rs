@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Cloud;
 use crate::api::{Action, Audit, AuditEntry};
 use crate::audit::{Copied, Cursor, Event, KeyId, Round};
-use crate::control::{Control, Edit, Entry, LACKED_TOKENS};
+use crate::control::{Control, Edit, Entry};
 use crate::log::{ATTEMPTS, Body, Slot};
 use crate::{Error, Result};
 
@@ -132,7 +132,7 @@ fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
             let action = if device.is_revoked() { Action::Revoke } else { Action::SetDevice };
             Some(event(action, device.regions.first(), Some(name.clone())))
         }
-        Edit::Key(hash, role) if *hash != LACKED_TOKENS => {
+        Edit::Key(hash, role) => {
             let action = if role.is_some() { Action::CreateKey } else { Action::RevokeKey };
             Some(event(action, None, Some(KeyId::of_hash(*hash).to_string())))
         }

@@ -82,8 +82,7 @@ impl Cloud {
         }
         // Later writes may be published by now, and every copy of the request gets one answer.
         let count = served.publication.count_at(version).await?.ok_or_else(|| {
-            let why = "and the version that it made is no longer kept";
-            Error::Conflict(format!("this request took effect already, {why}"))
+            Error::AnswerLost("the version that it made is no longer kept".into())
         })?;
         Ok(Imported { version, count })
     }

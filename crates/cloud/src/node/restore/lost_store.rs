@@ -14,7 +14,7 @@ use object_store::path::Path;
 use super::Issued;
 use crate::api::{Action, Carried};
 use crate::audit::{Author, Copied};
-use crate::control::{Control, Edit, Edited, Entry, LACKED_TOKENS};
+use crate::control::{Control, Edit, Edited, Entry};
 use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Divergence, Tip};
 use crate::node::Cloud;
@@ -198,8 +198,7 @@ impl Cloud {
             let carried = &mut report.carried;
             for edit in edits {
                 carried.devices += u64::from(edit.device().is_some());
-                carried.keys +=
-                    u64::from(matches!(edit, Edit::Key(hash, _) if hash != LACKED_TOKENS));
+                carried.keys += u64::from(matches!(edit, Edit::Key(..)));
             }
             if lost.restored == RestoredStore::Snapshot {
                 carried.kept.extend(edited.devices().map(|name| format!("the device {name}")));

@@ -21,7 +21,7 @@ use object_store::path::Path;
 use super::{Cloud, Command};
 use crate::api::{Action, Restore, Restored};
 use crate::audit::{Author, KeyId};
-use crate::control::Control;
+use crate::control::{Control, Edit};
 use crate::region::Write;
 use crate::store::Format;
 use crate::{Error, Result};
@@ -82,7 +82,6 @@ impl Cloud {
 
         let restore = async {
             let mut issued = Issued { version: above, time: 0 };
-            let may_lack_tokens = accept_loss && !self.has_format(Format::Third);
             let carried = match lost {
                 Some(lost) => Some(
                     Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))
@@ -91,9 +90,6 @@ impl Cloud {
                 None => None,
             };
             self.require_history().await?;
-            if may_lack_tokens {
-                self.note_lacked_tokens(command.author).await?;
-            }
             let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
             // Nothing says whether the lost feeds had readers.
             for region in versions.keys().filter(|_| lost.is_none()) {
@@ -101,9 +97,12 @@ impl Cloud {
             }
             let has_every_write = carried.as_ref().is_some_and(|it| it.faults.is_empty());
             let time_floor = if has_every_write { 0 } else { version.max(issued.time) };
-            let end_tokens =
-                |control: &Control| Ok(if drill { control.revoke_all() } else { vec![] });
-            self.begin_history(command.author, version, time_floor, end_tokens).await?;
+            let last_edits = |control: &Control| {
+                let mut edits = if drill { control.revoke_all() } else { vec![] };
+                edits.extend(accept_loss.then_some(Edit::MayLackTokens));
+                Ok(edits)
+            };
+            self.begin_history(command.author, version, time_floor, last_edits).await?;
             store.mark_restored().await?;
             Ok(Restored { versions, carried })
         };

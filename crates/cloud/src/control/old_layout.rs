@@ -1,0 +1,77 @@
+//! The control log in store formats 1 to 3.
+//!
+//! Its layout is today's, as far as it goes. Release 0.2.0 had no field to say that tokens may be
+//! lacking, and stored that as a revoked key.
+
+use cellsync_protocol::Digest;
+use serde::Serialize;
+
+use super::{Control, Edit, Entry};
+use crate::store::stored::Layout;
+
+const LACKED_TOKENS: Digest = Digest(*b"lacks its tokens");
+
+impl Layout for Control {
+    type Old = Control;
+
+    fn from_old(mut old: Control) -> Control {
+        old.may_lack_tokens = old.keys.remove(&LACKED_TOKENS).is_some();
+        old
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        let mut old = self.clone();
+        old.keys.extend(self.may_lack_tokens.then_some((LACKED_TOKENS, None)));
+        self.history.is_none().then_some(old)
+    }
+}
+
+impl Layout for Entry {
+    type Old = Entry;
+
+    fn from_old(mut old: Entry) -> Entry {
+        for edit in old.edits.iter_mut().filter(|edit| matches!(edit, Edit::Key(LACKED_TOKENS, _)))
+        {
+            *edit = Edit::MayLackTokens;
+        }
+        old
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        let is_old = |edit: &Edit| {
+            matches!(
+                edit,
+                Edit::Embedding(_)
+                    | Edit::Fix { .. }
+                    | Edit::Region(_)
+                    | Edit::Device(..)
+                    | Edit::Key(..)
+                    | Edit::RetiredTokens(..)
+                    | Edit::KeyName(..)
+                    | Edit::DefaultCaptures(_)
+            )
+        };
+        self.edits.iter().all(is_old).then_some(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::State;
+    use crate::store::stored::from_postcard;
+
+    #[test]
+    fn the_key_that_stood_for_lacking_tokens_is_read_as_that_and_written_back() {
+        let mut control = Control::default();
+        control.apply(1, &Entry::from_old(Entry::of(vec![Edit::Key(LACKED_TOKENS, None)])));
+        assert!(control.may_lack_tokens && control.keys.is_empty());
+
+        let saved = postcard::to_stdvec(&control.to_old().unwrap()).unwrap();
+        let old: Control = from_postcard(&saved).unwrap();
+        assert!(old.keys.contains_key(&LACKED_TOKENS));
+        let read = Control::from_old(old);
+        assert!(read.may_lack_tokens && read.keys.is_empty());
+        assert!(Entry::of(vec![Edit::MayLackTokens]).to_old().is_none());
+    }
+}

@@ -20,3 +20,5 @@ It waits for a sixteenth, and the case gets 0.978. That narrows the gap and does
 ## Cost
 
 A region that grows or changes is read whole four times as often. That was not timed.
+
+**Since then,** [each batch of new records is checked](batch-check.md), and the test that was expected to fail passes as a test of recall.

@@ -1,7 +1,5 @@
 # Recall falls behind a filter that hides the best hits, and under a heavy weight
 
-This is still open.
-
 **How it showed.** An independent tester of the clients hid the hits already seen with `$not`, on 120,000 real texts. Recall was 0.948, 0.91, 0.83 and 0.47 with 50, 100, 200 and 1,000 hidden, and 0.93 and 0.87 with 100 and 200 deleted. A one-hot category that the query weights by 10 or 20 got 0.93 and 0.87,
 and means of 5,000 centred unit vectors under l2 got 0.905. Earlier releases do the same.
 
@@ -21,3 +19,5 @@ Each bit only doubles the depth or the weight that is safe, and a query may ask 
 A larger `k` doesn't have the problem, since near misses then mostly trade places within the answer.
 
 **Tests.** `a_filter_that_hides_the_best_hits_keeps_recall` and `a_query_that_weights_a_category_heavily_ranks_within_it` are expected to fail. The means of 5,000 have no test of their own.
+
+**Since then,** what was expected to fail here has become [a bound on near-ties](near-ties.md), which tests assert.

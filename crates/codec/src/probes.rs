@@ -23,6 +23,9 @@ const LEAST_LEFT: f32 = 1e-8;
 
 /// A shell is thin under this [`Shell::thickness`]. A Gaussian cloud's is 1.
 const THIN: f32 = 0.8;
+/// A batch's shell is thin under this [`Shell::local_thickness`]. That measure is noisier, but a false
+/// alarm costs only the shell a bit, and not its region.
+const LOCALLY_THIN: f32 = 0.55;
 /// The fewest points of the sample that can show a shell.
 const LEAST_SHELL: usize = 32;
 /// A point is no part of a shell if its squared distance is off by this many times the usual one,
@@ -66,8 +69,9 @@ const LIGHT: f32 = 0.8;
 /// The probes for a region that has these `sample` points. Most data needs none.
 pub fn probes(space: &Space, sample: &[f32]) -> Vec<Probes> {
     let points = Vec::from_iter(sample.chunks(space.width()));
+    let shells = thin_shells(space, sample, Shell::thickness, THIN);
     let kinds = [
-        (in_a_thin_shell(space, sample), HEAVY),
+        (shells.first().map(|shell| shell.probes(space, 1, SHRINK)), HEAVY),
         (in_a_shifted_cloud(space, &points), LIGHT),
         (opposites(space, &points), 1.0),
         (crowded_dimensions(space, &points), 1.0),
@@ -77,6 +81,31 @@ pub fn probes(space: &Space, sample: &[f32]) -> Vec<Probes> {
         .into_iter()
         .filter_map(|(points, weight)| Some(Probes { points: points?, weight }))
         .collect()
+}
+
+/// The points of a batch that need probes whatever else their region holds.
+#[derive(Clone, Debug)]
+pub struct OddPoints {
+    /// Their positions in the batch, rising.
+    pub positions: Vec<usize>,
+    /// The queries that are hard on their codes.
+    pub probes: Probes,
+}
+
+/// The members of a `batch`'s thin shells, or all its points if a few directions dominate them. Most
+/// data has none.
+pub fn odd_points(space: &Space, batch: &[f32]) -> Option<OddPoints> {
+    let points = Vec::from_iter(batch.chunks(space.width()));
+    let all = 0..points.len();
+    let (positions, probes) = match rests(space, &spread(&points, PROBES)) {
+        Some(rests) => (all.collect(), rests),
+        None => {
+            let shells = thin_shells(space, batch, Shell::local_thickness, LOCALLY_THIN);
+            let is_member = |&at: &usize| shells.iter().any(|it| it.contains(space, points[at]));
+            (all.filter(is_member).collect(), shells.first()?.probes(space, 1, SHRINK))
+        }
+    };
+    Some(OddPoints { positions, probes: Probes { points: probes, weight: HEAVY } })
 }
 
 /// Up to `count` of `points`, evenly spaced.
@@ -100,8 +129,14 @@ fn median(values: impl Iterator<Item = f32>) -> f32 {
 
 /// Points that were scaled to one length and then shifted lie in a thin shell. All are about as far
 /// from a query near its centre, such as a mean of many. A region may have several shells, and records
-/// in none, so each cluster is tried at every scale. The probes are of the thinnest.
-fn in_a_thin_shell(space: &Space, sample: &[f32]) -> Option<Vec<f32>> {
+/// in none, so each cluster is tried at every scale. This gives those whose `thickness` is under `limit`,
+/// thinnest first.
+fn thin_shells<'a>(
+    space: &Space,
+    sample: &'a [f32],
+    thickness: fn(&Shell<'a>, &Space) -> f32,
+    limit: f32,
+) -> Vec<Shell<'a>> {
     let points = Vec::from_iter(sample.chunks(space.width()));
     let counts = (0..).map(|power| 1 << power).take_while(|k| k * LEAST_SHELL <= points.len());
     let clusters = counts.flat_map(|k| {
@@ -111,8 +146,10 @@ fn in_a_thin_shell(space: &Space, sample: &[f32]) -> Option<Vec<f32>> {
     let shells = clusters.filter_map(|cluster| {
         Shell::of(space, &Vec::from_iter(cluster.into_iter().map(|at| points[at])), &points)
     });
-    let thin = shells.map(|shell| (shell.thickness(space), shell)).filter(|it| it.0 < THIN);
-    Some(thin.min_by(|a, b| a.0.total_cmp(&b.0))?.1.probes(space, 1, SHRINK))
+    let thin = shells.map(|shell| (thickness(&shell, space), shell)).filter(|it| it.0 < limit);
+    let mut thin = Vec::from_iter(thin);
+    thin.sort_by(|a, b| a.0.total_cmp(&b.0));
+    thin.into_iter().map(|(_, shell)| shell).collect()
 }
 
 /// Means of a few records, if the codes' errors tell on them in full.
@@ -148,11 +185,14 @@ impl<'a> Shell<'a> {
         let record = cluster.first()?;
         let centre = as_query(space, mean(cluster.iter().copied()), record);
         let squared_radius = median(cluster.iter().map(|point| squared_distance(point, &centre)));
-        let most = OUTLYING * squared_radius / (space.dim() as f32).sqrt();
-        let is_member =
-            |point: &&[f32]| (squared_distance(point, &centre) - squared_radius).abs() < most;
-        let members = Vec::from_iter(points.iter().copied().filter(is_member));
-        (members.len() >= LEAST_SHELL).then_some(Shell { centre, squared_radius, members })
+        let shell = Shell { centre, squared_radius, members: Vec::new() };
+        let members = Vec::from_iter(points.iter().copied().filter(|it| shell.contains(space, it)));
+        (members.len() >= LEAST_SHELL).then_some(Shell { members, ..shell })
+    }
+
+    fn contains(&self, space: &Space, point: &[f32]) -> bool {
+        let most = OUTLYING * self.squared_radius / (space.dim() as f32).sqrt();
+        (squared_distance(point, &self.centre) - self.squared_radius).abs() < most
     }
 
     /// The most that the members' squared distances from the centre may vary, going by so few, beside
@@ -162,13 +202,31 @@ impl<'a> Shell<'a> {
         let count = members.len() as f32;
         let off = |point| (squared_distance(point, centre) / squared_radius - 1.0).powi(2);
         let variance = members.iter().map(|point| off(point)).sum::<f32>() / count;
-        let nearest = |point: &[f32]| {
-            let squares = members.iter().map(|other| squared_distance(point, other));
-            squares.filter(|&square| square > 0.0).fold(2.0 * squared_radius, f32::min)
-        };
-        let spacing = median(spread(members, LEAST_SHELL).into_iter().map(nearest));
+        let spacing = median(self.neighbours().into_iter().map(|(_, _, spacing)| spacing));
         let thickness = (variance * space.dim() as f32 * (squared_radius / spacing)).sqrt();
         thickness * (1.0 + 3.0 / count.sqrt())
+    }
+
+    /// The thickness between neighbours. It also shows a shell of a few clusters, which lie at different
+    /// distances from their mean while the members of each all but tie.
+    fn local_thickness(&self, space: &Space) -> f32 {
+        let radius = |point| squared_distance(point, &self.centre) / self.squared_radius;
+        let pairs = self.neighbours();
+        let terms = pairs.iter().map(|&(point, nearest, spacing)| {
+            (radius(point) - radius(nearest)).powi(2) / 2.0 * (self.squared_radius / spacing)
+        });
+        (terms.sum::<f32>() / pairs.len() as f32 * space.dim() as f32).sqrt()
+    }
+
+    /// Some members, each with the nearest that is no copy of it, and their squared distance up to a limit.
+    fn neighbours(&self) -> Vec<(&'a [f32], &'a [f32], f32)> {
+        let with_nearest = |point: &'a [f32]| {
+            let others = self.members.iter().map(|&other| (other, squared_distance(point, other)));
+            let nearest = others.filter(|it| it.1 > 0.0).min_by(|a, b| a.1.total_cmp(&b.1));
+            let (nearest, square) = nearest.unwrap_or((point, f32::INFINITY));
+            (point, nearest, square.min(2.0 * self.squared_radius))
+        };
+        spread(&self.members, LEAST_SHELL).into_iter().map(with_nearest).collect()
     }
 
     /// The share of a code's error that tells on a query at the centre. A code has none along its own point.

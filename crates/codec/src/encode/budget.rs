@@ -23,6 +23,8 @@ pub struct Budget {
     pub records: u64,
     /// More bits for every value. Each one halves the loss of recall.
     pub extra_bits: u8,
+    /// More bits for the fresh points alone. Unlike `extra_bits`, these make no settled code too coarse.
+    pub fresh_bits: u8,
 }
 
 impl Budget {
@@ -35,6 +37,6 @@ impl Budget {
 
     /// The bits that a code gets beyond its needs, as far as the widest code allows.
     pub(super) fn spare_bits(self) -> usize {
-        if self.records == 0 { SPARE_BITS } else { 0 }
+        usize::from(self.fresh_bits) + if self.records == 0 { SPARE_BITS } else { 0 }
     }
 }

@@ -1,10 +1,9 @@
-//! Giving an l2 code the length of its original.
+//! Giving a code the length of its original, and its original's distance from the anchor.
 //!
-//! A short query, such as a mean of many records, ranks points mostly by their lengths. So an error
-//! along the point counts for far more than any other. The other metrics stretch it away when they
-//! score. Here a few values move to their next levels instead, which needs nothing of a reader.
-//!
-//! A mean of one cluster lies near its anchor, so the code keeps its distance from that as well.
+//! A short query under l2, such as a mean of many records, ranks points mostly by their lengths. A mean
+//! of one cluster lies near the anchor, and under l2 or cosine ranks by the distances from there. So errors
+//! along those two lines count for far more than any other. A few values move to their next levels to
+//! remove them, which takes no bytes and needs nothing of a reader.
 
 use std::array::from_fn;
 

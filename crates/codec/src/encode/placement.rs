@@ -22,6 +22,9 @@ const ANCHOR_OVERHEAD: f32 = 24.0;
 const FINEST_ANCHOR: f32 = 0.125;
 /// The bits that a point keeps for itself when it needs an anchor of its own.
 const BITS_AFTER_OWN_ANCHOR: usize = 6;
+/// Under cosine, only points this near their anchor can lie in a thin shell around it, as shifted unit
+/// vectors do. The others don't [keep that distance](super::length), which adds a tenth to a code's error.
+const TIGHT_RADIUS: f32 = 0.35;
 
 /// An anchor that the group may use, or the origin.
 struct Site {
@@ -228,7 +231,12 @@ impl Placement<'_> {
         let residual = self.residual(point, site);
         let length = dense::dot(Isa::best(), &residual, &residual).sqrt();
         let bits = bits_needed(length, tolerance).ceil() as usize;
-        let whole = (self.space.metric() == Metric::L2).then_some(point);
+        let keeps_length = match self.space.metric() {
+            Metric::L2 => true,
+            Metric::Cosine => length < TIGHT_RADIUS,
+            Metric::Dot => false,
+        };
+        let whole = keeps_length.then_some(point);
         let given = if bits > 0 { (bits + spare).min(MAX_BITS) } else { 0 };
         (Quantized::new(&residual, length, given, whole), bits <= MAX_BITS)
     }

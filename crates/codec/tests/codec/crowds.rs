@@ -1,12 +1,14 @@
 //! Codes keep recall where the distances within a group say too little of what it takes.
 
-use cellsync_codec::{Budget, Metric, RecallSample, Space, encode_group_within, kmeans, probes};
+use cellsync_codec::{
+    Budget, Metric, RecallSample, Space, encode_group_within, kmeans, odd_points, probes,
+};
 use rand::seq::IndexedRandom;
 
 use crate::region::Region;
 use crate::{near, nested, seeded};
 
-const DIM: usize = 320;
+pub const DIM: usize = 320;
 
 #[test]
 fn copies_are_refined_once_for_the_writes_beside_them() {
@@ -100,7 +102,7 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
 fn more_suspects_than_can_be_compared_in_pairs_are_all_surveyed() {
     let region = Region::of(Metric::L2, &nested(&[0.0; 64], &[(2500, 1.0)], &mut seeded(10)));
     let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
-    let finer = Budget { records: 0, extra_bits: 3 };
+    let finer = Budget { records: 0, extra_bits: 3, fresh_bits: 0 };
     let encoded = encode_group_within(&region.anchors, 1 << 20, &codes, &region.points[0], finer);
     assert!(encoded.too_coarse.len() > 2400 && encoded.too_coarse.is_sorted());
 }
@@ -179,8 +181,8 @@ fn a_coarse_code_is_ranked_fairly_among_the_fine_codes_of_its_near_duplicates() 
     }
 }
 
-/// The recall among near-duplicates at some `distance`, of which each of several regions has so `many`.
-fn recall_over_regions(regions: usize, many: usize, distance: f32) -> f64 {
+/// Regions that each have so `many` near-duplicates of each thing, at some `distance`, and queries for those.
+pub fn over_regions(regions: usize, many: usize, distance: f32) -> (Region, Vec<Vec<f32>>) {
     let mut random = seeded(5);
     let things = nested(&[0.0; DIM], &[(60, 1.0)], &mut random);
     let mut variants = |each| -> Vec<_> {
@@ -191,13 +193,14 @@ fn recall_over_regions(regions: usize, many: usize, distance: f32) -> f64 {
         let others = nested(&[0.0; DIM], &[(300, 1.0)], &mut seeded(100 + number as u64));
         whole.take_in(&[variants(many), others].concat());
     }
-    whole.recall(&variants(2))
+    (whole, variants(2))
 }
 
 #[test]
 fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
     for distance in [0.02, 0.1, 0.14, 0.2] {
-        let recall = recall_over_regions(16, 2, distance);
+        let (whole, queries) = over_regions(16, 2, distance);
+        let recall = whole.recall(&queries);
         assert!(recall >= 0.96, "at {distance}: {recall}");
     }
 }
@@ -290,6 +293,18 @@ fn means_of_small_shells_are_ranked_under_l2() {
 }
 
 #[test]
+fn means_of_small_shells_are_ranked_under_cosine() {
+    let mut random = seeded(18);
+    let centres = nested(&[0.0; DIM], &[(7, 10.0)], &mut random);
+    let shells = Vec::from_iter((0..).zip(&centres).map(|(seed, at)| shell(at, 150, seed)));
+    let mean =
+        |shell: &Vec<Vec<f32>>| kmeans::mean(shell.sample(&mut random, 100).map(Vec::as_slice));
+    let queries = Vec::from_iter(shells.iter().cycle().take(140).map(mean));
+    let recall = Region::of(Metric::Cosine, &shells.concat()).recall(&queries);
+    assert!(recall >= 0.96, "{recall}");
+}
+
+#[test]
 fn ordinary_data_gets_no_heavy_probes() {
     let shapes: [&[_]; 4] = [
         &[(1024, 1.0)],
@@ -303,6 +318,7 @@ fn ordinary_data_gets_no_heavy_probes() {
             let region = Region::new(DIM, metric);
             let points = Vec::from_iter(vectors.iter().flat_map(|vector| region.project(vector)));
             assert!(!is_odd(&region.space, &points), "{metric}, {shape:?}");
+            assert!(odd_points(&region.space, &points).is_none(), "{metric}, {shape:?}");
         }
     }
 }
@@ -327,75 +343,5 @@ fn records_whose_squares_underflow_are_ranked_under_dot() {
         let recall = region.recall(&queries);
         assert!(recall >= 0.95, "recall is only {recall} at {size}");
         assert!(size > 1e-20 || region.mended == 0, "the finest codes were made again");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn one_saturated_dimension_ranks_by_the_finest_codes_that_a_region_gets() {
-        let mut vectors = nested(&[0.0; 64], &[(2000, 20.0)], &mut seeded(19));
-        vectors.iter_mut().flatten().for_each(|value| *value = value.tanh());
-        let mut region = Region::new(64, Metric::Dot);
-        region.budget.extra_bits = 5;
-        region.add(&vectors);
-        let axis = |axis| Vec::from_iter((0..64).map(|at| f32::from(at == axis)));
-        let recall = region.recall(&Vec::from_iter((0..64).map(axis)));
-        assert!(recall >= 0.95, "recall is only {recall}");
-    }
-
-    #[test]
-    #[should_panic(expected = "there are no probes")]
-    fn a_shell_is_probed_though_it_is_a_small_share_of_its_region() {
-        let mut random = seeded(18);
-        let shells = (0..200).map(|seed| shell(&near(&[0.0; DIM], 3.0, &mut random), 10, seed));
-        let region = Region::new(DIM, Metric::L2);
-        let sample = Vec::from_iter(shells.flatten().flat_map(|vector| region.project(&vector)));
-        assert!(is_odd(&region.space, &sample), "there are no probes");
-    }
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn a_query_ranks_by_a_few_weak_directions_that_are_no_dimensions() {
-        let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
-        vectors[..1500].iter_mut().flat_map(|it| &mut it[10..]).for_each(|value| *value *= 8.0);
-        vectors[1500..].iter_mut().for_each(|query| query[10..].fill(0.0));
-        let turned = Region::new(DIM, Metric::Dot);
-        let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
-        let recall = Region::of(Metric::Cosine, &vectors[..1500]).recall(&vectors[1500..]);
-        assert!(recall >= 0.95, "recall is only {recall}");
-    }
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn a_filter_that_hides_the_best_hits_keeps_recall() {
-        let vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(20));
-        let region = Region::of(Metric::Cosine, &vectors[100..]);
-        assert!(region.recall(&vectors[..100]) >= 0.95);
-        let recall = region.recall_without_best(&vectors[..100], 500);
-        assert!(recall >= 0.95, "recall is only {recall}");
-    }
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn a_query_that_weights_a_category_heavily_ranks_within_it() {
-        let mut vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(21));
-        let length = vectors[0].iter().map(|value| value * value).sum::<f32>().sqrt();
-        for (row, vector) in vectors.iter_mut().enumerate() {
-            let weight = if row < 100 { 20.0 } else { 1.0 };
-            vector[..8].fill(0.0);
-            vector[row % 8] = weight * length;
-        }
-        let recall = Region::of(Metric::Dot, &vectors[100..]).recall(&vectors[..100]);
-        assert!(recall >= 0.95, "recall is only {recall}");
-    }
-
-    #[test]
-    #[should_panic(expected = "recall is only")]
-    fn lone_near_duplicates_are_told_from_those_of_other_regions() {
-        let recall = recall_over_regions(16, 1, 0.02);
-        assert!(recall >= 0.95, "recall is only {recall}");
     }
 }

@@ -137,7 +137,7 @@ fn each_extra_bit_halves_the_error() {
             0,
             &[],
             &region.points.concat(),
-            Budget { records: 0, extra_bits },
+            Budget { records: 0, extra_bits, fresh_bits: 0 },
         );
         encoded.anchors.into_iter().for_each(|(id, anchor)| anchors.insert(id, anchor).unwrap());
         let mut decoded = [0.0; DIM];
@@ -274,8 +274,10 @@ fn a_huge_region_saves_bytes_only_where_neighbours_stand_out() {
         vectors.iter_mut().for_each(|vector| vector.resize(384, 0.0));
         let region = Region::of(Metric::Cosine, &vectors);
         let [small, huge] = [1000, 2_000_000].map(|records| {
-            let (none, budget) =
-                (Anchors::new(region.space.clone()), Budget { records, extra_bits: 0 });
+            let (none, budget) = (
+                Anchors::new(region.space.clone()),
+                Budget { records, extra_bits: 0, fresh_bits: 0 },
+            );
             encode_group_within(&none, 0, &[], &region.points.concat(), budget).codes.concat().len()
         });
         (small - huge) / region.points.len()

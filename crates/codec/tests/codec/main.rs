@@ -7,6 +7,7 @@ mod damage;
 mod encoding;
 mod format;
 mod kmeans;
+mod near_ties;
 mod region;
 mod space;
 

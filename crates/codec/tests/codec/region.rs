@@ -12,11 +12,20 @@ pub struct Region {
     pub budget: Budget,
 }
 
+/// How well some queries were answered.
+#[derive(Debug)]
+pub struct Outcome {
+    pub recall: f64,
+    /// How far the worst hit's true score lies behind the true tenth's, on the scale of a cosine.
+    pub mean_shortfall: f32,
+    pub worst_shortfall: f32,
+}
+
 impl Region {
     pub fn new(dim: usize, metric: Metric) -> Region {
         let space = Space::new(dim, metric, 1).unwrap();
         let anchors = Anchors::new(space.clone());
-        let budget = Budget { records: 1, extra_bits: 0 };
+        let budget = Budget { records: 1, extra_bits: 0, fresh_bits: 0 };
         Region { space, anchors, points: Vec::new(), codes: Vec::new(), mended: 0, budget }
     }
 
@@ -85,11 +94,11 @@ impl Region {
 
     /// Recall@10 when every code is scored. A hit that ties with the tenth counts.
     pub fn recall(&self, queries: &[Vec<f32>]) -> f64 {
-        self.recall_without_best(queries, 0)
+        self.outcome(queries, 0).recall
     }
 
-    /// The same under a filter that leaves out each query's `hidden` best hits.
-    pub fn recall_without_best(&self, queries: &[Vec<f32>], hidden: usize) -> f64 {
+    /// How `queries` fare when every code is scored, and a filter leaves out their `hidden` best hits.
+    pub fn outcome(&self, queries: &[Vec<f32>], hidden: usize) -> Outcome {
         let top = self.points.len().min(10);
         let best = |distances: &[f32], count: usize| {
             let mut rows = Vec::from_iter(0..distances.len());
@@ -97,7 +106,8 @@ impl Region {
             rows.select_nth_unstable_by(last, |&a, &b| distances[a].total_cmp(&distances[b]));
             rows[..count].to_vec()
         };
-        let found = queries.iter().map(|query| {
+        let (mut found, mut shortfalls) = (0, Vec::new());
+        for query in queries {
             let query = self.project(query);
             let mut exact =
                 Vec::from_iter(self.points.iter().map(|point| self.space.distance(&query, point)));
@@ -105,11 +115,29 @@ impl Region {
             for row in best(&estimates, hidden) {
                 (exact[row], estimates[row]) = (f32::INFINITY, f32::INFINITY);
             }
-            let tenth = exact[best(&exact, top)[top - 1]];
-            let hits = best(&estimates, top);
-            hits.into_iter().filter(|&row| exact[row] <= tenth + tenth.abs() * f32::EPSILON).count()
-        });
-        found.sum::<usize>() as f64 / (top * queries.len()) as f64
+            let tenth_row = best(&exact, top)[top - 1];
+            let (tenth, hits) = (exact[tenth_row], best(&estimates, top));
+            let ties = |row: &&usize| exact[**row] <= tenth + tenth.abs() * f32::EPSILON;
+            found += hits.iter().filter(ties).count();
+            let worst = hits.iter().map(|&row| exact[row]).fold(tenth, f32::max);
+            shortfalls
+                .push((worst - tenth) / self.unit_of_distance(&query, &self.points[tenth_row]));
+        }
+        Outcome {
+            recall: found as f64 / (top * queries.len()) as f64,
+            mean_shortfall: shortfalls.iter().sum::<f32>() / queries.len() as f32,
+            worst_shortfall: shortfalls.into_iter().fold(0.0, f32::max),
+        }
+    }
+
+    /// The change of distance that stands for a change of 1 in a cosine.
+    fn unit_of_distance(&self, query: &[f32], record: &[f32]) -> f32 {
+        let length = |point: &[f32]| point.iter().map(|value| value * value).sum::<f32>().sqrt();
+        match self.space.metric() {
+            Metric::Cosine => 2.0,
+            Metric::Dot => length(query) * length(record),
+            Metric::L2 => 2.0 * self.space.distance(query, record),
+        }
     }
 
     /// Bits a value, with headers and anchors.

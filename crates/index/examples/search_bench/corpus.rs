@@ -92,7 +92,8 @@ impl Corpus {
         let (none, mut next_anchor, mut spent) =
             (Anchors::new(self.space.clone()), 0, Duration::ZERO);
         let added: usize = cells.iter().map(|(_, rows)| rows.len()).sum();
-        let budget = Budget { records: (index.snapshot().count() + added) as u64, extra_bits: 0 };
+        let budget =
+            Budget { records: (index.snapshot().count() + added) as u64, ..Budget::default() };
         for cells in cells.chunks(cells.len().div_ceil(40).max(8)) {
             let encode = |rows| Ok(encode_group_within(&none, 0, &[], &self.points(rows)?, budget));
             let encoded =

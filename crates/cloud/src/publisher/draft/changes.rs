@@ -54,6 +54,7 @@ impl<'a> NetChanges<'a> {
 impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
+        let first_serial = self.snapshot.next_serial;
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
         let changes = self.winners_among(&changes).await?;
         self.receipts_v1.add(&self.blobs, &self.snapshot.trees, self.version, &changes).await?;
@@ -74,7 +75,7 @@ impl Draft<'_> {
         self.write(net).await?;
         self.snapshot.slot = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
         if self.version > self.snapshot.manifest.version {
-            self.check_recall().await
+            self.check_recall(first_serial).await
         } else {
             Ok(())
         }

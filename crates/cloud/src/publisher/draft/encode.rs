@@ -72,9 +72,15 @@ struct Group {
 impl Draft<'_> {
     /// Inserts the [`Fresh`] records that `arrivals` has spilled.
     pub(super) async fn encode(&mut self, arrivals: Arrivals) -> Result<()> {
+        self.encode_finer(arrivals, 0).await
+    }
+
+    /// Inserts those records with `fresh_bits` more bits a value than the rest of the region gets.
+    pub(super) async fn encode_finer(&mut self, arrivals: Arrivals, fresh_bits: u8) -> Result<()> {
         let budget = Budget {
             records: self.metadata.count() + arrivals.count,
             extra_bits: self.snapshot.codes.extra_bits,
+            fresh_bits,
         };
         let (blobs, router) = (self.blobs.clone(), self.router().await?);
         let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();

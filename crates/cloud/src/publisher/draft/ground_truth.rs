@@ -100,7 +100,7 @@ impl GroundTruth {
 }
 
 /// Up to `count` of `items`, evenly spaced.
-fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {
+pub fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {
     let count = count.min(items.len());
     (0..count).map(|number| items[number * items.len() / count].clone()).collect()
 }

@@ -3,6 +3,7 @@
 //! A draft writes only new blobs, which nothing refers to until its snapshot is committed. So it can
 //! be dropped, killed or beaten by another node at any point.
 
+mod batch_check;
 mod changes;
 mod encode;
 mod fingerprints;

@@ -4,19 +4,21 @@
 //! shows, such as a huge region without features, where all neighbours are about equally far.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cellsync_codec::RecallSample;
+use cellsync_codec::{Probes, RecallSample};
 
 use super::Draft;
+use super::batch_check::RegionCheck;
 use super::ground_truth::GroundTruth;
 use crate::Result;
 use crate::publisher::metadata::points_of;
 use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
-use crate::publisher::storage::decode;
+use crate::publisher::storage::{Entry, decode};
 
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 16;
-const MOST_EXTRA_BITS: u8 = 5;
+pub(super) const MOST_EXTRA_BITS: u8 = 5;
 /// Codes that lose more than this are so coarse that one more bit hardly shows.
 const SATURATED_LOSS: f32 = 0.25;
 
@@ -28,11 +30,20 @@ impl Draft<'_> {
         added >= (count / RENEWAL).max(self.shared.tuning.cell_records)
     }
 
-    /// Measures the region if that is due, and corrects it in this same version.
-    pub(super) async fn check_recall(&mut self) -> Result<()> {
+    /// Measures the whole region if that is due, and then the records from the serial number `first_new`
+    /// on. Codes that lose too much are replaced in this same version.
+    pub(super) async fn check_recall(&mut self, first_new: u64) -> Result<()> {
         if !self.is_recall_check_due(0) {
-            return Ok(());
+            return self.check_batches(first_new, RegionCheck::NotDue).await;
         }
+        let extra_bits = self.snapshot.codes.extra_bits;
+        self.check_region().await?;
+        // Encoding a region anew takes away the bits that earlier batches got.
+        let first = if self.snapshot.codes.extra_bits == extra_bits { first_new } else { 0 };
+        self.check_batches(first, RegionCheck::Done).await
+    }
+
+    async fn check_region(&mut self) -> Result<()> {
         self.snapshot.codes.measured_at = self.snapshot.next_serial;
         let most_loss = self.shared.tuning.most_code_loss;
         let truth = match self.truth.take() {
@@ -74,9 +85,15 @@ impl Draft<'_> {
 
     async fn measure(&mut self, truth: &GroundTruth) -> Result<f32> {
         self.flush().await?;
-        let (blobs, trees, shared) = (&self.blobs, &self.snapshot.trees, &self.shared);
-        let queries = truth.queries.clone();
-        let originals = trees.originals.get_many(blobs, &truth.serials()).await?;
+        let serials = truth.serials();
+        let originals = self.snapshot.trees.originals.get_many(&self.blobs, &serials).await?;
+        let coded = self.coded_entries(&originals).await?;
+        self.loss(truth.queries.clone(), originals, coded).await
+    }
+
+    /// The entries that the tree of cells has for these `originals`.
+    pub(super) async fn coded_entries(&self, originals: &[Entry]) -> Result<Vec<Entry>> {
+        let (blobs, trees) = (&self.blobs, &self.snapshot.trees);
         let ids = originals
             .iter()
             .map(|(_, original)| Ok(IdHash::of(decode::<Original>(original)?.id).0));
@@ -86,7 +103,16 @@ impl Draft<'_> {
             .iter()
             .map(|(id, place)| Ok(IdHash(*id).within(decode::<CatalogEntry>(place)?.cell)));
         let keys: BTreeSet<u128> = keys.collect::<Result<_>>()?;
-        let coded = trees.cells.get_many(blobs, &Vec::from_iter(keys)).await?;
+        trees.cells.get_many(blobs, &Vec::from_iter(keys)).await
+    }
+
+    /// The worst weighted loss of any kind of `queries`, among `originals` by rising serial number.
+    pub(super) async fn loss(
+        &self,
+        queries: Arc<[Probes]>,
+        originals: Vec<Entry>,
+        coded: Vec<Entry>,
+    ) -> Result<f32> {
         let anchors = self.metadata.anchors.clone();
         let read = move || {
             let mut coded: Vec<Coded> =
@@ -97,7 +123,7 @@ impl Draft<'_> {
             let loss = |queries| RecallSample::take(&anchors, queries, &points, &codes).loss();
             Ok(queries.iter().map(|kind| kind.weight * loss(&kind.points)).fold(0.0, f32::max))
         };
-        shared.offload(read).await
+        self.shared.offload(read).await
     }
 
     /// Replaces every code and anchor. Devices compare cells to reach this version.

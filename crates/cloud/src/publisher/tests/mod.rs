@@ -4,6 +4,7 @@ mod arrival_order;
 mod histories;
 mod memory;
 mod mending;
+mod odd_records;
 mod scenarios;
 mod trees;
 mod undo;

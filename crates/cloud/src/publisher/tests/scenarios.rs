@@ -558,9 +558,3 @@ async fn is_measured_after(more: u32) -> bool {
 async fn codes_are_measured_once_a_sixteenth_of_a_region_is_new() {
     assert!(is_measured_after(140).await);
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "they go unmeasured")]
-async fn codes_are_measured_for_fewer_records_of_what_may_be_a_new_kind() {
-    assert!(is_measured_after(110).await, "they go unmeasured");
-}

@@ -1,0 +1,62 @@
+# Near-ties that no code of this size can part
+
+## Problem
+
+Five kinds of query got a recall under 0.95: [crowded dimensions](crowded-dimensions.md), [weak directions](few-small-dimensions.md), [hidden hits and heavy weights](recall-behind-hidden-hits.md), and
+[lone near-duplicates in several regions](near-duplicates-in-several-indexes.md). Each had a test that was expected to fail, and more bits had only moved each. Nobody had measured how bad the wrong hits are.
+
+## How bad they are
+
+The *shortfall* is how far the true score of the worst of the ten hits lies behind that of the true tenth. [The manual](../docs/codes.md#limits) has it for each kind. Its mean is 0.0015 at most, and the worst
+single query's is 0.0037. Ordinary typed notes, with a recall of 0.99, have a worst of 0.0018.
+
+That is no accident. A hit displaces a better record only if their two errors outweigh the gap, so the shortfall is at most twice the largest error among the rivals, whatever the query. A code's error `e` is
+spread evenly over `D` dimensions, so a score is off by about `e / √D`, or 0.0005 on text. Even when every hit is wrong the shortfall only grows as the root of the logarithm of the number of rivals. Hiding 100, 1,000
+and 10,000 hits gives means of 0.0003, 0.0010 and 0.0015. The bound is measured on regions of up to 20,000 records, and is not proved for every query.
+
+## Why no code of this size keeps recall
+
+The claim: for any way of coding 384 dimensions in 350 bytes a record, some data and some kind of query, of the kinds above, get a recall far under 0.95. The tablet answers offline, and the code is made before the query is known.
+
+1. Take records whose values are independent and Gaussian, with unit length on average. 350 bytes are 7.3 bits a value. By Shannon's rate-distortion bound, any code of that rate leaves a mean squared error of at least
+   2^-14.6 of the variance: an error of 0.0064. That holds for trained codebooks, for codes of varying length, and for codes of a whole region at once.
+2. A code may put its error where it likes, but the error's total is fixed. So along a random direction a score is off by at least 0.0064 of the scores' deviation, in the root mean square. Entropy says more: what the
+   tablet doesn't know of a record is at least 384 × (h − 7.3) bits, where h is one value's entropy. So it can't know most records, or most directions, much better at the cost of a few.
+3. Two records whose scores differ by much less than that error are then ranked by chance. So recall needs the gaps around the tenth place to be larger than the error, and a user can make them as small as they like.
+
+| Kind | The gaps around the tenth place | Each further bit buys |
+| --- | --- | --- |
+| `h` best hits hidden | shrink as `1 / h`, down to 2.5 / n of a deviation in the middle of `n` records | twice the depth |
+| A bounded dimension | shrink as `1 / n`, and far faster where it saturates | twice the records, or far less |
+| A weight `w` on a category | stay, while the error grows `w` times | twice the weight |
+| A direction that is `s` times weaker | shrink as `1 / s` | twice the weakness |
+| Near-duplicates `d` apart | shrink as `d` | half the distance |
+
+The first row settles the claim by itself, for any data that is about as rich as this. In the middle of 2M records the ten best span 0.00001 of a deviation, which is 500 times less than the least error. Parting them
+takes about 13 more bits a value: 970 bytes, or 1.9 GB for a full tablet that has 1 GB of memory. The other rows can be mended one data set at a time, as the next section says.
+
+## What the argument doesn't rule out
+
+- **A code that is made for one kind of query.** One that stores a category exactly, or spends its bits on a few bounded dimensions or weak directions, mends that case. It can't when all 384 dimensions are bounded, as in
+  the test, and no such code mends the first row. The encoder [does this](../docs/codes.md#how-many-bits) for small dimensions, and a payload filter does it for a category. A basis trained on the weak directions would have to be
+  sent again when the data drifts, and every code with it. Real text is less rich than the Gaussian: a trained basis might save it a bit or so, of the 13.
+- **Originals on the tablet's disk,** to score doubtful hits again. They take 3 GB where 1.3 are allowed, and 1,536 bytes an insert on the link where 350 are.
+- **Asking the cloud.** A search never waits on the network.
+
+## Near-duplicates: coding with sight of other regions
+
+An encoder that sees the other regions [does mend these](near-duplicates-in-several-indexes.md#lone-near-duplicates-not-fixed), so for them the limit is one of cost. Seeing only the regions that share a tablet is cheaper than seeing all 300,
+but it was not built, for these reasons.
+
+| Cost | Figure |
+| --- | --- |
+| Each write is compared with its cell in every such region. | One record takes 2.5 ms beside 1,000 codes, 8.4 ms beside 3,000, and 174 ms beside 16,000, where the group is cut into parts. Two regions keep the promise without it. |
+| Both records of a pair need the finer code. | A write to one region makes up to 15 others publish. Each has its own log and writer, and none waits for another today. |
+| One reassignment can make two regions neighbours. | Two full regions are 2 × 10⁹ pairs within cells, and more across their borders, before the tablet's recall holds. Every tablet of both then downloads the finer codes. |
+| The finer codes are larger. | With 3 to 8 regions they took 9.0 to 11.1 bits a value, or 440 to 540 bytes at 384 dimensions, where 350 are allowed. Each region's anchors are its own, so 16 regions would do no better. |
+
+The gain would be a mean shortfall of 0.000008, or less for closer duplicates: a tenth of what an ordinary query has. Every hit is the right thing, and only the choice among its variants differs.
+
+## Tests
+
+`crates/codec/tests/codec/near_ties.rs` has the data of the five tests that were expected to fail, and the means of 5,000 that had none. Each asserts the bound.

@@ -2,6 +2,7 @@
 //! made to fail at a chosen call.
 
 mod admin;
+mod any_order;
 mod audit;
 mod counts;
 mod devices;

@@ -1,0 +1,126 @@
+//! Devices that have several write regions.
+
+use cellsync_cloud::Tuning;
+use cellsync_protocol::v2::codes;
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+
+use super::NORTH;
+use super::device::*;
+use crate::rig::{Cluster, Member};
+
+/// A device that has added the key `a` in the north at time 10, and then in the south at time 20.
+async fn moved_device(node: &Member) -> Device {
+    let device = Device::enroll(node, "north").await;
+    device.upload(node, &[home((1, 1), &[add("a", 10)])]).await;
+    let device = device.move_to(node, "south").await;
+    device.upload(node, &[home((2, 1), &[add("a", 20)])]).await;
+    device
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_every_write_region_through_any_node_and_any_path() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
+    let device = moved_device(&nodes[0]).await;
+    nodes[0].upsert("west", &["t/a"]).await;
+    for (seq, (node, path)) in (1..).zip(nodes.iter().zip(["north", "south", "unheard-of"])) {
+        let frames = [everywhere((3, seq), &[delete("a", 30 + seq)])];
+        let reply = device.at(path).ask(node, &asking(&[(3, None)]), &frames).await;
+        assert_eq!(logged(&reply), [[(1, seq)]]);
+        assert_eq!(reply.standing.regions, ["south"]);
+        assert_eq!(reply.standing.former_regions, ["north"]);
+    }
+    for (region, count) in [("north", 0), ("south", 0), ("west", 1)] {
+        assert_eq!(nodes[1].region(region).await.1, count, "{region}");
+    }
+    assert!(cluster.stored("regions/unheard-of").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_counts_as_logged_only_while_every_write_region_has_it() {
+    let node = Cluster::lone().await;
+    let device = moved_device(&node).await;
+    let (head, frames) = (asking(&[(3, None)]), [everywhere((3, 1), &[delete("a", 30)])]);
+    assert_eq!(logged(&device.ask(&node, &head, &frames).await), [[(1, 1)]]);
+
+    let device = device.move_to(&node, "west").await;
+    let reply = device.ask(&node, &head, &[]).await;
+    assert_eq!((logged(&reply), reply.streams[0].announced), (vec![vec![]], 1));
+    let before = node.region("north").await;
+    assert_eq!(logged(&device.ask(&node, &head, &frames).await), [[(1, 1)]]);
+    assert_eq!(node.region("north").await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_survey_rests_on_the_regions_that_an_upload_does_not_concern() {
+    let node = Cluster::lone().await;
+    let device = moved_device(&node).await.at("north");
+    let questions = [(1, NORTH), (2, Some("west"))];
+    for (head, highest_time, announced) in
+        [(asking(&questions), 10, 0), (survey(&questions), 20, 1)]
+    {
+        let reply = device.ask(&node, &head, &[]).await;
+        assert_eq!(logged(&reply), [vec![(1, 1)], vec![]]);
+        assert_eq!(
+            (reply.standing.highest_time, reply.streams[1].announced),
+            (highest_time, announced)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_is_refused_in_a_region_that_was_never_the_first_whichever_node_gets_it() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await];
+    let device = moved_device(&nodes[0]).await;
+    nodes[0].hold("west").await;
+    let frames = [everywhere((3, 1), &[delete("a", 30)]), home((4, 1), &[add("b", 40)])];
+    for node in &nodes {
+        let answer = device.at("west").send(node, body(&asking(&[]), &frames)).await;
+        assert_eq!(refusal(&answer), (403, codes::NOT_A_WRITE_REGION.into()));
+    }
+    assert_eq!(payload(&nodes[0], "south", "t/a").await, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_delete_nor_a_repeated_add_revives_a_deleted_region() {
+    let node = Cluster::lone().await;
+    node.ok("PUT /v1/collection", json!({"captures": "share"})).await;
+    let device = moved_device(&node).await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    let frames = [everywhere((3, 1), &[delete("a", 30)]), home((1, 1), &[add("a", 10)])];
+    let reply = device.at("north").ask(&node, &survey(&[(1, NORTH), (3, None)]), &frames).await;
+    assert_eq!(logged(&reply), [[(1, 1)], [(1, 1)]]);
+    assert_eq!(node.ask("GET /v1/regions/north", Value::Null).await.0, 404);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_former_region_stops_no_write_elsewhere_and_confirms_no_delete() {
+    let cluster = Cluster::new(Tuning::default());
+    let first = cluster.start_idle().await;
+    let device = moved_device(&first).await;
+    cluster.kill(&first);
+    let (name, sound) = cluster.stored("regions/north/slots").await.pop_last().unwrap();
+    let name = name.into();
+    cluster.objects.put(&name, vec![0; sound.len()].into()).await.unwrap();
+    let nodes = [cluster.start().await, cluster.start().await];
+
+    let head = survey(&[(2, Some("south")), (3, None)]);
+    let frames = [everywhere((3, 1), &[delete("a", 30)]), home((2, 2), &[add("b", 40)])];
+    for node in &nodes {
+        let reply = device.ask(node, &head, &frames).await;
+        assert_eq!(logged(&reply), [vec![(1, 2)], vec![]]);
+        assert_eq!(reply.damaged_regions, ["north"]);
+        node.upsert("south", &["t/c"]).await;
+    }
+    assert_eq!(payload(&nodes[0], "south", "t/a").await, Value::Null);
+    assert_eq!(nodes[0].region("south").await.1, 2);
+    let late_add = body(&head, &[home((1, 2), &[add("d", 11)])]);
+    assert_eq!(device.at("north").send(&nodes[0], late_add).await.status(), 500);
+
+    cluster.objects.put(&name, sound.into()).await.unwrap();
+    let reply = device.ask(&nodes[0], &head, &frames).await;
+    assert_eq!((logged(&reply), reply.damaged_regions), (vec![vec![(1, 2)], vec![(1, 1)]], vec![]));
+    assert_eq!(nodes[0].region("north").await.1, 0);
+}

@@ -750,7 +750,12 @@ components:
       type: object
       additionalProperties: false
       required: [regions]
-      properties: {regions: {$ref: "#/components/schemas/Regions"}}
+      properties:
+        regions: {$ref: "#/components/schemas/Regions"}
+        drop_first:
+          type: boolean
+          default: false
+          description: The tablet lets go of its old regions before it downloads the new.
     Collection:
       type: object
       additionalProperties: false
@@ -825,6 +830,13 @@ components:
         last_seen_unix_ms: {type: [integer, "null"]}
         pending: {type: [integer, "null"]}
         backlog_bytes: {type: [integer, "null"]}
+        downloads:
+          type: object
+          description: By region, how far each first download has got.
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties: {records: {type: integer}, of_records: {type: integer}}
         free_bytes: {type: [integer, "null"]}
         build: {type: [string, "null"]}
     AuditEntry:

@@ -262,8 +262,12 @@ class Cloud:
         device = {"name": name, "regions": as_names(regions), "replace": replace}
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
-    def reassign(self, name: str, regions: str | Iterable[str]) -> None:
-        self._http.write("PUT", _path("devices", name), regions=as_names(regions))
+    def reassign(
+        self, name: str, regions: str | Iterable[str], *, drop_first: bool = False
+    ) -> None:
+        """Give a device other regions. With `drop_first`, it erases the old ones beforehand."""
+        options = {"drop_first": True} if drop_first else {}
+        self._http.write("PUT", _path("devices", name), regions=as_names(regions), **options)
 
     # `wipe`: Off by default, as the tablet must download everything again if it returns to use. It
     # takes the records off a tablet, which is no gain to measure. Turn it on for one that is lost

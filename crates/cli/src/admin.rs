@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use cellsync_cloud::Client;
-use cellsync_cloud::api::{Enrolment, Retrained, Role};
+use cellsync_cloud::api::{Assignment, Enrolment, Retrained, Role};
 
 use crate::connect::{Connection, ask};
 use crate::console::{note, print, table, waiting};
@@ -42,13 +42,17 @@ pub struct Reassign {
     /// A region that it is to search; it writes to the first
     #[arg(long = "region", value_name = "R", required = true)]
     regions: Vec<String>,
+    /// Have it let go of its old regions before it downloads the new, if its disk can't hold both
+    #[arg(long)]
+    drop_first: bool,
     #[command(flatten)]
     cloud: Connection,
 }
 
 impl Reassign {
     pub async fn run(self) -> Result<()> {
-        Ok(ask(self.cloud.client()?.reassign(&self.name, self.regions)).await?)
+        let assignment = Assignment { regions: self.regions, drop_first: self.drop_first };
+        Ok(ask(self.cloud.client()?.reassign(&self.name, &assignment)).await?)
     }
 }
 

@@ -16,7 +16,7 @@ async fn call(cloud: &Cloud, key: &str, method: &str, path: &str, body: Vec<u8>)
 
 async fn run(target: u8, edits: &[Edit]) {
     let node = Cloud::start(Default::default()).await.unwrap();
-    let edits_of = |number: u8| if number == target % 9 { edits } else { &[] };
+    let edits_of = |number: u8| if number == target % 13 { edits } else { &[] };
     let admin = async |method, path: &str, body| {
         call(&node, KEY, method, &format!("/v1/{path}"), body).await
     };
@@ -50,6 +50,42 @@ async fn run(target: u8, edits: &[Edit]) {
     let head = seal(&UploadHead { nonce: [0; 8], streams: vec![first.stream], generation: None });
     let upload = [resealed(&head, edits_of(3)), resealed(&seal(&frame), edits_of(4))].concat();
     call(&node, token, "POST", &routes::upload("r"), upload).await;
+
+    let first_id = v2::WriteId { stream: StreamId([2; 12]), seq: 1 };
+    let write = |time, payload| v2::Write { key: "k".into(), time, payload };
+    let head = v2::UploadHead {
+        questions: vec![
+            v2::Question { stream: first_id.stream, home: Some("r".into()) },
+            v2::Question { stream: first.stream, home: None },
+        ],
+        announced: vec![v2::WriteId { seq: 5, ..first_id }],
+        survey: true,
+        ..Default::default()
+    };
+    let adds = v2::Frame {
+        first: first_id,
+        scope: v2::Scope::Home,
+        writes: vec![write(7, Some("2".into())), write(2048, None)],
+        vectors: PackedVectors::pack_tightly(&vector(5), Dtype::F32),
+    };
+    let deletes = v2::Frame {
+        first: v2::WriteId { stream: first.stream, seq: 4 },
+        scope: v2::Scope::WriteRegions,
+        writes: vec![write(9, None)],
+        vectors: PackedVectors::default(),
+    };
+    let messages = [v2::seal(&head), v2::seal(&adds), v2::seal(&deletes)];
+    let upload = (9..).zip(messages).flat_map(|(number, it)| resealed(&it, edits_of(number)));
+    let reply = call(&node, token, "POST", &routes::upload("r"), upload.collect()).await;
+    let witnesses = v2::open(&reply).map(|reply: v2::UploadReply| reply.standing.witnesses);
+    let poll = v2::Poll {
+        holds: Some(Manifest::default().held()),
+        health: v2::Health { download: Some(Default::default()), ..Default::default() },
+        witnesses: witnesses.unwrap_or_default(),
+        ..Default::default()
+    };
+    call(&node, token, "POST", &routes::poll("r"), resealed(&v2::seal(&poll), edits_of(12))).await;
+    admin("GET", "status", Vec::new()).await;
 
     let filter = json!({"n": {"gte": 1}, "m": ["x", 2, null]});
     admin(

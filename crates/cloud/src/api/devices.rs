@@ -48,6 +48,11 @@ pub struct Assignment {
     /// What it searches. It writes to the first.
     #[serde(deserialize_with = "region_names")]
     pub regions: Vec<String>,
+    /// Whether it lets go of its old regions before it downloads the new.
+    // Off by default, as the tablet then finds nothing until the download ends. It gains the room of
+    // the old regions. Turn it on for a disk that can't hold both. See journal/leaving-a-region.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop_first: bool,
 }
 
 /// The answer to a revocation.

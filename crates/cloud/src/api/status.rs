@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cellsync_protocol::v2::Download;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +135,9 @@ pub struct DeviceStatus {
     pub pending: Option<u64>,
     /// About how much it has to download to catch up with what is published now.
     pub backlog_bytes: Option<u64>,
+    /// By region, how far each first download has got.
+    #[serde(default)]
+    pub downloads: BTreeMap<String, Download>,
     /// Room on its disk.
     pub free_bytes: Option<u64>,
     /// Its version of cellsync.

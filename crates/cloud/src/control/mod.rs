@@ -10,6 +10,7 @@ mod devices;
 mod edit;
 mod history;
 mod keys;
+mod moves;
 mod old_layout;
 mod witness;
 
@@ -28,6 +29,8 @@ use deletions::Deletion;
 pub(crate) use devices::Device;
 use devices::RetiredToken;
 pub(crate) use history::History;
+use moves::Move;
+pub(crate) use moves::MoveEdit;
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;
@@ -57,6 +60,9 @@ pub(crate) struct Control {
     /// reaches only known tokens, as an unknown one may be a healthy tablet's.
     #[serde(default)]
     may_lack_tokens: bool,
+    /// By device. There are none before store format 4.
+    #[serde(default)]
+    moves: OrdMap<String, Move>,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -99,6 +105,8 @@ pub(crate) enum Edit {
     History(History),
     /// It needs store format 4.
     MayLackTokens,
+    /// It needs store format 4.
+    Move(String, MoveEdit),
 }
 
 impl Edit {
@@ -122,7 +130,11 @@ impl State for Control {
                     (self.collection_id, self.embedding.dim) = (Some(*id), Some(*dim));
                 }
                 Edit::Region(name) => _ = self.regions.insert(name.clone()),
-                Edit::Device(name, device) => self.replace_device(name, device),
+                Edit::Device(name, device) => {
+                    self.follow_reassignment(name, device);
+                    self.replace_device(name, device);
+                }
+                Edit::Move(name, edit) => self.edit_move(name, edit),
                 Edit::Key(hash, role) => _ = self.keys.insert(*hash, *role),
                 Edit::RetiredTokens(name, tokens) => {
                     self.retired_tokens.insert(name.clone(), tokens.clone());

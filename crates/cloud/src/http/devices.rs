@@ -20,7 +20,7 @@ use super::relay::Repeats;
 use super::{Answer, Shared, refuse, standing, sync};
 use crate::Error;
 use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
-use crate::control::{Control, Device, Edit, Subject};
+use crate::control::{Control, Device, Edit, MoveEdit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};
 
@@ -98,7 +98,16 @@ pub(super) async fn reassign(
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let assignment: Assignment = parse(&body)?;
     let regions = &assignment.regions;
-    let edits = |control: &Control| control.reassign(&device, regions);
+    let edits = |control: &Control| {
+        let drop_first =
+            assignment.drop_first.then(|| Edit::Move(device.clone(), MoveEdit::DropFirst));
+        Ok(control.reassign(&device, regions)?.into_iter().chain(drop_first).collect())
+    };
+    if assignment.drop_first {
+        // A request that is refused mustn't switch the store's format.
+        edits(access.control())?;
+        cloud.require_history().await?;
+    }
     let subject = || Some(Subject::Assignment(device.clone()));
     let reassign =
         async |attempt| assign(&cloud, access.control(), attempt, subject(), edits).await;

@@ -93,7 +93,7 @@ fn named(
 }
 
 fn check_reads(access: &Access, region: &str) -> Answer<()> {
-    match access.enrolment().reads(region) {
+    match access.control().may_download(&access.device, region) {
         true => Ok(()),
         false => {
             Err(ApiError::new(StatusCode::FORBIDDEN, codes::NOT_ASSIGNED, routes::NOT_ASSIGNED))

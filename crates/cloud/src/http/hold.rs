@@ -63,6 +63,7 @@ struct Idle {
     token: Token,
     enrolment: Device,
     history: Option<HistoryId>,
+    drop_first: bool,
     version: u64,
     keep_captures: u64,
 }
@@ -81,6 +82,7 @@ impl Idle {
             token,
             enrolment,
             history,
+            drop_first: access.control().drops_first(&access.device),
             version,
             keep_captures,
         })
@@ -90,6 +92,7 @@ impl Idle {
         (state.version, state.keep_captures) != (self.version, self.keep_captures)
             || control.holder(&self.token) != Some(&self.enrolment)
             || history_id(control) != self.history
+            || control.drops_first(&self.token.device) != self.drop_first
     }
 }
 

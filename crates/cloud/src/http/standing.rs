@@ -50,7 +50,7 @@ pub(super) fn standing<'a>(
         highest_time: 0,
         time_floor: history.time_floor,
         store_ms: cloud.context.steady_unix_ms(),
-        drop_first: false,
+        drop_first: access.control().drops_first(&access.device),
     };
     for (region, position, highest_time) in regions {
         standing.witnesses.extend(access.control_tip().witness(region, position));

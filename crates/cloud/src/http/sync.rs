@@ -18,6 +18,7 @@ use super::auth::{Access, Need};
 use super::relay::MAX_SYNC_BYTES;
 use super::{Answer, RegionName, Shared, release_0_2, standing};
 use crate::Error;
+use crate::control::{Control, Edit};
 use crate::node::health::Report;
 use crate::node::{Cloud, Served};
 use crate::region::Head;
@@ -135,7 +136,9 @@ pub(super) async fn advise(
     if !device.reads(region) && matches!(freshness, Freshness::Now) {
         Box::pin(check_not_ahead(cloud, access, region, &poll)).await?;
     }
-    if !device.reads(region) && !device.writes(region) {
+    let is_leaving = poll.holds.is_some() && access.control().may_download(name, region);
+    let is_served = device.reads(region) || is_leaving;
+    if !is_served && !device.writes(region) {
         return Ok(Advice {
             head: None,
             version: 0,
@@ -150,19 +153,39 @@ pub(super) async fn advise(
     };
     let (version, keep_captures) = (head.state.version, head.state.keep_captures);
     let mut next = Next::Unassigned;
-    if device.reads(region) {
+    if is_served {
         next = next_step(&served, name, headers, &poll, version).await?;
-        let v2::Health { pending, free_bytes, build, last_error, .. } = poll.health;
+    }
+    if device.reads(region) {
+        if poll.holds.is_some() {
+            note_move(cloud, access, |control| control.arrival(name, region)).await;
+        }
+        let v2::Health { pending, free_bytes, build, last_error, download } = poll.health;
         let report = Report {
             at: cloud.context.now(),
             holds: poll.holds.map(|held| held.version),
             in_step: next == Next::InStep,
             forked: next == Next::Forked,
+            download,
             health: cellsync_protocol::Health { pending, free_bytes, build, last_error },
         };
         cloud.health.record(name, region, report);
     }
     Ok(Advice { head: Some(head), version, keep_captures, next })
+}
+
+/// Logs the edit of a device's move that a poll calls for, if any. A failure fails no poll, as the
+/// next one tries again.
+pub(super) async fn note_move(
+    cloud: &Cloud,
+    access: &Access,
+    edit: impl Fn(&Control) -> Option<Edit>,
+) {
+    if edit(access.control()).is_some()
+        && let Err(error) = Box::pin(cloud.edit(None, |it| Ok(Vec::from_iter(edit(it))))).await
+    {
+        tracing::warn!(device = access.device, %error, "the progress of a move was not logged");
+    }
 }
 
 /// The way on for a device that reads a region whose log is at version `head`.

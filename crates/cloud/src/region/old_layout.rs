@@ -244,6 +244,7 @@ impl Layout for RegionState {
             forgotten_slot: old.forgotten_slot,
             deleted_slot: old.deleted_slot,
             is_deleted: old.is_deleted,
+            captures_at_deletion: old.is_deleted.then_some(old.captures),
             uploads_fence: old.uploads_fence,
             upload_periods: old.upload_periods,
             carried: old.carried,

@@ -39,6 +39,8 @@ pub(crate) struct RegionState {
     /// The slot that last deleted the region, or 0.
     pub deleted_slot: u64,
     pub(super) is_deleted: bool,
+    /// The adds confirmed before that slot. A checkpoint in format 3 doesn't say.
+    pub(super) captures_at_deletion: Option<u64>,
     /// The newest period whose objects of uploads the log no longer takes.
     pub uploads_fence: u64,
     /// For each period that kept slots refer to, the first and the last of them.
@@ -95,6 +97,7 @@ impl Default for RegionState {
             forgotten_slot: 0,
             deleted_slot: 0,
             is_deleted: false,
+            captures_at_deletion: None,
             uploads_fence: 0,
             upload_periods: OrdMap::new(),
             carried: Vec::new(),
@@ -160,6 +163,7 @@ impl RegionState {
             }
             Op::Delete { .. } => {
                 (self.is_deleted, self.deleted_slot) = (true, slot);
+                self.captures_at_deletion = Some(self.captures);
                 self.keep_captures = DEFAULT_KEEP_CAPTURES;
             }
             Op::Rewind(rewind) => self.rewind(slot, rewind),
@@ -237,6 +241,12 @@ impl RegionState {
 
     pub fn answered(&self, request: Digest) -> Option<Answered> {
         self.requests.iter().find(|done| done.request == request).copied()
+    }
+
+    /// How many captures have arrived since the region was last deleted, and are not acknowledged.
+    pub fn captures_since_deletion(&self) -> u64 {
+        let known = self.captures_at_deletion.unwrap_or(self.captures);
+        self.captures.saturating_sub(known.max(self.acknowledged.passed()))
     }
 
     /// Whether the region was deleted or only reserved, and nothing has made it exist since.

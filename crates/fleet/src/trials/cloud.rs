@@ -7,7 +7,8 @@ use crate::data::{Vectors, payloads};
 use anyhow::{Context, Result, bail};
 use cellsync::Options;
 use cellsync_cloud::api::{
-    CaptureMode, Changes, CollectionSettings, Enrolment, Import, Record, RegionSettings, Retrained,
+    Assignment, CaptureMode, Changes, CollectionSettings, Enrolment, Import, Record,
+    RegionSettings, Retrained,
 };
 use cellsync_cloud::{Client, Config, ImportPart, Tls, Tuning};
 use cellsync_codec::Metric;
@@ -129,7 +130,8 @@ impl LocalCloud {
     }
 
     pub fn reassign(&self, tablet: &str, region: &str) -> Result<()> {
-        Ok(self.runtime.block_on(self.office.reassign(tablet, vec![region.into()]))?)
+        let assignment = Assignment { regions: vec![region.into()], drop_first: false };
+        Ok(self.runtime.block_on(self.office.reassign(tablet, &assignment))?)
     }
 
     /// The options of a new tablet, which syncs only when it is told to.

@@ -1,6 +1,7 @@
 //! Asking the cloud what to do next about one region.
 
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 
 use super::{Message, Standing, Witness};
 use crate::{Digest, Held, Kind, Next};
@@ -56,7 +57,7 @@ pub struct Health {
 }
 
 /// How far a first download has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Download {
     /// The records that have arrived.
     #[n(0)]
@@ -91,10 +92,10 @@ impl Message for PollReply {
 }
 
 impl PollReply {
-    /// Stands for what a held poll must hear of at once: the history, the regions and `keep_captures`.
+    /// Stands for what a held poll must hear of at once: the history, the assignment and `keep_captures`.
     pub fn settings_tag(&self) -> String {
-        let Standing { history, regions, former_regions, .. } = &self.standing;
-        let settings = (history, regions, former_regions, self.keep_captures);
+        let Standing { history, regions, former_regions, drop_first, .. } = &self.standing;
+        let settings = (history, regions, former_regions, drop_first, self.keep_captures);
         hex::encode(&Digest::of_value(&settings).0[..4])
     }
 }

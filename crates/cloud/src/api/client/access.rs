@@ -14,9 +14,9 @@ impl Client {
     }
 
     /// Gives a device other regions.
-    pub async fn reassign(&self, device: &str, regions: Vec<String>) -> Result<()> {
+    pub async fn reassign(&self, device: &str, assignment: &Assignment) -> Result<()> {
         let path = format!("devices/{}", escape(device));
-        done(self.json(Method::PUT, &path, &Assignment { regions }).await?).await
+        done(self.json(Method::PUT, &path, assignment).await?).await
     }
 
     /// Revokes a device's token, on every node at once.

@@ -6,7 +6,7 @@ use cellsync_server::ApiError;
 
 use super::write_regions;
 use crate::http::auth::Access;
-use crate::http::sync::{Advice, Answered, Freshness, advise};
+use crate::http::sync::{Advice, Answered, Freshness, advise, note_move};
 use crate::http::{Answer, features};
 use crate::node::Cloud;
 
@@ -29,7 +29,12 @@ pub(in crate::http) async fn answer_poll(
     let health = v2::Health { pending, free_bytes, build, last_error, download: None };
     let witnesses = Vec::new();
     let poll = v2::Poll { nonce, holds, damaged, receipts_through, receipts_of, health, witnesses };
-    let advice = advise(cloud, access, region, headers, poll, freshness).await?;
+    let mut advice = advise(cloud, access, region, headers, poll, freshness).await?;
+    // Such a tablet stops syncing a region as soon as that is no longer its own.
+    note_move(cloud, access, |control| control.end_of_move(&access.device)).await;
+    if !access.enrolment().reads(region) {
+        advice.next = Next::Unassigned;
+    }
 
     let (mut briefing, mut lost_writes) = (Briefing::default(), false);
     if let Some((head, wanted)) = advice.head.as_ref().zip(headers.get(Briefing::HEADER)) {

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_protocol::v2::Download;
 use cellsync_protocol::{Digest, Health, MAX_ERROR_BYTES, Token};
 use futures::future::try_join_all;
 use object_store::path::Path;
@@ -38,6 +39,9 @@ pub(crate) struct Report {
     pub in_step: bool,
     pub forked: bool,
     pub health: Health,
+    /// It is saved apart, as the fields above are those that 0.2.0 reads.
+    #[serde(skip)]
+    pub download: Option<Download>,
 }
 
 /// A poll under a device's name. Of two, the later is the greater.

@@ -1,5 +1,6 @@
 //! Devices' reports as nodes store and exchange them.
 
+use cellsync_protocol::v2::Download;
 use serde::{Deserialize, Serialize};
 
 use super::{DeviceReports, TokenUses};
@@ -10,12 +11,15 @@ pub(super) struct Saved {
     heard: DeviceReports,
     /// The store's time of each of its [`moments`]. Earlier releases neither write nor read these.
     store_times: Vec<Option<u64>>,
+    /// One for each of its reports, unless 0.2.0 has saved it.
+    downloads: Vec<Option<Download>>,
 }
 
 impl Saved {
     pub fn new(mut heard: DeviceReports) -> Saved {
         let store_times = moments(&mut heard).map(|moment| moment.store_ms).collect();
-        Saved { heard, store_times }
+        let downloads = heard.reports.values().map(|report| report.download).collect();
+        Saved { heard, store_times, downloads }
     }
 
     pub fn open(mut self, context: &Context) -> DeviceReports {
@@ -25,6 +29,9 @@ impl Saved {
                 Some(None) => *moment,
                 store_ms => context.note_time(moment.unix_ms, store_ms.flatten()),
             };
+        }
+        for (report, download) in self.heard.reports.values_mut().zip(self.downloads) {
+            report.download = download;
         }
         self.heard
     }

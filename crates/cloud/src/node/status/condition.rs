@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use cellsync_protocol::v2::Download;
+
 use super::download_size;
 use crate::api::{Condition, DeviceStatus};
 use crate::context::Moment;
@@ -22,6 +24,9 @@ pub(super) struct Progress {
     pub version: u64,
     /// By the version that a tablet holds, the bytes that it has to download.
     pub backlogs: BTreeMap<u64, u64>,
+    /// The captures that have arrived since it was deleted, and that no tablet searches and the
+    /// back office has not acknowledged.
+    pub stranded_captures: u64,
 }
 
 /// All that a device's status follows from.
@@ -42,7 +47,8 @@ impl Evidence<'_> {
         let polls: Vec<Polled> = device.regions.iter().map(|r| (r, report(r))).collect();
         let last = polls.iter().filter_map(|poll| poll.1).max_by_key(|report| report.at);
         let backlog = |&(region, report): &Polled| {
-            self.progress.get(region)?.backlogs.get(&report?.holds.unwrap_or(0))
+            let whole = *self.progress.get(region)?.backlogs.get(&report?.holds.unwrap_or(0))?;
+            Some(report?.download.map_or(whole, |download| bytes_left(whole, download)))
         };
         let backlog_bytes = polls.iter().filter_map(backlog).sum();
         let uses = self.heard.tokens.get(name).copied().unwrap_or_default();
@@ -54,6 +60,7 @@ impl Evidence<'_> {
                 None => (Condition::NeverSeen, String::new()),
             });
         let held = |&(region, report): &Polled| Some((region.clone(), report?.holds?));
+        let download = |&(region, report): &Polled| Some((region.clone(), report?.download?));
         DeviceStatus {
             name: name.into(),
             regions: device.regions.clone(),
@@ -69,6 +76,7 @@ impl Evidence<'_> {
                 .map(|seen| seen.unix_ms),
             pending: last.map(|report| report.health.pending),
             backlog_bytes: last.map(|_| backlog_bytes),
+            downloads: polls.iter().filter_map(download).collect(),
             free_bytes: last.map(|report| report.health.free_bytes),
             build: last.map(|report| report.health.build.clone()),
         }
@@ -147,7 +155,12 @@ impl Evidence<'_> {
     fn lag(&self, (region, report): Polled) -> Option<String> {
         let newest = self.progress.get(region).map_or(0, |progress| progress.version);
         match report.and_then(|report| Some((report.holds?, report.in_step))) {
-            None => Some(format!("has not got {region} yet")),
+            None => Some(match report.and_then(|report| report.download) {
+                Some(Download { records, of_records }) => {
+                    format!("has {records} of the {of_records} records of {region}")
+                }
+                None => format!("has not got {region} yet"),
+            }),
             Some((held, _)) if held + 1 == newest => Some(format!("1 version behind in {region}")),
             Some((held, _)) if held < newest => {
                 Some(format!("{} versions behind in {region}", newest - held))
@@ -156,4 +169,10 @@ impl Evidence<'_> {
             Some((_, true)) => None,
         }
     }
+}
+
+/// What is left of a first download of `whole` bytes.
+fn bytes_left(whole: u64, Download { records, of_records }: Download) -> u64 {
+    let left = u128::from(whole) * u128::from(of_records.saturating_sub(records));
+    left.checked_div(of_records.into()).map_or(whole, |left| left as u64)
 }

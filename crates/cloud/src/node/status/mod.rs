@@ -72,6 +72,7 @@ impl Cloud {
             .chain(regions.iter().filter_map(change_rate_warning))
             .chain(lagging)
             .chain(self.time_warnings().await?)
+            .chain(progress.iter().filter_map(stranded_captures_warning))
             .collect();
         Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
     }
@@ -141,7 +142,9 @@ impl Cloud {
             devices: readers.len(),
         };
         let backlogs = held.into_iter().zip(backlogs).collect();
-        Ok(Some((status, Progress { version: state.version, backlogs })))
+        let stranded_captures =
+            if readers.is_empty() { state.captures_since_deletion() } else { 0 };
+        Ok(Some((status, Progress { version: state.version, backlogs, stranded_captures })))
     }
 }
 
@@ -168,6 +171,17 @@ fn shared_token_warning(devices: &[DeviceStatus]) -> Option<String> {
             "Two or more tablets share the token of {}{more}. Enrol each under a name of its own, \
              and replace that token.",
             names[..names.len().min(NAMED_DEVICES)].join(", ")
+        )
+    })
+}
+
+/// The warning for a deleted region that a tablet's late captures have brought back.
+fn stranded_captures_warning((region, progress): (&String, &Progress)) -> Option<String> {
+    (progress.stranded_captures > 0).then(|| {
+        format!(
+            "The region {region} was deleted, and has no tablet, but {} of its captures have \
+             arrived since. Read its feed and acknowledge them, and then delete it again.",
+            progress.stranded_captures
         )
     })
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cellsync_protocol::v2::{
     Frame, Poll, PollReply, Question, Scope, UploadHead, UploadReply, Write, WriteId, open, seal,
 };
-use cellsync_protocol::{Dtype, PackedVectors, StreamId, routes};
+use cellsync_protocol::{Dtype, Next, PackedVectors, StreamId, routes};
 use serde_json::{Value, json};
 
 use crate::rig::{Member, Tablet, vector};
@@ -129,6 +129,18 @@ impl Device {
     pub async fn send_poll(&self, node: &Member, poll: &Poll) -> Response<Bytes> {
         let line = format!("POST {}", routes::poll(&self.old.region));
         node.with_key(&self.old.token).send_bytes(&line, seal(poll)).await
+    }
+
+    /// The poll that the device makes once it has downloaded its region.
+    pub async fn poll_after_step(&self, node: &Member) -> Poll {
+        let Next::Step(step) = self.poll(node, &Poll::default()).await.next else {
+            panic!("no step")
+        };
+        Poll {
+            holds: Some(step.target.held()),
+            receipts_through: step.target.version,
+            ..Poll::default()
+        }
     }
 
     pub async fn poll(&self, node: &Member, poll: &Poll) -> PollReply {

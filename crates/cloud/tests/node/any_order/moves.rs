@@ -1,7 +1,8 @@
 //! Devices that have several write regions.
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v2::codes;
+use cellsync_protocol::v2::{Poll, codes};
+use cellsync_protocol::{Next, Resource, routes, seal};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
@@ -123,4 +124,93 @@ async fn a_damaged_former_region_stops_no_write_elsewhere_and_confirms_no_delete
     let reply = device.ask(&nodes[0], &head, &frames).await;
     assert_eq!((logged(&reply), reply.damaged_regions), (vec![vec![(1, 2)], vec![(1, 1)]], vec![]));
     assert_eq!(nodes[0].region("north").await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_that_bring_a_deleted_region_back_are_warned_of_until_they_are_acknowledged() {
+    let node = Cluster::lone().await;
+    let device = moved_device(&node).await.at("north");
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    device.upload(&node, &[home((1, 2), &[add("b", 11), add("c", 12)])]).await;
+    let warnings = node.get("/v1/status").await["warnings"].to_string();
+    assert!(
+        warnings.contains("region north was deleted") && warnings.contains(" 2 "),
+        "{warnings}"
+    );
+
+    let feed = node.get("/v1/regions/north/captures").await;
+    assert_eq!(crate::rig::ids(&feed["captures"]), ["t/b", "t/c"]);
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": feed["next"]})).await;
+    assert_eq!(node.get("/v1/status").await["warnings"], json!([]));
+}
+
+/// Whether a device that `holds` an old version of its region is offered the next, and may fetch it.
+async fn is_served(device: &Device, node: &Member, holds: &Poll) -> bool {
+    let is_offered = matches!(device.poll(node, holds).await.next, Next::Step(_));
+    let line = format!("POST {}", routes::fetch(&device.old.region, 0));
+    let table = seal(&Resource::Table { version: node.region(&device.old.region).await.0 });
+    let fetched = node.with_key(&device.old.token).send_bytes(&line, table).await;
+    if !is_offered {
+        assert_eq!(refusal(&fetched), (403, codes::NOT_ASSIGNED.into()));
+    }
+    is_offered && fetched.status() == 200
+}
+
+/// A device that is one version behind in the north, with its poll. The south and the west exist.
+async fn device_behind_in_north(node: &Member) -> (Device, Poll) {
+    let device = Device::enroll(node, "north").await;
+    for region in ["north", "south", "west"] {
+        node.upsert(region, &["a"]).await;
+    }
+    let holds = device.poll_after_step(node).await;
+    node.upsert("north", &["b"]).await;
+    (device, holds)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_region_is_served_until_the_device_holds_all_its_new_ones() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await];
+    let (device, holds) = device_behind_in_north(&nodes[0]).await;
+    for regions in [json!(["south"]), json!(["south", "west"])] {
+        nodes[0].ok("PUT /v1/devices/t", json!({"regions": regions})).await;
+    }
+    assert_eq!(device.poll(&nodes[0], &Poll::default()).await.next, Next::Unassigned);
+    for (region, node) in ["south", "west"].into_iter().zip(&nodes) {
+        let (moved, poll) = (device.at(region), device.at(region).poll_after_step(node).await);
+        assert!(is_served(&device, &nodes[0], &holds).await);
+        assert!(!moved.poll(node, &poll).await.standing.drop_first);
+    }
+    assert!(!is_served(&device, &nodes[0], &holds).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_first_ends_the_old_regions_at_once_and_lasts_for_one_move() {
+    let node = Cluster::lone().await;
+    let (device, holds) = device_behind_in_north(&node).await;
+    let south = device.move_to(&node, "south").await;
+    let before = south.poll(&node, &Poll::default()).await;
+    let again = json!({"regions": ["south"], "drop_first": true});
+    assert_eq!(node.ok("PUT /v1/devices/t", again.clone()).await, again);
+    let after = south.poll(&node, &Poll::default()).await;
+    assert!(after.standing.drop_first && after.settings_tag() != before.settings_tag());
+    assert!(!is_served(&device, &node, &holds).await);
+
+    let west = device.move_to(&node, "west").await;
+    assert!(!west.poll(&node, &Poll::default()).await.standing.drop_first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_token_or_a_shorter_list_of_regions_leaves_no_old_region_served() {
+    let replace = json!({"devices": [{"name": "t", "regions": ["south"], "replace": true}]});
+    let node = Cluster::lone().await;
+    let (mut device, holds) = device_behind_in_north(&node).await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south", "north"]})).await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    assert!(!is_served(&device, &node, &holds).await);
+
+    node.ok("PUT /v1/devices/t", json!({"regions": ["north"]})).await;
+    device.old.token =
+        node.ok("POST /v1/devices", replace).await["tokens"][0].as_str().unwrap().into();
+    assert!(!is_served(&device, &node, &holds).await);
 }

@@ -2,25 +2,13 @@
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v2::{Poll, PollReply, codes, open, seal};
+use cellsync_protocol::v2::{Download, Health, Poll, PollReply, codes, open, seal};
 use cellsync_protocol::{Next, WipeOrder, routes};
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use super::device::*;
 use crate::rig::{Cluster, Member, wait};
-
-/// The poll of a device that has taken its next step.
-async fn after_step(device: &Device, node: &Member) -> Poll {
-    let Next::Step(step) = device.poll(node, &Poll::default()).await.next else {
-        panic!("no step")
-    };
-    Poll {
-        holds: Some(step.target.held()),
-        receipts_through: step.target.version,
-        ..Poll::default()
-    }
-}
 
 fn hold(device: &Device, node: &Member, poll: &Poll, settings: &str) -> JoinHandle<PollReply> {
     let sender = node.with_key(&device.old.token);
@@ -40,7 +28,7 @@ async fn a_poll_tells_the_devices_regions_and_its_highest_time_in_the_polled_one
     let south = north.move_to(&node, "south").await;
     south.upload(&node, &[home((2, 1), &[add("b", 50)])]).await;
 
-    let poll = Poll { nonce: [3; 8], ..after_step(&south, &node).await };
+    let poll = Poll { nonce: [3; 8], ..south.poll_after_step(&node).await };
     let PollReply { nonce, standing, head, next, .. } = south.poll(&node, &poll).await;
     assert_eq!((nonce, head, next, standing.highest_time), ([3; 8], 1, Next::InStep, 50));
     assert_eq!(
@@ -57,7 +45,7 @@ async fn a_held_poll_ends_at_a_delete_or_at_a_change_of_the_write_regions() {
     let device = Device::enroll(&nodes[0], "north").await;
     nodes[0].upsert("north", &["a"]).await;
     for (seq, node) in (1..).zip(&nodes) {
-        let poll = after_step(&device, node).await;
+        let poll = device.poll_after_step(node).await;
         let settings = device.poll(node, &poll).await.settings_tag();
         let held = hold(&device, node, &poll, &settings);
         wait(3).await;
@@ -67,7 +55,7 @@ async fn a_held_poll_ends_at_a_delete_or_at_a_change_of_the_write_regions() {
         assert!(held.is_finished() && matches!(held.await.unwrap().next, Next::Step(_)));
     }
 
-    let poll = after_step(&device, &nodes[0]).await;
+    let poll = device.poll_after_step(&nodes[0]).await;
     let settings = device.poll(&nodes[0], &poll).await.settings_tag();
     device.move_to(&nodes[0], "south").await.move_to(&nodes[0], "north").await;
     let held = hold(&device, &nodes[0], &poll, &settings);
@@ -86,4 +74,30 @@ async fn a_revoked_device_is_refused_by_a_code_and_a_wiped_one_gets_its_order() 
     assert_eq!(node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await, json!({"wipe": true}));
     let order = cellsync_protocol::open(device.send_poll(&node, &poll).await.body());
     assert_eq!(order, Ok(WipeOrder { nonce: [5; 8] }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_shows_how_far_a_first_download_has_got_on_every_node() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await];
+    let device = Device::enroll(&nodes[0], "north").await;
+    nodes[0].upsert("north", &["a", "b", "c", "d"]).await;
+    let mut backlogs = Vec::new();
+    for (records, saving_s) in [(0, 0), (2, 60), (u64::MAX, 0)] {
+        let download = Some(Download { records, of_records: 4 });
+        let health = Health { download, free_bytes: 1 << 40, ..Health::default() };
+        device.poll(&nodes[0], &Poll { health, ..Poll::default() }).await;
+        wait(saving_s).await;
+        for node in &nodes {
+            let status = node.get("/v1/devices/t").await;
+            assert_eq!(
+                status["downloads"],
+                json!({"north": {"records": records, "of_records": 4}})
+            );
+            assert!(status["reason"].as_str().unwrap().contains(&format!("{records} of the 4 ")));
+            backlogs.push(status["backlog_bytes"].as_u64().unwrap());
+        }
+    }
+    assert!(backlogs[0] > 0);
+    assert_eq!(backlogs[2..], [backlogs[0] / 2, backlogs[0] / 2, 0, 0]);
 }

@@ -32,8 +32,11 @@ const STREAM_PACE: Duration = Duration::from_secs(5);
 /// What a region knows of one stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stream {
+    // Short names, as a checkpoint has about a dozen streams for each device.
+    #[serde(rename = "l")]
     pub logged: SeqSet,
     /// The last write that its device has announced here, or 0.
+    #[serde(rename = "a")]
     pub announced: u64,
 }
 

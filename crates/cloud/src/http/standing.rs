@@ -1,6 +1,7 @@
 //! What every reply in format 2 tells a device about the cloud and about itself.
 
 use axum::http::StatusCode;
+use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::{LogPosition, Standing, Witness, codes};
 use cellsync_server::ApiError;
 
@@ -29,6 +30,11 @@ pub(super) async fn require_history(cloud: &Cloud) -> Answer<()> {
 
 /// Refuses a device's request if its witnesses prove that the store has gone back.
 pub(super) async fn check_witnesses(cloud: &Cloud, witnesses: &[Witness]) -> Answer<()> {
+    if witnesses.len() > MAX_UPLOAD_STREAMS {
+        return Err(ApiError::invalid(format!(
+            "it may have {MAX_UPLOAD_STREAMS} witnesses at most"
+        )));
+    }
     Ok(Box::pin(cloud.check_witnesses(witnesses)).await?)
 }
 

@@ -60,8 +60,7 @@ async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option
 fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
     let head: UploadHead = v2::open(sealed).map_err(ApiError::invalid)?;
     let asked = BTreeSet::from_iter(head.questions.iter().map(|question| question.stream));
-    let lengths = [head.questions.len(), head.announced.len(), head.witnesses.len()];
-    if lengths.into_iter().any(|length| length > MAX_UPLOAD_STREAMS) {
+    if head.questions.len().max(head.announced.len()) > MAX_UPLOAD_STREAMS {
         Err(ApiError::invalid(format!(
             "a list in its head may have {MAX_UPLOAD_STREAMS} items at most"
         )))

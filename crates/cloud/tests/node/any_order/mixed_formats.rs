@@ -50,7 +50,8 @@ async fn format_2_waits_for_the_last_old_node_and_then_goes_on_from_the_old_mark
     assert_eq!(refusal(&device.send_poll(&node, &Poll::default()).await), pending);
 
     old.abort();
-    wait(60).await;
+    wait(140).await;
+    device.poll(&node, &Poll::default()).await;
     let other = cluster.start_idle().await;
     let frames = [home((0, 2), &[add("b", 2), add("c", 3), delete("a", 4)])];
     assert_eq!(logged(&device.ask(&other, &head, &frames).await), [[(1, 4)]]);

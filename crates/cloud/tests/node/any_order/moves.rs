@@ -1,7 +1,7 @@
 //! Devices that have several write regions.
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v2::{Poll, codes};
+use cellsync_protocol::v2::{Poll, UploadHead, codes};
 use cellsync_protocol::{Next, Resource, routes, seal};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
@@ -101,13 +101,14 @@ async fn a_damaged_former_region_stops_no_write_elsewhere_and_confirms_no_delete
     let cluster = Cluster::new(Tuning::default());
     let first = cluster.start_idle().await;
     let device = moved_device(&first).await;
+    let witnesses = device.ask(&first, &survey(&[]), &[]).await.standing.witnesses;
     cluster.kill(&first);
     let (name, sound) = cluster.stored("regions/north/slots").await.pop_last().unwrap();
     let name = name.into();
     cluster.objects.put(&name, vec![0; sound.len()].into()).await.unwrap();
     let nodes = [cluster.start().await, cluster.start().await];
 
-    let head = survey(&[(2, Some("south")), (3, None)]);
+    let head = UploadHead { witnesses, ..survey(&[(2, Some("south")), (3, None)]) };
     let frames = [everywhere((3, 1), &[delete("a", 30)]), home((2, 2), &[add("b", 40)])];
     for node in &nodes {
         let reply = device.ask(node, &head, &frames).await;

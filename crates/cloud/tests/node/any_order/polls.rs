@@ -101,3 +101,14 @@ async fn the_status_shows_how_far_a_first_download_has_got_on_every_node() {
     assert!(backlogs[0] > 0);
     assert_eq!(backlogs[2..], [backlogs[0] / 2, backlogs[0] / 2, 0, 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_with_too_many_witnesses_is_refused() {
+    let node = Cluster::lone().await;
+    let device = Device::enroll(&node, "north").await;
+    let witness = device.poll(&node, &Poll::default()).await.standing.witnesses.remove(0);
+    for (count, status) in [(256, 200), (257, 400)] {
+        let poll = Poll { witnesses: vec![witness.clone(); count], ..Poll::default() };
+        assert_eq!(device.send_poll(&node, &poll).await.status(), status);
+    }
+}

@@ -105,3 +105,36 @@ async fn an_old_tablets_write_beats_all_that_its_device_had_logged_in_any_region
         assert_eq!(payload(&node, "south", "t/b").await, Value::Null);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn adds_take_no_more_calls_of_the_store_in_format_2_than_in_format_1() {
+    for tuning in inline_and_by_reference() {
+        let mut calls = Vec::new();
+        for is_new in [false, true] {
+            let cluster = Cluster::new(tuning.clone());
+            let nodes = [cluster.start().await, cluster.start().await];
+            nodes[0].hold("north").await;
+            let device = Device::enroll(&nodes[0], "north").await;
+            let before = store_calls(&nodes).await;
+            for (seq, node) in (1..=20).zip(nodes.iter().cycle()) {
+                match is_new {
+                    true => device.upload(node, &[home((0, seq), &[add("a", seq)])]).await,
+                    false => _ = send_old(&device, node, 0, &[old_add(seq, "a")]).await,
+                }
+            }
+            calls.push(store_calls(&nodes).await - before);
+            nodes.iter().for_each(|node| cluster.kill(node));
+        }
+        assert!(calls[0] >= 20.0 && calls[1] <= calls[0], "{calls:?}");
+    }
+}
+
+async fn store_calls(nodes: &[Member]) -> f64 {
+    let mut calls = 0.0;
+    for (node, kind) in nodes.iter().flat_map(|node| ["get", "put", "create"].map(|it| (node, it)))
+    {
+        calls +=
+            node.metric(&format!("cellsync_store_call_seconds_count{{kind=\"{kind}\"}}")).await;
+    }
+    calls
+}

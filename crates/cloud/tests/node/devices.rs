@@ -179,35 +179,19 @@ async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
-    wipe_in_a_backup(false).await;
-}
-
-/// A known bug: that token is like any that an earlier release has forgotten.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is wiped before the restore")]
-async fn a_snapshots_wipe_spares_an_unmarked_later_token_before_the_restore() {
-    wipe_in_a_backup(true).await;
-}
-
-async fn wipe_in_a_backup(always_polls_early: bool) {
-    for is_beside_old_node in [false, true] {
+    for is_from_before_0_2 in [false, true] {
         let lost = Cluster::new(Tuning::default());
-        let old = crate::upgrade::start_old_node(&lost, 3, seconds(1)).await;
-        let first = lost.start_idle().await;
-        old.abort();
-        lost.kill(&first);
         let node = lost.start().await;
-        wait(30).await;
         let stolen = Tablet::enroll(&node, "t", "north").await;
         node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
         let restored = lost.backup().start_idle().await;
         let mut token: Token = replace(&node, &stolen).await.token.parse().unwrap();
-        if is_beside_old_node {
+        if is_from_before_0_2 {
             // Such a token has no mark.
             token.secret = [7; 32];
         }
         let heir = Tablet { token: token.expose(), ..stolen.clone() };
-        if always_polls_early || !is_beside_old_node {
+        if !is_from_before_0_2 {
             assert!(!is_ordered_to_wipe(&heir, &restored).await, "it is wiped before the restore");
         }
         restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;

@@ -1,7 +1,7 @@
-//! The entries by which a restore carries a lost history over. They need store format 3.
+//! The entries of a restore that are no ordinary writes.
 //!
-//! Most of a lost history is logged as what it was: an upload, a setting, a deleted region. These
-//! are the rest.
+//! A restore still [salvages](super::salvaged) with jumps, origins, removals and the two kinds of
+//! upload that yield. Only release 0.2.0 wrote the others, which are kept so that its logs replay.
 
 use cellsync_protocol::{Digest, Position};
 use serde::{Deserialize, Serialize};

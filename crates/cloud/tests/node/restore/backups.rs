@@ -186,17 +186,17 @@ async fn the_stripes_of_slots_that_a_backup_lacks_are_erased() {
         for _ in 0..later_slots {
             node.upsert("north", &["a"]).await;
         }
-        node.ok(CHANGE, long("erased")).await;
+        node.ok(CHANGE, long("a secret")).await;
         for (name, stripe) in cluster.stored("regions/north/stripes").await {
             copy.objects.put(&name.into(), stripe.into()).await.unwrap();
         }
-        assert!(copy.has_stored("erased").await);
+        assert!(copy.has_stored("a secret").await);
         let node = copy.start().await;
         for _ in 0..40 {
             wait(30).await;
             assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
         }
-        assert!(!copy.has_stored("erased").await, "{later_slots}");
+        assert!(!copy.has_stored("a secret").await, "{later_slots}");
         assert_eq!(present(&node, "kept").await, "kept");
     }
 }

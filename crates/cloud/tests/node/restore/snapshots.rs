@@ -264,6 +264,18 @@ async fn a_snapshot_past_the_logs_retention_keeps_its_new_tokens_and_takes_the_l
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wipe_after_a_restore_spares_a_token_that_an_earlier_release_may_have_issued_since() {
+    let node = Cluster::lone().await;
+    let stolen = Tablet::enroll(&node, "t", "north").await;
+    let mut token: cellsync_protocol::Token = stolen.token.parse().unwrap();
+    token.secret = [7; 32];
+    let heir = Tablet { token: token.expose(), ..stolen.clone() };
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    assert!(is_ordered_to_wipe(&stolen, &node).await && !is_ordered_to_wipe(&heir, &node).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn revoking_a_name_ends_the_lost_stores_key_of_that_name_too() {
     for is_early in [false, true] {
         let (lost, node, _) = cloud().await;

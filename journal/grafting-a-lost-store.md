@@ -28,6 +28,9 @@ Beyond a hole, or where a snapshot has taken writes, the rest is logged anew. Ti
 snapshot counts as later than the lost log until that log turns out to have the very same write. That one rule replaced the places, the arrivals and the
 dates. It also makes a second run repeat nothing, with no record of progress, since a salvaged write is found in the log by its name.
 
-It gives up four things that the replay tried, all on a snapshot that was written to. A lost rollback or deleted region is listed and not repeated.
+It gives up four things that the replay tried, all on a snapshot that was written to. A lost rollback or deleted region that could undo such a write is listed and not repeated.
 A capture that was sent again keeps the snapshot's mode. Such a capture can undo a write of the back office, and a salvaged capture replaces a patch.
 Nodes now close the cloud when they learn that its store has gone back, which leaves little time for such writes.
+
+At first salvage listed every rollback and deleted region. The simulator then refused sound restores in 2 of its first 100 seeds that mix operations:
+a node that merely starts on a snapshot may log an epoch or padding, and that is a fork too. Both are now repeated if they undo nothing of the snapshot's own.

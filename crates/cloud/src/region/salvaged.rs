@@ -2,8 +2,8 @@
 //!
 //! It is decided against one head, and holds only if it wins the very next slot.
 
-use cellsync_protocol::split_capture_id;
 use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::{Digest, split_capture_id};
 
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, Removal, Writer};
@@ -106,15 +106,33 @@ impl Salvaged {
         if !plain.is_empty() && !self.state.is_deleted() {
             let batch = Batch::of_deletes(plain.iter().map(|(removal, _)| removal.id.clone()));
             let timestamps = Timestamps::kept(plain.into_iter().map(|(it, time)| (it.id, time)));
-            let request = cellsync_protocol::Digest::of_value(&(self.head.digest, origin));
             let body = self.body.push([batch.bytes]);
-            self.push(Op::Carried(Carried::Origin(origin)));
-            self.push(Op::Change { request, body, upserts: false, timestamps });
+            self.push_from(origin, |request| Op::Change {
+                request,
+                body,
+                upserts: false,
+                timestamps,
+            });
         }
         if !others.is_empty() {
-            self.push(Op::Carried(Carried::Origin(origin)));
-            self.push(Op::Carried(Carried::Removals(others.into_iter().map(|it| it.0).collect())));
+            let removals = others.into_iter().map(|(removal, _)| removal).collect();
+            self.push_from(origin, |_| Op::Carried(Carried::Removals(removals)));
         }
+    }
+
+    /// Only what makes no version may be in the same commit, here and for a deletion.
+    pub fn roll_back(&mut self, to: u64, origin: u64) {
+        self.push_from(origin, |request| Op::Rollback { request, to });
+    }
+
+    pub fn delete_region(&mut self, timestamps: Timestamps, origin: u64) {
+        self.push_from(origin, |request| Op::Delete { request, timestamps });
+    }
+
+    /// Logs an op after its origin, under a request of its own.
+    fn push_from(&mut self, origin: u64, op: impl FnOnce(Digest) -> Op) {
+        self.push(Op::Carried(Carried::Origin(origin)));
+        self.push(op(Digest::of_value(&(self.head.digest, origin))));
     }
 
     fn push(&mut self, op: Op) {
@@ -124,14 +142,15 @@ impl Salvaged {
 }
 
 impl Region {
-    /// Returns the head that results. There is none if another write has come first.
-    pub async fn log_salvaged(&self, commit: Salvaged) -> Result<Option<Head>> {
+    /// Returns false, and logs nothing, if another write has come first.
+    pub async fn log_salvaged(&self, commit: Salvaged) -> Result<bool> {
         let Salvaged { head, ops, body, .. } = commit;
         if ops.is_empty() {
-            return Ok(Some(head));
+            return Ok(true);
         }
         let author = Author { key: KeyId::default(), action: Action::Restore };
         let authors = ops.iter().filter_map(Op::request).map(|_| author).collect();
-        self.log.append(&head, Entry { ops, authors, ..self.plan(&head, &[]).await.0 }, body).await
+        let entry = Entry { ops, authors, ..self.plan(&head, &[]).await.0 };
+        Ok(self.log.append(&head, entry, body).await?.is_some())
     }
 }

@@ -5,6 +5,7 @@ mod beginnings;
 mod branches;
 mod carrying;
 mod damage;
+mod deleted_regions;
 mod lost_time;
 mod model;
 mod random;

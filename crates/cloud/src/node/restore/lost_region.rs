@@ -7,6 +7,7 @@ use futures::TryStreamExt;
 use super::lost_store::{LostStore, Report, RestoredStore, TOO_OLD};
 use crate::api::Carried;
 use crate::control::Control;
+use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Divergence};
 use crate::node::Cloud;
 use crate::node::verify::{lacks_log, short_log};
@@ -23,6 +24,8 @@ pub(super) struct LostRegion {
     pub common: Option<u64>,
     /// The first slot that is salvaged. It is past the end if there is none.
     pub first_salvaged: u64,
+    /// The version before that slot, if the restored store has or is about to graft it.
+    pub fork_version: Option<u64>,
     /// Whether one of the slots that it still keeps can't be read.
     pub has_hole: bool,
     graft: Option<Graft>,
@@ -81,31 +84,45 @@ impl Cloud {
             let last = survey.obstacle.map_or(head.slot, |slot| slot - 1);
             let end = log.log().leads_on_from(backup.clone(), last).await?;
             if end.slot > backup.slot && log.has_archives_after(&backup, &end).await? {
-                graft = Some(Graft { backup: backup.clone(), end, counts: survey.counts });
+                let captures = end.state.captures - backup.state.captures;
+                let counts = Carried { captures, ..survey.counts };
+                graft = Some(Graft { backup: backup.clone(), end, counts });
             }
         }
         let first_salvaged = graft.as_ref().map_or(start, |graft| graft.end.slot) + 1;
+        let fork_version = match (&graft, common) {
+            (Some(graft), _) => Some(graft.end.state.version),
+            (None, Some(slot)) if slot < backup.slot => {
+                Some(own.log().read(slot + 1, slot + 1).await.map_err(overtaken)?[0].entry.version)
+            }
+            (None, common) => common.map(|_| backup.state.version),
+        };
         let has_hole = !survey.damage.is_empty();
-        let region =
-            LostRegion { name: name.into(), log, head, common, first_salvaged, has_hole, graft };
+        let region = LostRegion {
+            name: name.into(),
+            log,
+            head,
+            common,
+            first_salvaged,
+            fork_version,
+            has_hole,
+            graft,
+        };
 
         let short = self.lost_end(&region, published, lost).await?;
         for cause in fault.or(short).filter(|_| !has_hole).into_iter().chain(survey.damage) {
             report.note_loss(&what, cause)?;
         }
-        for (slot, to) in survey.rollbacks {
-            let outcome = match slot < first_salvaged {
-                true => self.check_backup_keeps(name, to).await,
-                false => Err(Error::Gone(format!(
-                    "the one to version {to} comes after the two logs part"
-                ))),
-            };
-            report.unless_lost(&format!("the rollbacks of {name}"), outcome)?;
+        for &(_, to) in survey.rollbacks.iter().filter(|(slot, _)| *slot < first_salvaged) {
+            report.unless_lost(&rollbacks_of(name), self.check_backup_keeps(name, to).await)?;
         }
         let deleted_slot = region.head.state.deleted_slot;
-        if deleted_slot >= first_salvaged || (common.is_none() && deleted_slot > backup.slot) {
-            let cause = "the region was deleted after the two logs part, so delete it again";
-            report.note_loss(&what, cause)?;
+        if common.is_none() && (backup.slot + 1..first_salvaged).contains(&deleted_slot) {
+            report.note_loss(&what, "the region was deleted in the time that is gone")?;
+        }
+        let last_rollback = survey.rollbacks.last().map_or(0, |&(slot, _)| slot);
+        if last_rollback.max(deleted_slot) >= first_salvaged {
+            Box::pin(self.salvage(&region, lost, true, report)).await?;
         }
         Ok(Some(region))
     }
@@ -197,34 +214,30 @@ impl Cloud {
                     }
                     continue;
                 }
-                let carried = &mut report.carried;
-                carried.captures += end.state.captures - backup.state.captures;
-                carried.deletes += counts.deletes;
-                carried.rollbacks += counts.rollbacks;
-                carried.deleted_regions += counts.deleted_regions;
+                report.count(counts);
                 region.common = Some(end.slot);
             }
-            // A running node may collect its own writes meanwhile.
-            let salvaged = Box::pin(self.salvage(&region, lost, &mut report.carried)).await;
-            return report.unless_lost(&writes_to(&region.name), salvaged).map(drop);
+            return Box::pin(self.salvage(&region, lost, false, report)).await;
         }
         Err(own.log().contended())
     }
 
-    /// Publishes a region's lost time. A running node may have collected what a rollback in it needs.
+    /// Publishes what was carried over. A running node may have collected what a rollback needs.
     pub(super) async fn check_rollbacks_were_made(
         &self,
         control: &Control,
         name: &str,
+        lost_version: u64,
         report: &mut Report,
     ) -> Result<()> {
         let served = self.served(control, name)?;
         let (head, _) = served.catch_up().await?;
         for version in served.publication.skipped_rollbacks(head.state.version).await? {
-            if version > control.restored_version() && head.state.lost_times.has_version(version) {
+            let is_carried = version > lost_version || head.state.lost_times.has_version(version);
+            if is_carried && version > control.restored_version() {
                 let cause =
                     format!("what the one that made version {version} needs is damaged or gone");
-                report.note_loss(&format!("the rollbacks of {name}"), cause)?;
+                report.note_loss(&rollbacks_of(name), cause)?;
             }
         }
         Ok(())
@@ -260,6 +273,10 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
     Ok(survey)
 }
 
-fn writes_to(region: &str) -> String {
+pub(super) fn rollbacks_of(region: &str) -> String {
+    format!("the rollbacks of {region}")
+}
+
+pub(super) fn writes_to(region: &str) -> String {
     format!("the writes to {region}")
 }

@@ -5,7 +5,7 @@
 //! Beyond a slot that neither store has, or where the restored store has slots of its own, a
 //! region's writes are [salvaged](super::salvage) and the two control states are merged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
@@ -61,6 +61,13 @@ impl Report {
             self.carried.faults.push(fault);
         }
         Ok(())
+    }
+
+    pub fn count(&mut self, more: &Carried) {
+        self.carried.captures += more.captures;
+        self.carried.deletes += more.deletes;
+        self.carried.rollbacks += more.rollbacks;
+        self.carried.deleted_regions += more.deleted_regions;
     }
 
     /// The outcome of reading `what`, unless that is damaged or gone.
@@ -126,21 +133,22 @@ impl Cloud {
         // The control log comes last, as a name with no log passes for damage.
         self.context.store.note_format(Format::NEWEST);
         self.context.store.copy_missing(&lost.cloud.context.store, &"uploads".into()).await?;
-        let mut carried_regions = Vec::new();
+        let mut versions = BTreeMap::new();
         for region in regions {
             issued.note(&region.head.state);
-            carried_regions.extend((region.head.slot > 0).then(|| region.name.clone()));
+            versions.extend(
+                (region.head.slot > 0).then(|| (region.name.clone(), region.head.state.version)),
+            );
             Box::pin(self.carry_region(region, &lost, &mut report)).await?;
         }
         issued.version = issued.version.max(theirs.restored_version());
-        let control =
-            Box::pin(self.carry_control(&lost, &carried_regions, author, &mut report)).await?;
+        let control = Box::pin(self.carry_control(&lost, &versions, author, &mut report)).await?;
         self.adopt_requests(lost.cloud).await?;
         if let Some(authority) = authority.flatten() {
             self.context.store.put(&AUTHORITY.into(), authority).await?;
         }
-        for name in carried_regions.iter().filter(|_| control.collection().is_some()) {
-            self.check_rollbacks_were_made(&control, name, &mut report).await?;
+        for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
+            self.check_rollbacks_were_made(&control, name, version, &mut report).await?;
         }
         Ok(report.carried)
     }
@@ -177,7 +185,7 @@ impl Cloud {
     async fn carry_control(
         &self,
         lost: &LostStore<'_>,
-        regions: &[String],
+        regions: &BTreeMap<String, u64>,
         author: Author,
         report: &mut Report,
     ) -> Result<Control> {
@@ -204,7 +212,7 @@ impl Cloud {
                 carried.kept.extend(edited.devices().map(|name| format!("the device {name}")));
             }
             let merge = |own: &Control| {
-                let unnamed = regions.iter().filter(|name| !own.regions.contains(*name));
+                let unnamed = regions.keys().filter(|name| !own.regions.contains(*name));
                 let names = unnamed.filter(|name| theirs.regions.contains(*name)).cloned();
                 Ok(own.adopt(theirs, &edited).into_iter().chain(names.map(Edit::Region)).collect())
             };

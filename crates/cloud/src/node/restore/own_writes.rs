@@ -19,8 +19,8 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub(super) enum WriteId {
     Device(String, Position),
-    /// Deletes that are no upload, by the version that they made in the store that first had them.
-    Deletes(u64),
+    /// A write that is no upload, by the version that it made in the store that first had them.
+    Origin(u64),
 }
 
 impl WriteId {
@@ -32,7 +32,7 @@ impl WriteId {
 #[derive(Clone, Default)]
 pub(super) struct WriteSet {
     streams: OrdMap<(String, StreamId), SeqSet>,
-    deletes: OrdSet<u64>,
+    origins: OrdSet<u64>,
 }
 
 impl WriteSet {
@@ -41,7 +41,7 @@ impl WriteSet {
             WriteId::Device(device, Position { stream, seq }) => {
                 self.streams.entry((device, stream)).or_default().insert(seq..seq + 1)
             }
-            WriteId::Deletes(version) => _ = self.deletes.insert(version),
+            WriteId::Origin(version) => _ = self.origins.insert(version),
         }
     }
 
@@ -50,7 +50,7 @@ impl WriteSet {
             WriteId::Device(device, Position { stream, seq }) => {
                 self.streams.get(&(device.clone(), *stream)).is_some_and(|seqs| seqs.contains(*seq))
             }
-            WriteId::Deletes(version) => self.deletes.contains(version),
+            WriteId::Origin(version) => self.origins.contains(version),
         }
     }
 }
@@ -77,11 +77,13 @@ pub(super) enum Later {
 #[derive(Default)]
 pub(super) struct OwnWrites {
     /// The last slot that has been read.
-    pub through: u64,
+    through: u64,
     pub names: WriteSet,
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
     pub has_deleted_region: bool,
+    /// The version here of each salvaged write that is no upload, by its origin.
+    versions: BTreeMap<u64, u64>,
     by_key: BTreeMap<Key, Vec<OwnWrite>>,
     /// The ids of those keys. An import doesn't list its own.
     ids: BTreeMap<Key, String>,
@@ -101,7 +103,11 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.through + 1..=last);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, origin, .. } in slot.acts {
+            for LoggedAct { act, origin, version, .. } in slot.acts {
+                if let Some(origin) = origin {
+                    self.names.insert(WriteId::Origin(origin));
+                    self.versions.entry(origin).or_insert(version);
+                }
                 match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => {
@@ -123,10 +129,10 @@ impl OwnWrites {
                     Act::Upsert(id) => self.note(&id, OwnWrite::default()),
                     Act::Remove(removal) => self.note(
                         &removal.id,
-                        OwnWrite { name: origin.map(WriteId::Deletes), ..OwnWrite::default() },
+                        OwnWrite { name: origin.map(WriteId::Origin), ..OwnWrite::default() },
                     ),
                     Act::Import(parts) => self.note_import(&parts, served).await?,
-                    Act::DeleteRegion => self.has_deleted_region = true,
+                    Act::DeleteRegion => self.has_deleted_region |= origin.is_none(),
                     // Without a request, they are only the collection's default or a restore's.
                     Act::Settings(chosen) if slot.has_verdict => {
                         self.settings.captures = chosen.captures.or(self.settings.captures);
@@ -173,6 +179,10 @@ impl OwnWrites {
             Some(true) => Later::HeldCaptures,
             Some(false) => Later::Writes,
         }
+    }
+
+    pub fn version_of(&self, origin: u64) -> Option<u64> {
+        self.versions.get(&origin).copied()
     }
 
     /// How many ids have a write that is none of the `lost` ones, and the names of some.

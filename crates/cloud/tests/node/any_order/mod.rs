@@ -7,6 +7,7 @@ mod mixed_formats;
 mod moves;
 mod polls;
 mod random;
+mod restores;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;

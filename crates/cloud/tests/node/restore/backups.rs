@@ -180,23 +180,23 @@ async fn the_stripes_of_slots_that_a_backup_lacks_are_erased() {
     for later_slots in [0, 1, 30] {
         let cluster = Cluster::new(Tuning::tiny());
         let node = cluster.start_idle().await;
-        let long = |text: &str| json!({"upsert": [{"id": text, "vector": vector(text), "payload": text.repeat(600)}]});
+        let long = |text: &str| json!({"upsert": [{"id": text, "vector": vector(text), "payload": text.repeat(580)}]});
         node.ok(CHANGE, long("kept")).await;
         let copy = cluster.backup();
         for _ in 0..later_slots {
             node.upsert("north", &["a"]).await;
         }
-        node.ok(CHANGE, long("a secret")).await;
+        node.ok(CHANGE, long("secrets")).await;
         for (name, stripe) in cluster.stored("regions/north/stripes").await {
             copy.objects.put(&name.into(), stripe.into()).await.unwrap();
         }
-        assert!(copy.has_stored("a secret").await);
+        assert!(copy.has_stored("secrets").await);
         let node = copy.start().await;
         for _ in 0..40 {
             wait(30).await;
             assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
         }
-        assert!(!copy.has_stored("a secret").await, "{later_slots}");
+        assert!(!copy.has_stored("secrets").await, "{later_slots}");
         assert_eq!(present(&node, "kept").await, "kept");
     }
 }

@@ -149,7 +149,7 @@ async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calend
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rollback_that_the_lost_store_made_after_the_restore_needs_a_new_copy() {
+async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office_has_written() {
     for writes_first in [false, true] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
@@ -162,7 +162,12 @@ async fn a_rollback_that_the_lost_store_made_after_the_restore_needs_a_new_copy(
         }
         restore(&restored, &lost, false).await.unwrap();
         roll_back(&node, good).await;
-        restore_accepting(&restored, &lost, "the rollbacks of north").await;
+        if writes_first {
+            restore_accepting(&restored, &lost, "the rollbacks of north").await;
+        } else {
+            restore(&restored, &lost, false).await.unwrap();
+        }
+        assert_eq!(present(&restored, "a b").await, if writes_first { "b" } else { "a" });
 
         let again = backup.start_idle().await;
         restore(&again, &lost, false).await.unwrap();

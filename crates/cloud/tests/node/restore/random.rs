@@ -26,8 +26,8 @@ struct History {
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
     backups: Vec<(Cluster, Model)>,
-    /// Whether it makes only writes that can be salvaged: no rollback, and no deletion of the region.
-    is_salvageable: bool,
+    /// Whether it makes no rollback and no deletion of the region, which a snapshot's writes would stop.
+    spares_whole_region: bool,
 }
 
 impl History {
@@ -53,7 +53,7 @@ impl History {
             frames,
             versions,
             backups,
-            is_salvageable: false,
+            spares_whole_region: false,
         }
     }
 
@@ -103,7 +103,7 @@ impl History {
                 node.ok("POST /v1/regions/north/import", import).await;
                 self.note(Op::Upsert(id, now));
             }
-            44..51 | 59.. if self.is_salvageable => {}
+            44..51 | 59.. if self.spares_whole_region => {}
             // A patch yields to a lost capture of its id.
             35..39 if state.records.contains_key(&id) && !self.is_early => {
                 node.ok(CHANGE, json!({"patch": [{"id": id, "payload": now}]})).await;
@@ -253,8 +253,8 @@ async fn a_restored_store_has_its_backup_and_all_that_is_carried_over_whatever_c
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
-    for seed in 0..40 {
-        let mut history = History { is_salvageable: true, ..History::new(seed).await };
+    for seed in 0..60 {
+        let mut history = History::new(seed).await;
         for _ in 0..8 {
             history.write().await;
         }
@@ -263,8 +263,12 @@ async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
         for _ in 0..20 {
             history.write().await;
         }
-        // The snapshot would give any later ones its own mode.
-        let alike = history.model.0.range(taken..).take_while(|(_, op)| !matches!(op, Op::Mode(_)));
+        // The snapshot would give any later ones its own mode, or keep its region for them.
+        let alike = history
+            .model
+            .0
+            .range(taken..)
+            .take_while(|(_, op)| !matches!(op, Op::Mode(_) | Op::DeleteRegion));
         let frames = alike.filter_map(|(moment, _)| history.frames.get(moment).cloned());
         let frames = Vec::from_iter(frames.take(history.random.random_range(1..5)));
         history.tablet.upload(&snapshot.start_idle().await, &[], &frames).await;
@@ -281,7 +285,7 @@ async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
 #[tokio::test(start_paused = true)]
 async fn each_restore_after_a_lost_store_that_has_run_on_carries_over_the_rest() {
     for seed in 0..30 {
-        let mut history = History { is_salvageable: true, ..History::new(seed).await };
+        let mut history = History::new(seed).await;
         for _ in 0..8 {
             history.write().await;
         }
@@ -289,6 +293,10 @@ async fn each_restore_after_a_lost_store_that_has_run_on_carries_over_the_rest()
         for round in 0..4 {
             for _ in 0..8 {
                 history.write().await;
+            }
+            if history.random.random_bool(0.5) {
+                history.roll_back().await;
+                history.note_version().await;
             }
             restore_until_killed(&copy, &history.cluster, history.random.random_range(0..25)).await;
             restore(&copy.start_idle().await, &history.cluster, false).await.unwrap();
@@ -326,7 +334,7 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
 #[tokio::test(start_paused = true)]
 async fn what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
     for seed in 0..200_u64 {
-        let mut history = History { is_salvageable: true, ..History::new(seed).await };
+        let mut history = History { spares_whole_region: true, ..History::new(seed).await };
         for step in 0..24 {
             history.write().await;
             if step == 9 {

@@ -7,14 +7,17 @@
 //! Each commit holds only if it wins the slot after the head that it was decided on, so nodes may
 //! run meanwhile. What an earlier run has logged is found in the log, and is not logged again.
 
+mod whole_region;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::Timestamp;
 use futures::TryStreamExt;
+use imbl::OrdMap;
 
-use super::lost_region::LostRegion;
-use super::lost_store::{LostStore, RestoredStore};
+use super::lost_region::{LostRegion, rollbacks_of, writes_to};
+use super::lost_store::{LostStore, Report, RestoredStore};
 use super::own_writes::{Later, OwnWrites, WriteId, WriteSet};
 use crate::Result;
 use crate::api::{Carried, RegionSettings};
@@ -22,6 +25,7 @@ use crate::log::ATTEMPTS;
 use crate::node::{Cloud, Served};
 use crate::region::carried::{Effect, Removal, Writer};
 use crate::region::{Act, Head, LoggedAct, Region, Salvaged, SentRun, SentWrite, SlotActs};
+use whole_region::is_whole;
 
 /// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
 const MAX_COMMIT_ACTS: usize = 4096;
@@ -32,11 +36,15 @@ struct Salvage<'a> {
     /// There is none while the collection has no records.
     served: Option<Arc<Served>>,
     lost: &'a LostRegion,
+    /// The last of the restored store's slots that is the backup's.
+    fork: u64,
     own: OwnWrites,
     /// The devices that may yet send again what can't be read.
     awaited: BTreeSet<&'a String>,
     /// Whether the restored store's own writes came before any restore in the lost log.
     is_older: bool,
+    /// Whether it only finds out what can't be salvaged, and logs nothing.
+    is_rehearsal: bool,
     progress: Progress,
 }
 
@@ -46,8 +54,12 @@ struct Progress {
     passed: WriteSet,
     /// Whether all that follows is later than the restored store's own writes.
     is_past_own: bool,
-    captures: u64,
-    deletes: u64,
+    /// The origin of each salvaged write that a rollback can undo, by its version in the lost store.
+    origins: OrdMap<u64, u64>,
+    /// The versions that they went back to.
+    refused_rollbacks: Vec<u64>,
+    is_deletion_refused: bool,
+    carried: Carried,
 }
 
 impl Cloud {
@@ -55,7 +67,8 @@ impl Cloud {
         &self,
         region: &LostRegion,
         lost: &LostStore<'_>,
-        carried: &mut Carried,
+        is_rehearsal: bool,
+        report: &mut Report,
     ) -> Result<()> {
         let (name, log) = (&region.name, self.region(&region.name));
         let is_snapshot = lost.restored == RestoredStore::Snapshot;
@@ -78,15 +91,30 @@ impl Cloud {
             served: control.collection().map(|_| self.served(control, name)).transpose()?,
             log,
             lost: region,
+            fork,
             own: OwnWrites::after(fork),
             awaited: awaited.map(|(name, _)| name).collect(),
             is_older: lost.restored == RestoredStore::Copy,
+            is_rehearsal,
             progress: Progress::default(),
         };
-        salvage.run(self.context.tuning.commit_bytes).await?;
+        // A running node may collect its own writes meanwhile.
+        report
+            .unless_lost(&writes_to(name), salvage.run(self.context.tuning.commit_bytes).await)?;
 
-        carried.captures += salvage.progress.captures;
-        carried.deletes += salvage.progress.deletes;
+        let since = "the restored store has been written to";
+        for to in &salvage.progress.refused_rollbacks {
+            let cause = format!("the one to version {to} may undo too much, as {since}");
+            report.note_loss(&rollbacks_of(name), cause)?;
+        }
+        if salvage.progress.is_deletion_refused {
+            report.note_loss(&writes_to(name), format!("the region was deleted, and {since}"))?;
+        }
+        if is_rehearsal {
+            return Ok(());
+        }
+        report.count(&salvage.progress.carried);
+        let carried = &mut report.carried;
         let (count, ids) = salvage.own.new_to(&salvage.progress.passed, MAX_LISTED_IDS);
         if salvage.own.has_deleted_region {
             carried.kept.push(format!(
@@ -112,10 +140,14 @@ impl Salvage<'_> {
                     return Err(error.clone());
                 }
             }
+            let is_alone = slot.acts.iter().any(|logged| is_whole(&logged.act));
+            if is_alone {
+                self.commit(&std::mem::take(&mut group)).await?;
+            }
             bytes += slot.acts.iter().map(|logged| logged.act.bytes()).sum::<usize>();
             acts += slot.acts.len();
             group.push(slot);
-            if bytes >= commit_bytes || acts >= MAX_COMMIT_ACTS {
+            if is_alone || bytes >= commit_bytes || acts >= MAX_COMMIT_ACTS {
                 self.commit(&std::mem::take(&mut group)).await?;
                 (bytes, acts) = (0, 0);
             }
@@ -140,8 +172,8 @@ impl Salvage<'_> {
             {
                 self.take(&head, acts, &mut commit, &mut progress).await?;
             }
-            if let Some(head) = self.log.log_salvaged(commit).await? {
-                (self.own.through, self.progress) = (head.slot, progress);
+            if self.is_rehearsal || self.log.log_salvaged(commit).await? {
+                self.progress = progress;
                 return Ok(());
             }
         }
@@ -165,7 +197,7 @@ impl Salvage<'_> {
         commit: &mut Salvaged,
         progress: &mut Progress,
     ) -> Result<()> {
-        let (mut removals, origin) = (Vec::new(), acts[0].first_version());
+        let mut removals = Vec::new();
         for logged in acts {
             match &logged.act {
                 Act::Upload(run) if self.is_left_to_device(head, run, progress).await? => {
@@ -176,15 +208,16 @@ impl Salvage<'_> {
                     removals.extend(deletes.map(whole));
                 }
                 Act::Upload(run) => {
-                    self.remove(std::mem::take(&mut removals), origin, commit, progress);
+                    self.remove(std::mem::take(&mut removals), &acts[0], commit, progress);
                     self.upload(head, run, commit, progress).await?
                 }
                 Act::Remove(it) => removals.push((it.clone(), logged.timestamps.of(&it.id))),
+                act if is_whole(act) => self.take_whole(logged, commit, progress).await?,
                 Act::Restore => progress.is_past_own = self.is_older,
                 _ => {}
             }
         }
-        self.remove(removals, origin, commit, progress);
+        self.remove(removals, &acts[0], commit, progress);
         Ok(())
     }
 
@@ -198,7 +231,7 @@ impl Salvage<'_> {
     fn remove(
         &self,
         mut removals: Vec<(Removal, Timestamp)>,
-        origin: u64,
+        first: &LoggedAct,
         commit: &mut Salvaged,
         progress: &mut Progress,
     ) {
@@ -210,11 +243,16 @@ impl Salvage<'_> {
             removal.ends_capture &= later == Later::Nothing;
             later != Later::Writes && (removal.ends_capture || removal.record.is_some())
         });
-        if !self.own.names.contains(&WriteId::Deletes(origin)) {
-            progress.deletes += removals.len() as u64;
+        let origin = first.first_version();
+        let is_logged = self.own.names.contains(&WriteId::Origin(origin));
+        if is_logged || !removals.is_empty() {
+            progress.origins.insert(first.version, origin);
+        }
+        if !is_logged {
+            progress.carried.deletes += removals.len() as u64;
             commit.remove(removals, origin);
         }
-        progress.passed.insert(WriteId::Deletes(origin));
+        progress.passed.insert(WriteId::Origin(origin));
     }
 
     async fn upload(
@@ -248,8 +286,8 @@ impl Salvage<'_> {
             let Some(effect) = alike[0] else { continue };
             commit.upload(run, writes, effect, &stream);
             let adds = writes.iter().filter(|write| write.is_add).count();
-            progress.captures += adds as u64;
-            progress.deletes += (writes.len() - adds) as u64;
+            progress.carried.captures += adds as u64;
+            progress.carried.deletes += (writes.len() - adds) as u64;
         }
         Ok(())
     }

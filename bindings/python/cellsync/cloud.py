@@ -310,6 +310,15 @@ class Cloud:
         """Train a new epoch. `outcome` says whether every region has published it, or why not."""
         return self._http.call_for("outcome", "POST", "retrain")
 
+    def restore(self, *, accept_loss: bool = False, drill: bool = False) -> dict[str, int]:
+        """Restore a store that was put back from a backup, and return each region's new version.
+
+        What was revoked or deleted after the backup is undone, so this needs `accept_loss`, or else
+        `drill`, which revokes every token. Only `cellsync restore --lost-store` loses nothing.
+        """
+        answer = self._http.call("POST", "restore", accept_loss=accept_loss, drill=drill)
+        return dict(answer["versions"])
+
     def status(self) -> dict[str, Any]:
         """Nodes, regions, epochs and devices."""
         return self._http.call_for("nodes", "GET", "status")

@@ -85,6 +85,9 @@ def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
     cloud.reassign("tablet", ["south", "north"])
     assert cloud.status()["devices"][0]["regions"] == ["south", "north"]
     assert cloud.retrain()["outcome"] == "too_few_records"
+    with pytest.raises(cellsync.ConflictError, match="accept_loss"):
+        cloud.restore(drill=True)
+    assert cloud.restore(accept_loss=True)["north"] > 1 << 32
 
     with pytest.raises(cellsync.ConflictError):
         cloud.enroll("tablet", "north")

@@ -12,11 +12,11 @@ use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, parse, read_body};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::auth::{Access, check_peer, cut_off};
+use super::auth::{Access, Need, check_peer, cut_off};
 use super::jobs::JobId;
 use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
-use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Verified};
+use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Role, Verified};
 use crate::control::{Control, Subject};
 use crate::requests::{Attempt, Scope};
 
@@ -105,13 +105,22 @@ pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
     Ok(Json(cloud.verify().await?))
 }
 
-pub(super) async fn metrics(State(cloud): Shared) -> impl IntoResponse {
+/// Alerts need the metrics most while the store fails. A key is then judged by what the node last read.
+pub(super) async fn metrics(State(cloud): Shared, headers: HeaderMap) -> Answer<impl IntoResponse> {
+    let need = Need::Role(Role::ReadOnly);
+    match Access::fresh(&cloud, need, &headers).await {
+        Err(error) if error.status.is_server_error() => {
+            Access::likely(&cloud, need, &headers).await?
+        }
+        checked => checked?,
+    };
     let metrics = &cloud.context.metrics;
     metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
     metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);
     metrics.heap_bytes.set(cellsync_host::heap_bytes().unwrap_or(0) as i64);
     metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics.text())
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(CONTENT_TYPE, kind)], metrics.text()))
 }
 
 #[derive(Deserialize)]

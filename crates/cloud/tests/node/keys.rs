@@ -120,3 +120,26 @@ async fn a_stranger_is_not_told_what_the_store_said() {
     let (status, answer) = node.with_key("a guess").ask("GET /v1/status", Value::Null).await;
     assert!(status == 503 && !answer.to_string().contains("bucket"), "{answer}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn metrics_show_a_failing_or_silent_store_to_the_keys_that_worked_before() {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    let new_key = async || other.ok("POST /v1/keys", json!({"role": "read_only"})).await;
+    let (kept, revoked) = (new_key().await, new_key().await);
+    let scrape = async |key: &Value| {
+        let scraper = node.with_key(key.as_str().unwrap());
+        scraper.send_bytes("GET /metrics", ()).await.status()
+    };
+    assert_eq!(scrape(&revoked["key"]).await, 200);
+    other.ok(&format!("DELETE /v1/keys/{}", revoked["id"].as_str().unwrap()), Value::Null).await;
+    assert_eq!(scrape(&revoked["key"]).await, 401);
+
+    *node.link.complaint.lock() = Some("ExpiredToken");
+    for is_silent in [false, true] {
+        node.link.cut.send_replace(is_silent);
+        assert_eq!(scrape(&kept["key"]).await, 200);
+        assert!(node.metric("cellsync_store_failures_total").await > 0.0);
+        assert_eq!([scrape(&revoked["key"]).await, scrape(&json!("wrong")).await], [503; 2]);
+    }
+}

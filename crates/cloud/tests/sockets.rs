@@ -9,6 +9,10 @@ mod certificates;
 mod clients;
 #[path = "sockets/hostile.rs"]
 mod hostile;
+#[path = "sockets/sessions.rs"]
+mod sessions;
+#[path = "sockets/strays.rs"]
+mod strays;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,7 +22,7 @@ use cellsync::{Capture, Device, Options};
 use cellsync_cloud::api::{Changes, Enrolment, Record, Restore, Role};
 use cellsync_cloud::{Client, Config, StoreAt, Tls, Tuning};
 use cellsync_host::Host;
-use cellsync_protocol::{Digest, Health, Pick, Poll, Resource, routes, seal};
+use cellsync_protocol::{Digest, Features, Health, Pick, Poll, Resource, routes, seal};
 use cellsync_server::{Payload, Vector};
 use futures::future::join_all;
 use rustls::client::WebPkiServerVerifier;

@@ -52,7 +52,7 @@ pub trait Disk: Debug + Send + Sync {
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Creates a folder and its missing parents, durably.
     fn create_dir_all(&self, dir: &Path) -> io::Result<()>;
-    /// The names in a folder, sorted.
+    /// The names in a folder, sorted, without any [litter](crate::litter).
     fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
     /// Moves a file, replacing any at `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;

@@ -5,6 +5,7 @@
 
 mod disk;
 pub mod files;
+pub mod litter;
 mod memory;
 mod paging;
 mod read_only;

@@ -75,6 +75,10 @@ pub const RESOURCE_HEADER: &str = "cellsync-resource";
 /// If an earlier value comes back after a later one, two devices are using one token.
 pub const SESSION_HEADER: &str = "cellsync-session";
 
+/// On each reply while a node and most others are short of processor time. The device then waits out
+/// late replies, as probes and copies would add to their work.
+pub const BUSY_HEADER: &str = "cellsync-busy";
+
 /// `POST` a [`crate::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")

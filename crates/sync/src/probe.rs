@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellsync_protocol::routes::BUSY_HEADER;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use http::HeaderMap;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Transport;
@@ -26,6 +28,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long a probe goes on once nobody waits for it.
 const AFTERLIFE: Duration = Duration::from_secs(3);
+/// How long the cloud counts as busy once a node has said so. It outlasts the longest `Retry-After`.
+const BUSY_SPELL: Duration = Duration::from_secs(90);
 /// The cloud's answer to a probe is one line. Anything much longer is some proxy's page.
 const MAX_REPLY_CHUNKS: usize = 4;
 /// How much of the longest recent delay each later reply keeps in memory.
@@ -62,11 +66,39 @@ pub struct Prober {
     transport: Arc<dyn Transport>,
     /// By URL, when it last answered, and whether it was healthy.
     answers: Arc<Mutex<BTreeMap<String, (Instant, bool)>>>,
+    /// Until when the cloud counts as busy.
+    busy_until: Arc<Mutex<Option<Instant>>>,
+    became_busy: Arc<Notify>,
 }
 
 impl Prober {
     pub fn new(transport: Arc<dyn Transport>) -> Prober {
-        Prober { transport, answers: Arc::default() }
+        Prober {
+            transport,
+            answers: Arc::default(),
+            busy_until: Arc::default(),
+            became_busy: Arc::default(),
+        }
+    }
+
+    /// Notes whether a reply says that its node is short of processor time.
+    pub fn note_load(&self, reply: &HeaderMap) {
+        if reply.contains_key(BUSY_HEADER) {
+            *self.busy_until.lock() = Some(Instant::now() + BUSY_SPELL);
+            self.became_busy.notify_waiters();
+        }
+    }
+
+    /// Whether some node has lately said that it is short of processor time.
+    pub fn is_busy(&self) -> bool {
+        self.busy_until.lock().is_some_and(|until| until > Instant::now())
+    }
+
+    pub async fn until_busy(&self) {
+        let became_busy = self.became_busy.notified();
+        if !self.is_busy() {
+            became_busy.await;
+        }
     }
 
     /// Whether a node has lately said that it isn't healthy, as one does that stands aside.
@@ -129,6 +161,7 @@ impl Prober {
             return false;
         };
         let Ok(reply) = self.transport.send(request).await else { return false };
+        self.note_load(reply.headers());
         let is_healthy = reply.status().is_success();
         self.answers.lock().insert(url.into(), (Instant::now(), is_healthy));
         // Read to its end, the connection serves the request's copy.

@@ -8,6 +8,7 @@
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | one device's requests a second | [`DeviceRateLimiter`] | is refused |
 //! | processor time | [`LoadShedder`] | is refused |
+//! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
 //! | calls of the store a second | [`RateLimiter`] | waits |
 //! | jobs of one kind at once | [`JobLimits`] | waits |
 //! | their memory, where sizes differ | [`ByteLimit`] | waits |
@@ -18,6 +19,7 @@ mod concurrency;
 mod connections;
 mod download_cache;
 mod exchange;
+mod handshakes;
 mod jobs;
 mod memory;
 mod rate;
@@ -30,6 +32,7 @@ pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
+pub(crate) use handshakes::HandshakeQueue;
 pub(crate) use jobs::JobLimits;
 pub(crate) use memory::{ByteLimit, bounds};
 pub(crate) use rate::{DeviceRateLimiter, RateLimiter};

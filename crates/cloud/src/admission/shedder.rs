@@ -1,13 +1,16 @@
 //! Refuses devices' requests while a node is short of processor time.
 //!
 //! Past that point every step of every request waits behind all the others, until none is answered
-//! in time. The sign is that tasks run late. New work goes first, so that drains under way go on.
+//! in time. The signs are that tasks run late, or that handshakes stay queued.
+//! New work goes first, so that drains under way go on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::HandshakeQueue;
 use super::rate::{Rate, RateLimiter};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -40,6 +43,7 @@ impl Urgency {
 }
 
 pub(crate) struct LoadShedder {
+    pub handshakes: Arc<HandshakeQueue>,
     lateness: Mutex<Duration>,
     /// Spaces out those who were turned away, by urgency. Drains that were interrupted come
     /// back sooner than new work, or the node would stand idle after shedding them.
@@ -48,7 +52,11 @@ pub(crate) struct LoadShedder {
 
 impl Default for LoadShedder {
     fn default() -> LoadShedder {
-        LoadShedder { lateness: Mutex::default(), returns: [RETURNS; 2].map(RateLimiter::new) }
+        LoadShedder {
+            handshakes: Arc::default(),
+            lateness: Mutex::default(),
+            returns: [RETURNS; 2].map(RateLimiter::new),
+        }
     }
 }
 
@@ -72,10 +80,19 @@ impl LoadShedder {
 
     /// The seconds that a request should stay away, if it is not to join those `under_way`.
     pub fn turns_away(&self, urgency: Urgency, under_way: usize) -> Option<u32> {
-        if under_way < LEAST_UNDER_WAY || *self.lateness.lock() <= urgency.tolerated_lateness() {
-            return None;
-        }
-        Some(self.returns[urgency as usize].reserve().as_secs_f32().ceil() as u32)
+        let wait_s = || self.returns[urgency as usize].reserve().as_secs_f32().ceil() as u32;
+        self.lacks_time_for(urgency, || under_way).then(wait_s)
+    }
+
+    /// Whether new work is being turned away.
+    pub fn is_busy(&self, under_way: impl FnOnce() -> usize) -> bool {
+        self.lacks_time_for(Urgency::New, under_way)
+    }
+
+    fn lacks_time_for(&self, urgency: Urgency, under_way: impl FnOnce() -> usize) -> bool {
+        let is_late = *self.lateness.lock() > urgency.tolerated_lateness();
+        (is_late && under_way() >= LEAST_UNDER_WAY)
+            || (matches!(urgency, Urgency::New) && self.handshakes.is_backed_up())
     }
 }
 
@@ -100,5 +117,24 @@ mod tests {
         assert_eq!(shedder.turns_away(Urgency::UnderWay, LEAST_UNDER_WAY), Some(1));
         run_late(1);
         assert_eq!(shedder.turns_away(Urgency::New, LEAST_UNDER_WAY), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_work_is_turned_away_while_handshakes_stay_queued_but_not_for_a_burst() {
+        let handshakes = Arc::new(HandshakeQueue::new(1));
+        let shedder = LoadShedder { handshakes: handshakes.clone(), ..LoadShedder::default() };
+        sleep(Duration::from_secs(60)).await;
+        let turn = handshakes.turn().await;
+        for handshakes in vec![handshakes; 10] {
+            tokio::spawn(async move { drop(handshakes.turn().await) });
+        }
+        sleep(Duration::from_millis(900)).await;
+        assert!(!shedder.is_busy(|| 0));
+        sleep(Duration::from_millis(200)).await;
+        assert!(shedder.is_busy(|| 0) && shedder.turns_away(Urgency::New, 0).is_some());
+        assert_eq!(shedder.turns_away(Urgency::UnderWay, LEAST_UNDER_WAY), None);
+        drop(turn);
+        sleep(TICK).await;
+        assert!(!shedder.is_busy(|| 0));
     }
 }

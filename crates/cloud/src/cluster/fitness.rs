@@ -95,6 +95,12 @@ impl Cluster {
         self.fitness.lock().overloaded_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
     }
 
+    /// Whether at least half of the other nodes say that they have processor time to spare.
+    pub fn others_have_time(&self) -> bool {
+        let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
+        2 * self.heirs().iter().filter(|(_, said)| said.is_prompt).count() >= alive.max(1)
+    }
+
     /// Notes a measure that has no gaps. One sample for each beat misses pauses that keep in step.
     pub fn note_mean_lateness(&self, mean: Duration) {
         if mean >= STARVED {

@@ -12,6 +12,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::bucket::Bucket;
 use super::http_client;
 use crate::store::{ERASED, Store, UNVERSIONED, versions_are_kept};
 
@@ -47,7 +48,7 @@ struct Versioning {
 /// Refuses a bucket with suspended versioning that lists a version, and says whether it has listed none.
 pub(super) async fn rule_out(
     store: &Store,
-    (bucket, prefix): (AmazonS3, Path),
+    Bucket { client: bucket, prefix }: Bucket,
     host: &Host,
 ) -> crate::Result<bool> {
     let version = store.new_object(host.random()).await?.and_then(|new| new.version);

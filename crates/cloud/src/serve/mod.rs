@@ -1,5 +1,6 @@
 //! A node as a process: a real store, real sockets and TLS.
 
+mod bucket;
 mod cache;
 mod folder;
 mod hidden_versions;
@@ -13,8 +14,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::State;
+use axum::http::HeaderValue;
+use axum::middleware::map_response_with_state;
+use axum::response::Response;
 use axum_server::Handle;
 use cellsync_host::Host;
+use cellsync_protocol::routes::BUSY_HEADER;
 use cellsync_server::Key;
 use futures::future::{OptionFuture, join4};
 use url::Url;
@@ -23,8 +29,9 @@ use crate::context::Metrics;
 use crate::store::Store;
 use crate::{Error, Node, NodeParts, Result, Tuning};
 pub use offline::StoreAt;
-use sockets::HttpPeers;
 pub(crate) use sockets::http_client;
+use sockets::{Handshakes, HttpPeers};
+use stores::Opened;
 use tls::Identity;
 
 /// How long a shutdown waits for the store to hear of it.
@@ -100,11 +107,19 @@ pub async fn serve(
         // The feed and the audit would show its dates.
         return Err(Error::invalid("this machine's clock is not set"));
     }
-    let mut tuning = Tuning { store_has_own_clock: stores::has_own_clock(&store), ..tuning };
-    let (location, store) = (&store, stores::open(&store, instance_credentials)?);
+    let location = &store;
+    let Opened { objects: store, bucket, has_own_clock, has_expiring_keys } =
+        stores::open(location, instance_credentials).await?;
+    if has_expiring_keys {
+        tracing::warn!(
+            "nothing can renew AWS_SESSION_TOKEN, and the node stops working when that expires: \
+             use AWS_SHARED_CREDENTIALS_FILE or --instance-credentials"
+        );
+    }
+    let mut tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
     let before_start = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
     cache::check(&cache, location, &before_start).await?;
-    if let Some(bucket) = stores::bucket_at(location, instance_credentials)
+    if let Some(bucket) = bucket
         && !tuning.allow_versioning
     {
         // That spares the node its own look at each object.
@@ -130,9 +145,7 @@ pub async fn serve(
         Tls::Off => None,
         Tls::Auto => Some(private(Vec::new()).await?),
         Tls::Private { names } => Some(private(names).await?),
-        Tls::Files { cert, key, ca } => {
-            Some(Identity::from_files(&cert, &key, ca.as_deref()).await?)
-        }
+        Tls::Files { cert, key, ca } => Some(Identity::from_files(&cert, &key, ca.as_deref())?),
     };
     let ca_pem = identity.as_ref().and_then(|identity| identity.ca_pem.as_deref());
     let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
@@ -148,7 +161,9 @@ pub async fn serve(
 
     let handle = Handle::new();
     let tls = identity.as_ref().map(|identity| identity.server.clone());
-    let serving = sockets::serve(listener, tls, node.router(), handle.clone());
+    let tls = tls.map(|config| Handshakes::new(config, node.cloud.shedder.handshakes.clone()));
+    let router = node.router().layer(map_response_with_state(node.clone(), say_if_busy));
+    let serving = sockets::serve(listener, tls, router, handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.
         let renewal = OptionFuture::from(identity.map(Identity::keep_renewed));
@@ -170,6 +185,17 @@ pub async fn serve(
     let served = tokio::try_join!(serving, stopping);
     node.kill();
     served.map(drop).map_err(unusable)
+}
+
+/// Tells tablets that a late reply is no sign of a lost node just now, and that no other would be quicker.
+async fn say_if_busy(State(node): State<Node>, mut response: Response) -> Response {
+    let cloud = &node.cloud;
+    if cloud.shedder.is_busy(|| cloud.uploads.callers() + cloud.requests.callers())
+        && !cloud.cluster.others_have_time()
+    {
+        response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("1"));
+    }
+    response
 }
 
 /// Each job leaves its free memory with the arenas of whichever threads it ran on, where the next

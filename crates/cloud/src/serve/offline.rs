@@ -3,15 +3,20 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_host::Host;
 
-use super::stores;
+use super::stores::{self, Location};
 use crate::api::{Restore, Restored, Verified};
 use crate::context::Context;
 use crate::node::{Cloud, back_up, check_not_unfinished, with_retries};
 use crate::store::Format;
 use crate::{Error, Result, Tuning};
+
+/// No client waits on a command, whose link may be slow. A folder's transfers show no progress, and nor
+/// does what a socket has buffered.
+const STORE_TIMEOUT: Duration = Duration::from_mins(3);
 
 /// Where a store is, as in [`Config`](super::Config).
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +35,7 @@ impl StoreAt<'_> {
     /// `progress` is told the size of each object.
     pub async fn back_up(self, to: StoreAt<'_>, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
         let from = self.context().await?;
-        let to = stores::open(to.location, to.instance_credentials)?;
-        back_up(&from, &Context::new("backup", Host::real(), to, Tuning::default()), progress).await
+        back_up(&from, &to.open().await?, progress).await
     }
 
     /// Does what [`Client::restore`](crate::Client::restore) does, and needs no running node.
@@ -62,14 +66,19 @@ impl StoreAt<'_> {
         work(&cloud).await
     }
 
+    async fn open(self) -> Result<Arc<Context>> {
+        let store = stores::open(self.location, self.instance_credentials).await?;
+        let tuning = Tuning { store_timeout: STORE_TIMEOUT, ..Tuning::default() };
+        Ok(Context::new("command", Host::real(), store.objects, tuning))
+    }
+
     async fn context(self) -> Result<Arc<Context>> {
         let absent = || Error::NotFound(format!("there is no cellsync store at {}", self.location));
         // Opening a folder would create it.
-        if !self.location.contains("://") && !std::path::Path::new(self.location).is_dir() {
+        if matches!(Location::parse(self.location)?, Location::Folder(path) if !path.is_dir()) {
             return Err(absent());
         }
-        let store = stores::open(self.location, self.instance_credentials)?;
-        let context = Context::new("command", Host::real(), store, Tuning::default());
+        let context = self.open().await?;
         with_retries(|| check_not_unfinished(&context.store)).await?;
         let control = "control".into();
         match with_retries(|| context.store.is_empty(&control)).await? {

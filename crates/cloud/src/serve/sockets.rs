@@ -2,6 +2,7 @@
 
 mod connection;
 mod delivery;
+mod handshake;
 mod peers;
 
 use std::convert::Infallible;
@@ -13,7 +14,6 @@ use std::time::Duration;
 use axum::Router;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::TokioTimer;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -21,6 +21,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::admission::Connections;
 use connection::{Counting, Limit};
+pub(super) use handshake::Handshakes;
 pub(super) use peers::HttpPeers;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
@@ -59,7 +60,7 @@ pub(super) fn bind(listen: &str) -> io::Result<TcpListener> {
 /// Serves `router` until `handle` says to stop.
 pub(super) async fn serve(
     listener: TcpListener,
-    tls: Option<RustlsConfig>,
+    tls: Option<Handshakes>,
     router: Router,
     handle: Handle<SocketAddr>,
 ) -> io::Result<()> {
@@ -85,9 +86,7 @@ pub(super) async fn serve(
         }
     });
     match tls {
-        Some(tls) => {
-            server.map(|plain| Limit(RustlsAcceptor::new(tls).acceptor(plain))).serve(service).await
-        }
+        Some(tls) => server.acceptor(Limit(tls)).serve(service).await,
         None => server.map(Limit).serve(service).await,
     }
 }

@@ -2,103 +2,104 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::ObjectStore;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
-use url::{Host, Url};
+use url::Url;
 
+use super::bucket::{Bucket, Settings};
 use super::folder::Folder;
 use crate::{Error, Result};
 
-/// Opens a folder, which is created if need be, or `s3://BUCKET/PREFIX`.
-pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn ObjectStore>> {
-    let unusable =
-        |cause: String| Error::Invalid(format!("cannot use the store {location}: {cause}"));
-    let url = location.contains("://").then(|| Url::parse(location)).transpose();
-    match url.map_err(|error| unusable(error.to_string()))? {
-        None => folder(location.as_ref()),
-        Some(url) if url.scheme() == "s3" => {
-            s3(&url, AmazonS3Builder::from_env(), instance_credentials)
-                .map(|(bucket, prefix)| Arc::new(PrefixStore::new(bucket, prefix)) as _)
-        }
-        Some(url)
-            if url.scheme() == "file"
-                && let Ok(path) = url.to_file_path() =>
-        {
-            folder(&path)
-        }
-        Some(_) => Err("it must be a folder or s3://BUCKET/PREFIX".into()),
-    }
-    .map_err(|cause| unusable(cause.to_string()))
+/// Where a store is.
+#[derive(Debug, PartialEq)]
+pub(super) enum Location {
+    Folder(PathBuf),
+    Bucket { name: String, prefix: Path },
 }
 
-/// The bucket and prefix of a store that has been opened, unless it is a folder.
-pub(super) fn bucket_at(location: &str, instance_credentials: bool) -> Option<(AmazonS3, Path)> {
-    let url = Url::parse(location).ok().filter(|url| url.scheme() == "s3")?;
-    s3(&url, AmazonS3Builder::from_env(), instance_credentials).ok()
+/// A store that has been opened.
+pub(super) struct Opened {
+    pub objects: Arc<dyn ObjectStore>,
+    /// There is none for a folder.
+    pub bucket: Option<Bucket>,
+    /// Whether the store is on another machine, so that this one's calendar doesn't date its objects.
+    pub has_own_clock: bool,
+    pub has_expiring_keys: bool,
+}
+
+impl Location {
+    /// Reads a folder's path, `file://PATH` or `s3://BUCKET/PREFIX`.
+    pub fn parse(text: &str) -> Result<Location> {
+        let unusable = |cause: &str| unusable(text, cause);
+        if !text.contains("://") {
+            return match is_mangled_url(text) {
+                true => Err(unusable("write a bucket as s3://BUCKET/PREFIX, with both slashes")),
+                false => Ok(Location::Folder(text.into())),
+            };
+        }
+        let url = Url::parse(text).map_err(|error| unusable(&error.to_string()))?;
+        if url.query().or(url.fragment()).is_some() {
+            return Err(unusable("write ? as %3F and # as %23"));
+        }
+        let (name, is_name_byte) =
+            (url.authority(), |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+        match (url.scheme(), url.to_file_path()) {
+            ("file", Ok(path)) => Ok(Location::Folder(path)),
+            ("s3", _) if !name.is_empty() && name.bytes().all(is_name_byte) => {
+                let prefix =
+                    Path::from_url_path(url.path()).map_err(|e| unusable(&e.to_string()))?;
+                Ok(Location::Bucket { name: name.into(), prefix })
+            }
+            _ => Err(unusable("it must be a folder or s3://BUCKET/PREFIX")),
+        }
+    }
+}
+
+/// Path libraries make `s3:/bucket` of a URL, and may put the working folder before that.
+fn is_mangled_url(path: &str) -> bool {
+    let is_scheme = |name: &str| {
+        name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name.len() > 1
+            && name.chars().all(|it| it.is_ascii_alphanumeric())
+    };
+    path.trim()
+        .to_ascii_lowercase()
+        .split(['/', '\\'])
+        .any(|part| part.starts_with("s3:") || part.strip_suffix(':').is_some_and(is_scheme))
+        || path.to_ascii_lowercase().starts_with("s3//")
+}
+
+/// Opens the store at a [`Location`]. A folder is created if need be.
+pub(super) async fn open(location: &str, instance_credentials: bool) -> Result<Opened> {
+    let named = |error| match error {
+        Error::Invalid(cause) => unusable(location, &cause),
+        error => error,
+    };
+    match Location::parse(location)? {
+        Location::Folder(path) => {
+            let objects = Arc::new(Folder::open(&path).map_err(Error::invalid).map_err(named)?);
+            Ok(Opened { objects, bucket: None, has_own_clock: false, has_expiring_keys: false })
+        }
+        Location::Bucket { name, prefix } => {
+            let settings = Settings::from_env(instance_credentials).map_err(named)?;
+            let (has_own_clock, has_expiring_keys) =
+                (!settings.is_loopback(), settings.has_expiring_keys());
+            let bucket = Bucket::open(&name, prefix, settings).await.map_err(named)?;
+            let objects = bucket.objects();
+            Ok(Opened { objects, bucket: Some(bucket), has_own_clock, has_expiring_keys })
+        }
+    }
 }
 
 /// The canonical path of a store that has been opened, if it is a folder.
 pub(super) fn folder_at(location: &str) -> Option<PathBuf> {
-    let path = match location.contains("://") {
-        true => {
-            Url::parse(location).ok().filter(|url| url.scheme() == "file")?.to_file_path().ok()?
-        }
-        false => location.into(),
-    };
+    let Ok(Location::Folder(path)) = Location::parse(location) else { return None };
     path.canonicalize().ok()
 }
 
-/// Whether a store is on another machine, so that this one's calendar doesn't date its objects.
-pub(super) fn has_own_clock(location: &str) -> bool {
-    Url::parse(location).is_ok_and(|url| url.scheme() == "s3")
-        && !endpoint(&AmazonS3Builder::from_env()).is_some_and(|url| is_loopback(&url))
-}
-
-fn endpoint(builder: &AmazonS3Builder) -> Option<String> {
-    let setting = |key| builder.get_config_value(&key);
-    setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint))
-}
-
-fn is_loopback(url: &str) -> bool {
-    Url::parse(url).is_ok_and(|url| match url.host() {
-        Some(Host::Domain(name)) => name.rsplit('.').next() == Some("localhost"),
-        Some(Host::Ipv4(address)) => address.is_loopback() || address.is_unspecified(),
-        Some(Host::Ipv6(address)) => address.is_loopback() || address.is_unspecified(),
-        None => false,
-    })
-}
-
-type Opened<T = Arc<dyn ObjectStore>> = std::result::Result<T, Box<dyn std::error::Error>>;
-
-fn folder(path: &std::path::Path) -> Opened {
-    Ok(Arc::new(Folder::open(path)?))
-}
-
-fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened<(AmazonS3, Path)> {
-    // With no keys, the client would ask the instance metadata address for some.
-    if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() && !instance_credentials
-    {
-        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
-                    or pass --instance-credentials to use the machine's own"
-            .into());
-    }
-    let allow_http =
-        builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
-    // The client would say only "builder error", at its first request.
-    if endpoint(&builder).is_some_and(|url| url.starts_with("http://"))
-        && allow_http.is_none_or(|allowed| allowed == "false")
-    {
-        return Err("its endpoint has no TLS: use https://, or set AWS_ALLOW_HTTP=true".into());
-    }
-    // The default keeps trying for minutes. Callers here have deadlines, and retry by themselves.
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
-    let retry = RetryConfig { backoff, max_retries: 3, retry_timeout: Duration::from_secs(10) };
-    let bucket = builder.with_bucket_name(url.host_str().unwrap_or_default()).with_retry(retry);
-    Ok((bucket.build()?, Path::from_url_path(url.path())?))
+fn unusable(location: &str, cause: &str) -> Error {
+    Error::Invalid(format!("cannot use the store {location}: {cause}"))
 }
 
 #[cfg(test)]
@@ -106,24 +107,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_store_on_this_machine_has_no_clock_of_its_own() {
-        assert!(!has_own_clock("/var/store") && !has_own_clock("file:///var/store"));
-        let local = ["http://127.0.0.1:1", "https://localhost", "http://[::1]:1", "http://0.0.0.0"];
-        assert!(local.into_iter().all(is_loopback) && !is_loopback("https://store.example"));
-    }
-
-    /// Opening sends no request, whatever it decides.
-    #[test]
-    fn s3_without_keys_or_tls_is_refused() {
-        let url = Url::parse("s3://bucket/prefix").unwrap();
-        let refusal = |builder| s3(&url, builder, false).unwrap_err().to_string();
-        let keyless = AmazonS3Builder::new().with_endpoint("https://127.0.0.1:1");
-        assert!(refusal(keyless.clone()).contains("AWS_ACCESS_KEY_ID"));
-        let secure = keyless.with_access_key_id("a").with_secret_access_key("b");
-        let plain = secure.clone().with_endpoint("http://127.0.0.1:1");
-        assert!(refusal(plain.clone()).contains("AWS_ALLOW_HTTP"));
-        assert!(
-            [secure, plain.with_allow_http(true)].into_iter().all(|b| s3(&url, b, false).is_ok())
-        );
+    fn a_url_that_has_lost_a_slash_or_is_no_buckets_is_never_taken_for_a_folder() {
+        let mangled = ["s3:/b/x", "S3:/b", "s3:b/x", "s3:\\b\\x", "/srv/s3:/b", "./s3:/b", "s3//b"];
+        let others = ["s3a:/b", "gs:/b", "https:/host/b", "file:/srv/store", "gs://b", "s3:///x"];
+        for text in [&mangled[..], &others, &["s3://b:9000/x", "s3://key@b", "s3://b/x#1"]].concat()
+        {
+            assert!(Location::parse(text).is_err(), "{text}");
+        }
+        for path in ["store", "s3/b", "backup-2027-01-08T12:00", "/mnt/c:/store"] {
+            assert_eq!(Location::parse(path).unwrap(), Location::Folder(path.into()));
+        }
+        assert_eq!(Location::parse("file:///a%20b").unwrap(), Location::Folder("/a b".into()));
+        let bucket = Location::Bucket { name: "b".into(), prefix: "x/y".into() };
+        assert_eq!(Location::parse("s3://b/x/y/").unwrap(), bucket);
     }
 }

@@ -3,23 +3,30 @@
 //! The cloud's own authority lives in the store, which its nodes trust with everything else too.
 //! So a new node needs no set-up, and a device needs one file for the life of the cloud.
 
-use std::path::{Path, PathBuf};
+mod operator;
+mod tickets;
+
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum_server::tls_rustls::RustlsConfig;
+use cellsync_host::Host;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, date_time_ymd,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{CipherSuite, ServerConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{AUTHORITY, Store};
 use crate::{Error, Result};
-
-/// How often the operator's certificate files are read again.
-const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+use operator::PemFiles;
+use tickets::Tickets;
+pub(super) use tickets::allow_ticket;
 
 /// What a node serves, and the authority that its peers are checked against.
 pub(super) struct Identity {
@@ -27,12 +34,6 @@ pub(super) struct Identity {
     pub ca_pem: Option<Vec<u8>>,
     /// The operator's certificate and key, if that is what it serves.
     files: Option<PemFiles>,
-}
-
-struct PemFiles {
-    paths: [PathBuf; 2],
-    /// What they held when they were last read.
-    contents: [Vec<u8>; 2],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,30 +44,16 @@ struct Authority {
 
 impl Identity {
     /// The operator's own.
-    pub async fn from_files(cert: &Path, key: &Path, ca: Option<&Path>) -> Result<Identity> {
-        let contents = [read_certificates(cert)?, read(key)?];
-        let server = server_config(contents.clone()).await?;
-        let files = Some(PemFiles { paths: [cert.into(), key.into()], contents });
-        Ok(Identity { server, ca_pem: ca.map(read_certificates).transpose()?, files })
+    pub fn from_files(cert: &Path, key: &Path, ca: Option<&Path>) -> Result<Identity> {
+        let (files, config) = PemFiles::load(cert, key)?;
+        let ca_pem = ca.map(operator::read_authorities).transpose()?;
+        Ok(Identity { server: RustlsConfig::from_config(config), ca_pem, files: Some(files) })
     }
 
-    /// Gives new connections the operator's certificate as it is renewed. A pair that doesn't
-    /// match, as when only one file has been replaced so far, leaves the last good one in use.
+    /// Gives new connections the operator's certificate as it is renewed.
     pub async fn keep_renewed(self) {
-        let Some(PemFiles { paths, mut contents }) = self.files else { return };
-        loop {
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-            let now = paths.each_ref().map(|path| read(path).unwrap_or_default());
-            if now != contents {
-                contents = now.clone();
-                match server_config(now).await {
-                    Ok(config) => {
-                        self.server.reload_from_config(config.get_inner());
-                        tracing::info!("loaded a renewed certificate");
-                    }
-                    Err(error) => tracing::warn!(%error, "the certificate's files are unusable"),
-                }
-            }
+        if let Some(files) = self.files {
+            files.keep_renewed(&self.server).await;
         }
     }
 
@@ -85,7 +72,7 @@ impl Identity {
         let authority = store.get_or_create(&path, new_authority).await?;
         let issue = || {
             let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&authority.key_pem)?);
-            let (mut params, key) = (CertificateParams::new(names)?, KeyPair::generate()?);
+            let (mut params, key) = (CertificateParams::new(names)?, new_key()?);
             params.not_before = date_time_ymd(1970, 1, 1);
             params.distinguished_name.push(DnType::CommonName, "cellsync node");
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
@@ -93,33 +80,44 @@ impl Identity {
             Ok::<_, rcgen::Error>((params.signed_by(&key, &issuer)?.pem(), key.serialize_pem()))
         };
         let (cert, key) = issue().map_err(unusable)?;
-        let server = server_config([cert.into(), key.into()]).await?;
+        let config = server_config(cert.as_bytes(), key.as_bytes(), authority.key_pem.as_bytes())?;
+        let server = RustlsConfig::from_config(config);
         Ok(Identity { server, ca_pem: Some(authority.cert_pem.into()), files: None })
     }
 }
 
-async fn server_config([cert_pem, key_pem]: [Vec<u8>; 2]) -> Result<RustlsConfig> {
-    let mut config = RustlsConfig::from_pem(cert_pem, key_pem).await.map_err(unusable)?.get_inner();
-    Arc::make_mut(&mut config).max_fragment_size = Some(TLS_RECORD_BYTES);
-    Ok(RustlsConfig::from_config(config))
+/// Nodes with one `shared_secret` resume each other's sessions.
+fn server_config(
+    cert_pem: &[u8],
+    key_pem: &[u8],
+    shared_secret: &[u8],
+) -> Result<Arc<ServerConfig>> {
+    let chain = CertificateDer::pem_slice_iter(cert_pem).collect::<std::result::Result<_, _>>();
+    let key = PrivateKeyDer::from_pem_slice(key_pem)
+        .map_err(|error| unusable(format!("the key's file has no private key as PEM: {error}")))?;
+    let mut crypto = aws_lc_rs::default_provider();
+    // Processors have instructions for SHA-256, and few do for the SHA-384 of the usual first choice.
+    crypto.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let mut config = ServerConfig::builder_with_provider(crypto.into())
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports them")
+        .with_no_client_auth()
+        .with_single_cert(chain.map_err(unusable)?, key)
+        .map_err(unusable)?;
+    config.ignore_client_order = true;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    config.max_fragment_size = Some(TLS_RECORD_BYTES);
+    config.ticketer = Arc::new(Tickets::new(shared_secret, Host::real()));
+    Ok(Arc::new(config))
 }
 
-fn read(path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path)
-        .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))
-}
-
-/// Any other text would parse as an empty list, by which no node is trusted.
-fn read_certificates(path: &Path) -> Result<Vec<u8>> {
-    let pem = read(path)?;
-    match reqwest::Certificate::from_pem_bundle(&pem).is_ok_and(|all| !all.is_empty()) {
-        true => Ok(pem),
-        false => Err(unusable(format!("{} has no certificate as PEM", path.display()))),
-    }
+/// The library's default is P-384, whose signature would be most of the cost of a handshake.
+fn new_key() -> std::result::Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn new_authority() -> Result<Authority> {
-    let key = KeyPair::generate().map_err(unusable)?;
+    let key = new_key().map_err(unusable)?;
     let cert_pem = authority_params().self_signed(&key).map_err(unusable)?.pem();
     Ok(Authority { cert_pem, key_pem: key.serialize_pem() })
 }
@@ -158,11 +156,11 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_reply_that_is_cut_after_a_few_kilobytes_is_not_all_lost() {
+    #[test]
+    fn a_reply_that_is_cut_after_a_few_kilobytes_is_not_all_lost() {
         let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
-        let pems = [issued.cert.pem().into(), issued.signing_key.serialize_pem().into()];
-        let config = server_config(pems).await.unwrap().get_inner();
+        let (cert, key) = (issued.cert.pem(), issued.signing_key.serialize_pem());
+        let config = server_config(cert.as_bytes(), key.as_bytes(), b"").unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(issued.cert.der().clone()).unwrap();
         let client = ClientConfig::builder_with_provider(config.crypto_provider().clone());

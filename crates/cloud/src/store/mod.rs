@@ -1,13 +1,16 @@
 //! The object store, reduced to the calls that cellsync relies on.
 //!
-//! Each has a deadline, and one that seems [stuck](Progress) or [slow](Hedger) is sent again. So any
-//! write may land twice, as it may through the S3 client's own retries.
+//! Each has a deadline, which counts from its last [activity](Activity). One that seems [stuck](Progress)
+//! or [slow](Hedger) is sent again. So any write may land twice, as it may through the S3 client's own
+//! retries.
 
+mod activity;
 mod answers;
 mod copy;
 mod format;
 mod hedge;
 mod identity;
+mod listing;
 mod probe;
 mod progress;
 pub(crate) mod stored;
@@ -24,7 +27,6 @@ use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
-use cellsync_protocol::Digest;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
@@ -35,20 +37,21 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Metrics;
 use crate::{Error, Result};
+pub(crate) use activity::Activity;
 use answers::{Absences, is_broken_connection};
 pub(crate) use format::Format;
 use format::NewestFormat;
 use hedge::Hedger;
 pub(crate) use identity::IDENTITY;
 use identity::Identity;
+use listing::LIST_PAGE;
+pub(crate) use listing::is_foreign;
 pub(crate) use probe::probe;
-use progress::Progress;
+use progress::{Progress, QUICK};
 use trouble::Trouble;
 pub(crate) use trouble::{MOST_TRIAL_BYTES, usual_time};
 pub(crate) use versions::{ERASED, UNVERSIONED, versions_are_kept};
 
-/// The objects that S3 lists in one call.
-const LIST_PAGE: usize = 1000;
 /// The objects that are deleted in one call. S3 takes 1,000, but Ceph works through them one by one.
 const DELETE_BATCH: usize = 200;
 /// How often a create is sent again if its connection breaks. Some stores close one after each refusal.
@@ -119,7 +122,7 @@ impl Store {
         self.format.note(format);
     }
 
-    /// The same store, for calls that mustn't wait for the others.
+    /// A handle with queues of its own, for calls that mustn't wait for the others.
     pub fn with_own_queue(&self) -> Store {
         Store { turns: turns(), ..self.clone() }
     }
@@ -310,60 +313,6 @@ impl Store {
         self.delete_all(old.into_iter().map(|object| object.location).collect()).await
     }
 
-    /// The objects under a folder, sorted by name.
-    pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        self.list_where(folder, |_| true).await
-    }
-
-    /// The objects under a folder that are named by a digest. Any other is not a node's to remove.
-    pub async fn list_digests(&self, folder: &Path) -> Result<Vec<Path>> {
-        let is_own =
-            |path: &Path| path.filename().is_some_and(|name| name.parse::<Digest>().is_ok());
-        Ok(self.list_where(folder, is_own).await?.into_iter().map(|own| own.location).collect())
-    }
-
-    /// The objects under a folder that are `wanted`, sorted by name. The others take no memory.
-    pub async fn list_where(
-        &self,
-        folder: &Path,
-        wanted: impl Fn(&Path) -> bool,
-    ) -> Result<Vec<ObjectMeta>> {
-        let start = || async {
-            let mut listing = self.objects.list(Some(folder)).fuse();
-            let page: Vec<_> = listing.by_ref().take(LIST_PAGE).try_collect().await?;
-            Ok((page, listing))
-        };
-        let (mut page, mut listing) = self.call("list", 0, start).await?;
-        let mut objects = Vec::new();
-        loop {
-            objects.extend(page.into_iter().filter(|object| wanted(&object.location)));
-            if listing.is_done() {
-                objects.sort_by(|a, b| a.location.cmp(&b.location));
-                return Ok(objects);
-            }
-            page = self.timed("list", listing.by_ref().take(LIST_PAGE).try_collect()).await?;
-        }
-    }
-
-    /// The names of the folders directly in a folder.
-    pub async fn list_folders(&self, folder: &Path) -> Result<Vec<String>> {
-        let listed =
-            self.call("list", 0, || self.objects.list_with_delimiter(Some(folder))).await?;
-        Ok(listed.common_prefixes.iter().filter_map(Path::filename).map(String::from).collect())
-    }
-
-    /// Whether a folder has no object.
-    pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
-        Ok(self.timed("list", self.objects.list(Some(folder)).try_next()).await?.is_none())
-    }
-
-    /// The numbers that [`numbered`] objects under a folder have, rising.
-    pub async fn list_numbers(&self, folder: &Path) -> Result<Vec<u64>> {
-        let objects = self.list(folder).await?;
-        let number = |path: &Path| path.filename().filter(|name| name.len() == 16)?.parse().ok();
-        Ok(objects.iter().filter_map(|object| number(&object.location)).collect())
-    }
-
     async fn read(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         // A short range is mostly longer than its object, and cheap to read twice.
         let asked = range.as_ref().map_or(0, |range| range.end - range.start);
@@ -440,14 +389,18 @@ impl Store {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let repeats = async {
+        let is_stuck = || async {
             self.progress.passes_by(bytes).await;
+            Activity::current().expect("the call is timed").falls_quiet(QUICK).await;
+        };
+        let repeats = async {
+            is_stuck().await;
             loop {
                 self.metrics.store_repeats.inc();
                 tokio::select! {
                     biased;
                     outcome = Box::pin(attempt()) => break outcome,
-                    () = self.progress.passes_by(bytes) => {}
+                    () = is_stuck() => {}
                 }
             }
         };
@@ -468,11 +421,12 @@ impl Store {
         kind: &str,
         call: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        let late = |_| {
-            Error::Unavailable(format!("the object store gave no answer in {:?}", self.timeout))
-        };
+        let late =
+            || Error::Unavailable(format!("the object store gave no answer in {:?}", self.timeout));
         let (started, under_way) = (Instant::now(), self.progress.begin());
-        let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
+        let activity = Activity::new(self.metrics.store_failures.clone());
+        let outcome = activity.watch(self.timeout, call).await;
+        let outcome = outcome.ok_or_else(late).and_then(|done| Ok(done?));
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
         under_way.end(outcome.is_ok());

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// An answer is quick if it takes less. A stalled node's heartbeats get several quick answers in
 /// this time, so as long without one is an outage.
-const QUICK: Duration = Duration::from_secs(2);
+pub(super) const QUICK: Duration = Duration::from_secs(2);
 /// The share that a swamped store still gives one call.
 const SLOWEST_BYTES_PER_S: u64 = 1 << 10;
 

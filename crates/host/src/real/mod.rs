@@ -22,6 +22,7 @@ use std::time::SystemTime;
 
 use rustix::param::page_size;
 
+use crate::litter;
 use crate::{Clock, Disk, Entropy, File, Lock};
 use file::RealFile;
 use flush::Flush;
@@ -164,9 +165,16 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(dir)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect::<io::Result<Vec<_>>>()?;
+        let mut names = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            // A region's folder may have the name of litter.
+            let is_stray = litter::is_litter(&name) && entry.file_type()?.is_file();
+            if !is_stray && !litter::is_system_folder(&name) {
+                names.push(name);
+            }
+        }
         names.sort();
         Ok(names)
     }

@@ -19,9 +19,9 @@ use crate::urls::Visit;
 
 /// The least that a reply may be late.
 const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
-/// The same if the node defers slow replies, so that only the link can delay their start.
+/// The least if the node defers slow replies, so that only the link can delay their start.
 const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1000);
-/// The same if that node answers probes. The link is slow then, or only the one connection is lost.
+/// The least if that node answers probes. The link is slow then, or only the one connection is lost.
 const LEAST_ALLOWANCE_IF_ALIVE: Duration = Duration::from_secs(5);
 
 /// The longest that a probe takes on a good link, with its handshake and beside an upload.
@@ -139,7 +139,9 @@ impl Link {
                     continue;
                 }
             };
-            let reply = Reply::new(reply?, patience, None);
+            let reply = reply?;
+            self.prober.note_load(reply.headers());
+            let reply = Reply::new(reply, patience, None);
             // The due time allows for the cloud's own. If that is deferred, a delay counts only once
             // a live node has been sent a copy, or each handshake would put off the next failover.
             let allowed = self.allowed_delay(purpose);
@@ -187,10 +189,29 @@ impl Link {
         }
     }
 
+    /// [`Link::probe_until_lost`], unless the cloud is busy. Every reply is late then, and each probe or
+    /// copy would cost it a handshake, so nothing is sent until the request has stalled.
+    async fn until_lost(
+        &self,
+        silent: &str,
+        purpose: Purpose,
+        due: Instant,
+        factor: u32,
+        if_alive: Duration,
+    ) -> (String, Duration) {
+        tokio::select! {
+            biased;
+            () = self.prober.until_busy() => {}
+            other = self.probe_until_lost(silent, purpose, due, factor, if_alive) => return other,
+        }
+        sleep_until(due + self.stall_timeout).await;
+        self.probe_until_lost(silent, purpose, due, factor, if_alive).await
+    }
+
     /// [`Link::until_overdue`], once `factor` allowances have passed since `due`. But where that
     /// is later than the least, the node is probed beside the others as soon as its reply is late. If
     /// only they answer, it is left whatever the allowance. While it answers too, it has at least `if_alive`.
-    async fn until_lost(
+    async fn probe_until_lost(
         &self,
         silent: &str,
         purpose: Purpose,
@@ -247,7 +268,10 @@ impl Link {
     /// then need handshakes of their own, which leaves no time for those of a failover.
     fn prepare_probes(&self, own: &str, purpose: Purpose) {
         let reconnects = self.reconnects.load(Relaxed);
-        if self.url_count() > 1 && self.prepared_after.swap(reconnects, Relaxed) != reconnects {
+        if self.url_count() > 1
+            && !self.prober.is_busy()
+            && self.prepared_after.swap(reconnects, Relaxed) != reconnects
+        {
             let next = self.urls_after(purpose, own).swap_remove(0);
             drop([own, &next].map(|url| self.prober.is_healthy(url)));
         }
@@ -285,5 +309,73 @@ impl Link {
     /// Whether a slow reply to such a request begins early.
     fn is_deferred(&self, purpose: Purpose) -> bool {
         matches!(purpose, Purpose::Upload { .. }) && self.features().defer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::Arc;
+
+    use cellsync_protocol::{Collection, Dtype, Token, routes};
+    use parking_lot::Mutex;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::urls::Urls;
+    use crate::{Body, Transport};
+
+    /// Nodes that answer probes at once, and other requests after a delay.
+    #[derive(Debug, Default)]
+    struct Cloud {
+        says_busy: Mutex<bool>,
+        delay: Mutex<Duration>,
+        requests: Mutex<usize>,
+    }
+
+    #[async_trait::async_trait]
+    impl Transport for Cloud {
+        async fn send(&self, request: http::Request<Bytes>) -> io::Result<http::Response<Body>> {
+            *self.requests.lock() += 1;
+            if request.uri().path() != "/healthz" {
+                let delay = *self.delay.lock();
+                sleep(delay).await;
+            }
+            let mut reply = http::Response::builder().header("content-type", routes::CONTENT_TYPE);
+            if *self.says_busy.lock() {
+                reply = reply.header(routes::BUSY_HEADER, "1");
+            }
+            Ok(reply.body(futures::stream::iter([Ok("reply".into())]).boxed()).unwrap())
+        }
+    }
+
+    fn link_to(cloud: &Arc<Cloud>) -> Link {
+        let (metric, model) = Default::default();
+        let collection = Collection { id: 1, dim: 2, metric, model, dtype: Dtype::F32 };
+        let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
+        let urls = Urls::new(["https://a", "https://b", "https://c"].map(String::from).into());
+        Link::new(cloud.clone(), urls, &token, String::new(), Duration::from_secs(10))
+    }
+
+    /// The requests, probes included, that it takes to get a reply which is `delay_s` late.
+    async fn cost(link: &Link, cloud: &Cloud, delay_s: u64) -> usize {
+        (*cloud.delay.lock(), *cloud.requests.lock()) = (Duration::from_secs(delay_s), 0);
+        link.download(Request::default(), |_| Ok(())).await.unwrap();
+        *cloud.requests.lock()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_reply_costs_no_probe_or_copy_for_a_while_after_the_cloud_has_said_that_it_is_busy()
+     {
+        let cloud = Arc::new(Cloud { says_busy: true.into(), ..Cloud::default() });
+        // The one probe tells it.
+        assert_eq!(cost(&link_to(&cloud), &cloud, 4).await, 2);
+
+        let link = link_to(&cloud);
+        assert_eq!(cost(&link, &cloud, 0).await, 1);
+        *cloud.says_busy.lock() = false;
+        assert_eq!(cost(&link, &cloud, 4).await, 1);
+        sleep(Duration::from_secs(90)).await;
+        assert!(cost(&link, &cloud, 9).await > 2);
     }
 }

@@ -9,9 +9,10 @@ use std::os::unix::fs::MetadataExt;
 
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use super::disk::{Root, is_draft};
+use crate::store::is_foreign;
 
 /// Nodes do without any one object of these folders, so a bad one mustn't hide the others.
 const DISPENSABLE: [&str; 5] = ["checkpoints", "health", "ids", "nodes", "packs"];
@@ -30,7 +31,9 @@ pub(super) fn entries(
     let (top, stat) = (root.path.clone(), root.stat);
     let is_dispensable = prefix.filename().is_some_and(|name| DISPENSABLE.contains(&name));
     let walk = WalkDir::new(top.join(prefix.as_ref())).min_depth(1).max_depth(depth);
-    walk.follow_links(true).into_iter().filter_map(move |found| {
+    // The system's folders may be closed to this user.
+    let is_own = |found: &DirEntry| !found.file_name().to_str().is_some_and(is_foreign);
+    walk.follow_links(true).into_iter().filter_entry(is_own).filter_map(move |found| {
         let file = match found {
             Ok(found) if is_draft(found.file_name()) => return None,
             Ok(found) => found.into_path(),

@@ -93,7 +93,7 @@ mod tests {
     use axum_server::tls_rustls::RustlsConfig;
     use tokio::time::timeout;
 
-    use super::super::{bind, serve};
+    use super::super::{Handshakes, bind, serve};
     use super::*;
     use crate::admission::Exchange;
 
@@ -105,6 +105,7 @@ mod tests {
         let tls = RustlsConfig::from_pem(shown.cert.pem().into(), key.into()).await.unwrap();
         let listener = bind("127.0.0.1:0").unwrap();
         let url = format!("https://{}", listener.local_addr().unwrap());
+        let tls = Handshakes::new(tls, Arc::default());
         tokio::spawn(serve(listener, Some(tls), Router::new(), Default::default()));
         let peers = HttpPeers::new(Some(trusted.cert.pem().as_bytes())).unwrap();
         let error = peers.send(&url, Request::new(Bytes::new())).await.unwrap_err();

@@ -1,0 +1,58 @@
+//! A store in an S3 bucket.
+
+mod keys_file;
+#[cfg(test)]
+mod mock;
+mod settings;
+#[cfg(test)]
+mod tests;
+mod transport;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+
+use crate::context::Metrics;
+use crate::store::{IDENTITY, Store};
+use crate::{Error, Result, Tuning};
+pub(super) use settings::Settings;
+use transport::Connector;
+
+#[derive(Clone)]
+pub(super) struct Bucket {
+    pub client: AmazonS3,
+    pub prefix: Path,
+}
+
+impl Bucket {
+    /// Opens the bucket in whichever region it is. The settings' region is only asked first.
+    pub async fn open(name: &str, prefix: Path, settings: Settings) -> Result<Bucket> {
+        // This is for broken connections and 5xx other than 503. The default keeps trying for minutes,
+        // but callers here have deadlines, and retry by themselves.
+        let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
+        let retry = RetryConfig { backoff, max_retries: 3, retry_timeout: Duration::from_secs(10) };
+        let connector = Connector::default();
+        let builder = settings.builder.with_bucket_name(name).with_retry(retry);
+        let builder = builder.with_http_connector(connector.clone());
+        let build = |builder: AmazonS3Builder| {
+            let client = builder.build().map_err(Error::invalid)?;
+            Ok(Bucket { client, prefix: prefix.clone() })
+        };
+        let bucket = build(builder.clone())?;
+        let metrics = Arc::new(Metrics::new());
+        let store = Store::new(bucket.objects(), Tuning::default().store_timeout, metrics);
+        match (store.get(&IDENTITY.into()).await, connector.region_named_in_refusal()) {
+            (Ok(_), _) => Ok(bucket),
+            (Err(_), Some(region)) => build(builder.with_region(region)),
+            (Err(error), None) => Err(error),
+        }
+    }
+
+    pub fn objects(&self) -> Arc<dyn ObjectStore> {
+        Arc::new(PrefixStore::new(self.client.clone(), self.prefix.clone()))
+    }
+}

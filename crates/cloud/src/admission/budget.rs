@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::concurrency::Counts;
 
 /// Too little for a frame. A device that only asks how far it has got needs no room.
-pub(crate) const QUERY_BYTES: usize = 256;
+const QUERY_BYTES: usize = 256;
 /// Devices wait 10 s for a confirmation.
 const SLOW: Duration = Duration::from_secs(5);
 const QUICK: Duration = Duration::from_secs(2);

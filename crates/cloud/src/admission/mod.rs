@@ -26,7 +26,7 @@ mod rate;
 mod revocation;
 mod shedder;
 
-pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
+pub(crate) use budget::{Budget, Reservation};
 pub(crate) use caller::{Caller, Credential, Reply, revoked};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;

@@ -9,11 +9,11 @@ use std::time::Duration;
 use axum::http::{HeaderMap, Method, Request};
 use bytes::Bytes;
 use cellsync_protocol::routes::{HOLD_HEADER, MAX_HOLD_SECONDS};
+use cellsync_protocol::sealed_len;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Cluster, PEER_KEY};
-use crate::admission::QUERY_BYTES;
 
 /// On a relayed request, its number.
 pub(super) const NUMBER: &str = "cellsync-relay";
@@ -36,7 +36,7 @@ impl Work {
         let path = Vec::from_iter(request.uri().path().split('/').skip(1).take(5));
         match path[..] {
             ["v1", "regions", _, "changes"] | ["peer", .., "upload"] => Work::Commit,
-            ["sync", .., "upload"] if request.body().len() > QUERY_BYTES => Work::Commit,
+            ["sync", .., "upload"] if has_frames(request.body()) => Work::Commit,
             ["sync", ..] => {
                 let asked = request.headers().get(HOLD_HEADER);
                 let seconds = asked.and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
@@ -51,6 +51,11 @@ impl Work {
     pub fn hold(self) -> Duration {
         if let Work::Read(hold) = self { hold } else { Duration::ZERO }
     }
+}
+
+/// Whether anything follows an upload's head. A head alone only asks, however long it is.
+fn has_frames(upload: &[u8]) -> bool {
+    sealed_len(upload).is_ok_and(|head| head < upload.len())
 }
 
 /// The requests that wait for one other node, by number.
@@ -129,5 +134,24 @@ impl Drop for InHand<'_> {
             Some(copies @ 2..) => *copies -= 1,
             _ => _ = in_hand.remove(&self.1),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_protocol::v2::{Question, UploadHead, seal};
+    use cellsync_protocol::{StreamId, routes};
+
+    use super::*;
+
+    #[test]
+    fn a_long_survey_does_not_pass_for_proof_that_its_writer_can_commit() {
+        let questions = vec![Question { stream: StreamId([1; 12]), home: None }; 100];
+        let head = seal(&UploadHead { questions, ..UploadHead::default() });
+        let work = |body: Vec<u8>| {
+            Work::of(&Request::post(routes::upload("north")).body(body.into()).unwrap())
+        };
+        assert!(work(head.clone()) == Work::Read(Duration::ZERO));
+        assert!(work([&head[..], b"a frame"].concat()) == Work::Commit);
     }
 }

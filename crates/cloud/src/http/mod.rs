@@ -42,7 +42,7 @@ use cellsync_server::{ApiError, MAX_RECORDS, bearer, discard, with_json_errors};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::admission::{Exchange, QUERY_BYTES, Urgency};
+use crate::admission::{Exchange, Urgency};
 use crate::api::IDEMPOTENCY_KEY;
 use crate::cluster::PEER_KEY;
 use crate::context::stopped;
@@ -50,6 +50,8 @@ use crate::node::Cloud;
 use crate::{Error, Node};
 
 const DEFAULT_PAGE: usize = 1000;
+/// More than a usual survey, which begins a sync, and less than a frame with a usual capture.
+const SURVEY_BYTES: u64 = 1024;
 /// A store that has answered nothing for this long counts as lost.
 const STORE_STALL: Duration = Duration::from_secs(2);
 
@@ -119,8 +121,7 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
 /// The refusal of a device's request for which the node has no time.
 fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     let kind = request.uri().path().strip_prefix("/sync/")?.rsplit('/').next()?;
-    let is_query =
-        request.body().size_hint().upper().is_some_and(|bytes| bytes <= QUERY_BYTES as u64);
+    let is_query = request.body().size_hint().upper().is_some_and(|bytes| bytes <= SURVEY_BYTES);
     let is_new = kind == "poll" || (kind == "upload" && is_query);
     let urgency = if is_new { Urgency::New } else { Urgency::UnderWay };
     let under_way = cloud.uploads.callers() + cloud.requests.callers();

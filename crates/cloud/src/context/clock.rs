@@ -133,7 +133,6 @@ impl StoreClock {
     }
 
     /// When the store was upgraded from a release before 0.2.0, or else 0.
-    #[allow(dead_code)]
     pub fn upgraded_ms(&self) -> u64 {
         self.reading.lock().upgraded_ms.unwrap_or(0)
     }

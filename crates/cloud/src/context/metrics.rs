@@ -53,6 +53,11 @@ metrics! {
     forwards: Counter = Counter::default(), "Requests that a region's writer answered for this node";
     failovers: Counter = Counter::default(), "Times that this node gave up on another";
     upkeep_failures: Counter = Counter::default(), "Background duties that failed";
+    publishes: Family<Labels<1>, Gauge> = Family::default(), "Publishes under way, by stage";
+    publish_stage_seconds: Family<Labels<1>, Gauge<f64, AtomicU64>> = Family::default(), "The longest that a publish under way has been in its stage, by stage";
+    publish_restarts: Counter = Counter::default(), "Publishes that were stuck, and were started again";
+    repaired_blobs: Counter = Counter::default(), "Damaged or missing blobs that this node made again";
+    lost_blobs: Gauge = Gauge::default(), "Damaged or missing blobs that this node couldn't make again";
     write_buffer_bytes: Gauge = Gauge::default(), "Memory held by writes under way";
     download_buffer_bytes: Gauge = Gauge::default(), "Memory held by devices' downloads under way";
     heap_bytes: Gauge = Gauge::default(), "The process's anonymous resident memory, on Linux";

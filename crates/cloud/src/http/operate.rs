@@ -119,6 +119,9 @@ pub(super) async fn metrics(State(cloud): Shared, headers: HeaderMap) -> Answer<
     metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);
     metrics.heap_bytes.set(cellsync_host::heap_bytes().unwrap_or(0) as i64);
     metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);
+    if let Some(Ok(vectors)) = cloud.control.seen().map(|tip| cloud.vectors(&tip.state)) {
+        vectors.publisher.update_metrics();
+    }
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     Ok(([(CONTENT_TYPE, kind)], metrics.text()))
 }

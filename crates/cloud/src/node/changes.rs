@@ -123,6 +123,7 @@ impl Cloud {
 
 impl Served {
     async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<Option<u64>> {
+        self.check_publishable().await?;
         let backlog = &self.backlog;
         let records = backlog.half.min(batch.count as u32);
         let turn = async {

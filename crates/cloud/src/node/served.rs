@@ -74,6 +74,14 @@ impl Served {
         self.reach(Goal::Version(version)).await
     }
 
+    /// Fails while damage keeps the region's confirmed writes from being published.
+    pub(super) async fn check_publishable(self: &Arc<Self>) -> Result<()> {
+        match self.publication.is_stopped() {
+            true => self.catch_up().await.map(drop),
+            false => Ok(()),
+        }
+    }
+
     /// Takes in all that is logged now, even what makes no version, so that it can be collected.
     pub async fn publish_all(self: &Arc<Self>) -> Result<Published> {
         self.reach(Goal::Slot(self.log().head().await?.slot)).await

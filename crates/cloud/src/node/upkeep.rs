@@ -45,6 +45,7 @@ impl Cloud {
                 is_open(self.check_sightings().await).map(drop)
             }),
             self.every(publish, "publish", || self.publish_own()),
+            self.every(publish, "repair blobs", || self.repair_blobs()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || {
                 self.unless_unrestored(self.keep_up_epochs())
             }),
@@ -80,6 +81,17 @@ impl Cloud {
             }
         })
         .await;
+        Ok(())
+    }
+
+    /// Makes again the blobs that this node's reads have found damaged, whoever writes their regions.
+    async fn repair_blobs(&self) -> Result<()> {
+        let Some(tip) = self.control.seen() else { return Ok(()) };
+        let Ok(vectors) = self.vectors(&tip.state) else { return Ok(()) };
+        for region in vectors.publisher.regions_to_repair() {
+            let served = self.served(&tip.state, &region)?;
+            self.unless_unrestored(served.publication.repair(&served.replay).map_ok(drop)).await?;
+        }
         Ok(())
     }
 

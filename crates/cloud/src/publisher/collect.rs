@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use cellsync_protocol::Digest;
 
+use super::Publication;
 use super::draft::Draft;
 use super::import::Parts;
 use super::snapshot::{Link, Snapshot};
 use super::storage::{BlobId, BlobWriter, decode};
-use super::{Publication, receipts, receipts_v1};
 use crate::{Error, Result};
 
 /// The most that one collection commits to get past stray blobs. The next goes on from there.
@@ -172,13 +172,7 @@ impl Publication {
         let snapshot = &mut draft.snapshot;
         snapshot.parts_from = snapshot.parts_from.max(oldest.number);
         if expires_packs {
-            snapshot.versions_from = expired_to;
-            snapshot.forget_packs_before(expired_to);
-            snapshot.trees.links.trim(expired_to.into());
-            let (blobs, trees, edits) = (&self.blobs, &parent.trees, &mut draft.edits);
-            receipts::condense(blobs, &trees.receipts, expired_to, &mut edits.receipts).await?;
-            receipts_v1::condense(blobs, &trees.receipts_v1, expired_to, &mut edits.receipts_v1)
-                .await?;
+            draft.expire_versions_before(expired_to).await?;
         }
         // If another node has published meanwhile, the next collection tries again.
         self.commit(&parent, draft).await.map(drop)

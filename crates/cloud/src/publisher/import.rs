@@ -18,6 +18,7 @@ use super::diff::{Difference, differences};
 use super::snapshot::{IdHash, Original, Snapshot, floats};
 use super::storage::{
     BlobWriter, Blobs, Entry, RunWriter, SortedRun, Tree, decode, decode_each, encode, encode_onto,
+    unless_damaged,
 };
 use crate::api::ImportPreview;
 use crate::{Error, Result};
@@ -240,7 +241,13 @@ impl Publication {
     /// Whether `part` is staged, and not about to expire.
     pub async fn is_staged(&self, part: Digest) -> Result<bool> {
         let is_young = Parts::staged_at(part).max(1) >= self.chain.floor().await?;
-        Ok(is_young && self.parts.load(&*self.refresh().await?, &[part]).await?.is_some())
+        if !is_young {
+            return Ok(false);
+        }
+        match self.parts.load(&*self.refresh().await?, &[part]).await? {
+            Some(staged) => self.are_stored(&staged).await,
+            None => Ok(false),
+        }
     }
 
     /// Whether none of `parts` has expired. Then no import of them so far can have been skipped.
@@ -253,6 +260,9 @@ impl Publication {
     pub async fn check_import(&self, parts: &[Digest], overwrite: bool) -> Result<ImportIds> {
         let snapshot = self.refresh().await?;
         let staged = self.staged(&snapshot, parts).await?;
+        if !self.are_stored(&staged).await? {
+            return Err(Error::invalid("a part of the import is damaged: stage it again"));
+        }
         let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
         if ids.len() > ImportPart::MAX_RECORDS {
             let (count, most) = (ids.len(), ImportPart::MAX_RECORDS);
@@ -293,6 +303,13 @@ impl Publication {
             }
         }
         Ok(preview)
+    }
+
+    /// Whether the store has each part's blob to its end. A logged import that lacked one would hold
+    /// up the region's later writes.
+    async fn are_stored(&self, staged: &[Staged]) -> Result<bool> {
+        let indexes = Vec::from_iter(staged.iter().map(|part| part.run.index));
+        Ok(unless_damaged(self.blobs.uncached().read(&indexes, false).await)?.is_some())
     }
 
     /// The id that has this [`IdHash`].

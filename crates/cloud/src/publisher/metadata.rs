@@ -52,6 +52,12 @@ impl RegionMetadata {
         Ok(RegionMetadata { table, anchors })
     }
 
+    /// That of a region with the cells of `snapshot`, and no record.
+    pub fn empty(space: &Space, snapshot: &Snapshot) -> RegionMetadata {
+        let table = Arc::new(vec![CellState::default(); snapshot.cell_count(space)]);
+        RegionMetadata { table, anchors: Anchors::new(space.clone()) }
+    }
+
     pub fn count(&self) -> u64 {
         self.table.iter().map(|state| u64::from(state.sum.count)).sum()
     }

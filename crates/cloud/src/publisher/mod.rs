@@ -23,10 +23,12 @@ mod leaf_hint;
 mod merged_packs;
 mod metadata;
 mod old_snapshot;
+mod progress;
 mod proposals;
 mod publish;
 mod receipts;
 mod receipts_v1;
+mod repair;
 mod resources;
 mod rollback;
 mod search;
@@ -44,6 +46,7 @@ mod verify;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use cellsync_codec::Space;
 use cellsync_protocol::{Collection, Dtype};
@@ -106,6 +109,9 @@ pub(crate) struct Publication {
     committed: Notify,
     /// It only saves work that would be done twice.
     drafting: tokio::sync::Mutex<()>,
+    repairing: tokio::sync::Mutex<()>,
+    progress: progress::Progress,
+    is_stopped: AtomicBool,
 }
 
 impl Publisher {
@@ -158,6 +164,9 @@ impl Publisher {
                 folder,
                 committed: Notify::new(),
                 drafting: Default::default(),
+                repairing: Default::default(),
+                progress: Default::default(),
+                is_stopped: AtomicBool::new(false),
             })
         };
         self.regions.lock().entry(name.into()).or_insert_with(open).clone()

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Manifest};
@@ -10,6 +11,7 @@ use tokio::sync::SemaphorePermit;
 use super::Publication;
 use super::draft::Draft;
 use super::metadata::RegionMetadata;
+use super::progress::Stage;
 use super::snapshot::{Link, Snapshot};
 use super::storage::decode;
 use crate::log::{Body, Tip};
@@ -22,6 +24,8 @@ pub(super) const OUTGROWN: u64 = 8;
 pub(super) const SWOLLEN: u64 = 32;
 /// The most reads of the log that go into a snapshot with no new version.
 const MOST_READS: usize = 16;
+/// The most times that one snapshot is drafted again after meeting damage.
+const MOST_REPAIRS: usize = 64;
 
 /// What a region has published.
 #[derive(Clone, Debug)]
@@ -106,17 +110,43 @@ impl Publication {
 
     /// Publishes until `goal` is met or the log ends.
     pub async fn publish(&self, history: &dyn History, goal: Goal) -> Result<Published> {
-        let _alone = self.drafting.lock().await;
+        let outcome = self.watched(|| self.publish_and_repair(history, goal)).await;
+        self.is_stopped.store(matches!(outcome, Err(Error::Damaged(_))), Relaxed);
+        outcome
+    }
+
+    /// Whether this node's last publish ended at damage.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+
+    async fn publish_and_repair(&self, history: &dyn History, goal: Goal) -> Result<Published> {
+        let _alone = self.progress.after_turn(self.drafting.lock(), Stage::ReadingLog).await;
         let mut snapshot = match self.seen() {
             Some(seen) if goal.is_met_by(&seen) => seen,
             _ => self.refresh().await?,
         };
+        let mut repairs = 0;
         while !goal.is_met_by(&snapshot) {
-            snapshot = match self.advance(history, &snapshot, goal).await {
-                Ok(Some(next)) => next,
+            let error = match self.advance(history, &snapshot, goal).await {
+                Ok(Some(next)) => {
+                    (snapshot, repairs) = (next, 0);
+                    continue;
+                }
                 Ok(None) => break,
-                Err(error) => self.newer_if_gone(&snapshot, error).await?,
+                Err(error) => error,
             };
+            match self.newer_if_gone(&snapshot, error).await {
+                Ok(newer) => snapshot = newer,
+                Err(damage @ Error::Damaged(_)) if repairs < MOST_REPAIRS => {
+                    self.progress.enter(Stage::Repairing);
+                    if !self.repair(history).await? {
+                        return Err(damage);
+                    }
+                    (snapshot, repairs) = (self.refresh().await?, repairs + 1);
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(self.describe(&snapshot))
     }
@@ -139,6 +169,15 @@ impl Publication {
         turn
     }
 
+    /// Whether publishing `commit` after `parent` goes through many records.
+    pub(super) fn is_large_job(&self, parent: &Snapshot, commit: &Commit) -> bool {
+        match commit.to_whole_region() {
+            Some(Change::Import { parts, .. }) => is_large_import(parts),
+            Some(Change::Epoch(_) | Change::Rollback(_)) => self.is_large(parent),
+            _ => false,
+        }
+    }
+
     fn is_large(&self, snapshot: &Snapshot) -> bool {
         snapshot.record_bytes > self.shared.tuning.batch_bytes as u64
     }
@@ -150,8 +189,10 @@ impl Publication {
         snapshot: &Latest,
         goal: Goal,
     ) -> Result<Option<Latest>> {
-        let (shared, mut snapshot) = (&self.shared, snapshot.clone());
-        let reading = shared.context.jobs.unpublished_reads.acquire().await;
+        let (jobs, progress, mut snapshot) =
+            (&self.shared.context.jobs, &self.progress, snapshot.clone());
+        let reading =
+            progress.after_turn(jobs.unpublished_reads.acquire(), Stage::ReadingLog).await;
         let mut commits = Vec::<Commit>::new();
         // Held captures make no version, and may come faster than this reads.
         for _ in 0..MOST_READS {
@@ -173,22 +214,18 @@ impl Publication {
         let mut rest = commits.as_slice();
         while !rest.is_empty() && !goal.is_met_by(&snapshot) {
             let next = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
-            let is_large = match next[0].to_whole_region() {
-                Some(Change::Import { parts, .. }) => is_large_import(parts),
-                Some(Change::Epoch(_) | Change::Rollback(_)) => self.is_large(&snapshot),
-                _ => false,
-            };
-            if is_large {
+            if self.is_large_job(&snapshot, &next[0]) {
                 // Its turn may be minutes away. What follows it is read again afterwards.
                 let next = next.to_vec();
                 drop((commits, reading));
-                let _turn = shared.context.jobs.large_publishes.acquire().await;
+                let _turn =
+                    progress.after_turn(jobs.large_publishes.acquire(), Stage::Drafting).await;
                 return match self.publish_once(history, &snapshot, &next).await? {
                     Some(next) => Ok(Some(next)),
                     None => self.refresh().await.map(Some),
                 };
             }
-            let _turn = shared.context.jobs.small_publishes.acquire().await;
+            let _turn = progress.after_turn(jobs.small_publishes.acquire(), Stage::Drafting).await;
             match self.publish_once(history, &snapshot, next).await? {
                 Some(next) => snapshot = next,
                 None => return self.refresh().await.map(Some),
@@ -211,6 +248,7 @@ impl Publication {
             let attempt = async {
                 let mut draft = Draft::new(self, parent, version).await?;
                 draft.apply(commits, history).await?;
+                self.progress.enter(Stage::Storing);
                 self.commit(parent, draft).await
             };
             match attempt.await {
@@ -224,6 +262,7 @@ impl Publication {
         tracing::error!(region = self.name, version, cause, "a rollback can't be made");
         let mut draft = Draft::new(self, parent, version).await?;
         draft.snapshot.slot = slot;
+        draft.replace_losses().await?;
         draft.skip_rollback();
         self.commit(parent, draft).await
     }
@@ -252,8 +291,10 @@ impl Publication {
         let (snapshot, metadata) = draft.finish().await?;
         let committed = self.chain.append(&parent.0, snapshot, Body::default()).await?.map(Latest);
         if let Some(snapshot) = &committed {
-            RegionMetadata::forget(&self.shared.space, &self.blobs, parent);
-            metadata.remember(&self.blobs, snapshot);
+            if let Some(metadata) = metadata {
+                RegionMetadata::forget(&self.shared.space, &self.blobs, parent);
+                metadata.remember(&self.blobs, snapshot);
+            }
             self.committed.notify_waiters();
         }
         Ok(committed)

@@ -23,14 +23,13 @@ fn first_version_entry(device: Key) -> u128 {
 pub(super) async fn entries(
     blobs: &Blobs,
     tree: &Tree,
-    device: &str,
+    device: Key,
     after: u64,
     through: u64,
 ) -> Result<Vec<Entry>> {
     if after >= through {
         return Ok(Vec::new());
     }
-    let device = Key::of(device);
     tree.read(blobs, vec![entry(device, after + 1)..=entry(device, through)]).await
 }
 

@@ -30,7 +30,7 @@ pub async fn read(
     through: u64,
 ) -> Result<Vec<Receipt>> {
     let mut receipts = Vec::new();
-    for (_, entry) in entries(blobs, tree, device, after, through).await? {
+    for (_, entry) in entries(blobs, tree, Key::of(device), after, through).await? {
         decode::<Vec<Receipt>>(&entry)?.into_iter().for_each(|one| append(&mut receipts, one));
     }
     Ok(receipts)

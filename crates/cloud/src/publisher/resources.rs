@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Record};
+use cellsync_codec::{AnchorId, Cell, Key, Record};
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
     Pick, Receipts, RecordLists, Resource, Table, records_name, seal, v2,
@@ -96,7 +96,7 @@ impl Publication {
                 let (blobs, trees) = (&self.blobs, &snapshot.trees);
                 tokio::try_join!(
                     biased;
-                    receipts::entries(blobs, &trees.receipts, device, after, through),
+                    receipts::entries(blobs, &trees.receipts, Key::of(device), after, through),
                     receipts_v1::read(blobs, &trees.receipts_v1, device, after, through),
                 )
             })
@@ -250,15 +250,14 @@ impl Publication {
         Ok(taken)
     }
 
-    /// The place among `ids` of the first that the snapshot in memory lacks.
+    /// The place among `ids` of the first that the snapshot in memory lacks. It reads their originals,
+    /// so that a patch which couldn't be published is refused.
     pub async fn first_absent(&self, ids: &[String]) -> Result<Option<usize>> {
         let hashes = &Vec::from_iter(ids.iter().map(|id| IdHash::of(id).0));
         let keys = &Vec::from_iter(BTreeSet::from_iter(hashes.iter().copied()));
         self.reading(0, |snapshot| async move {
-            let found = snapshot.trees.catalog.get_many(&self.blobs, keys).await?;
-            Ok(hashes
-                .iter()
-                .position(|id| found.binary_search_by_key(id, |entry| entry.0).is_err()))
+            let found = snapshot.originals_of(&self.blobs, keys).await?;
+            Ok(hashes.iter().position(|&id| !found.contains_key(&IdHash(id))))
         })
         .await
     }

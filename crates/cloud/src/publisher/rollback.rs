@@ -31,8 +31,11 @@ impl Publication {
         }
         let window = self.shared.tuning.rollback_window;
         let with_slack = window + self.shared.context.clock.unproven();
+        let upgraded_ms = self.shared.context.clock.upgraded_ms();
         match self.rollback_base(&newest, version, history).await {
-            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => {
+            Ok((_, superseded_ms))
+                if !self.has_lasted(superseded_ms.max(upgraded_ms), with_slack) =>
+            {
                 let rehearsal = self.rehearse(&newest, Undo::to(version), history).await;
                 refuse_if_damaged(version, damage_in(rehearsal)?)
             }

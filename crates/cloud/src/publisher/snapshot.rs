@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
 use cellsync_protocol::Manifest;
 use serde::{Deserialize, Serialize};
 
-use super::storage::{Extent, Tree};
+use super::storage::{Blobs, Extent, Tree, decode};
+use crate::Result;
 use crate::log::State;
 use crate::region::history::RawRecord;
 
@@ -105,6 +107,22 @@ impl Snapshot {
         (0..).map(|place| (place, None)).zip(self.trees.each_mut()).chain(old).collect()
     }
 
+    /// The encoded originals of whichever of these rising [`IdHash`]es the region has.
+    pub async fn originals_of(
+        &self,
+        blobs: &Blobs,
+        ids: &[u128],
+    ) -> Result<BTreeMap<IdHash, Bytes>> {
+        let trees = &self.trees;
+        let mut by_serial = BTreeMap::new();
+        for (id, entry) in trees.catalog.get_many(blobs, ids).await? {
+            by_serial.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial), IdHash(id));
+        }
+        let serials = Vec::from_iter(by_serial.keys().copied());
+        let originals = trees.originals.get_many(blobs, &serials).await?;
+        Ok(originals.into_iter().map(|(serial, original)| (by_serial[&serial], original)).collect())
+    }
+
     /// Takes in the `savings` of the pack that is about to lead on from this version.
     pub fn note_savings(&mut self, savings: Savings) {
         self.known_codes += savings.known_codes;
@@ -113,6 +131,13 @@ impl Snapshot {
             self.rollbacks.push(Rollback { from, pack_offset, savings });
             self.rollbacks.drain(..self.rollbacks.len().saturating_sub(RECENT_ROLLBACKS));
         }
+    }
+
+    /// From now on, no step leads to a version below `version`.
+    pub fn forget_versions_before(&mut self, version: u64) {
+        self.versions_from = version;
+        self.forget_packs_before(version);
+        self.trees.links.trim(version.into());
     }
 
     /// From now on, devices below `version` compare cells.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held, Manifest, Next, Poll, Route, Step, v2};
 
 use super::merged_packs::Span;
@@ -141,7 +142,8 @@ impl Publication {
             _ => (newest.clone(), Route::Compare),
         };
         let after = if restored { 0 } else { poll.receipts_through };
-        let due = |tree| receipts::entries(&self.blobs, tree, device, after, target.version);
+        let due =
+            |tree| receipts::entries(&self.blobs, tree, Key::of(device), after, target.version);
         let (receipts, receipts_v1) = tokio::try_join!(biased; due(&snapshot.trees.receipts), due(&snapshot.trees.receipts_v1))?;
         let receipts_after = (!receipts.is_empty() || !receipts_v1.is_empty()).then_some(after);
         if route == Route::Stay && receipts_after.is_none() {

@@ -35,6 +35,8 @@ pub struct PublishTuning {
     pub group_records: usize,
     /// The recall that a region may lose to its codes before they are all made finer.
     pub most_code_loss: f32,
+    /// A publish that gets no further for so long is started again.
+    pub stuck_after: Duration,
     /// For how long after it was superseded a version can be rolled back to.
     pub rollback_window: Duration,
     /// How long a superseded version can still be downloaded, and a staged part imported. It is
@@ -64,6 +66,7 @@ impl Default for PublishTuning {
             fewest_to_train: 100,
             group_records: 500,
             most_code_loss: 0.035,
+            stuck_after: Duration::from_secs(60),
             rollback_window: 7 * DAY,
             version_retention: 8 * DAY,
             merged_pack_retention: DAY,

@@ -7,7 +7,7 @@ use cellsync_protocol::{Digest, Position};
 
 use super::DeviceTimes;
 use super::carried::Writer;
-use crate::Result;
+use crate::{Error, Result};
 pub(crate) use packed::{FrameVectors, PackedRecord};
 
 /// A record as it was given.
@@ -127,6 +127,12 @@ pub(crate) trait History: Send + Sync {
     /// The next commits after `slot`, a bounded amount, and none at the end. Slots count from 1.
     /// It loads no held capture's vector.
     async fn after(&self, slot: u64) -> Result<Vec<Commit>>;
+
+    /// [`History::after`] for a `slot` that a published one follows, so there is one commit at least.
+    async fn published_after(&self, slot: u64) -> Result<Vec<Commit>> {
+        let commits = Some(self.after(slot).await?).filter(|commits| !commits.is_empty());
+        commits.ok_or_else(|| Error::Damaged("the log ends before what was published of it".into()))
+    }
 
     /// The first slot that the store still has, whatever this node remembers.
     async fn floor(&self) -> Result<u64>;

@@ -187,22 +187,58 @@ async fn no_restore_succeeds_without_a_rollback_that_damage_to_the_backup_keeps_
     assert!(restored > 0);
 }
 
-/// A known bug: such a write is confirmed by the log alone, so it can't be skipped as a rollback is.
+/// Such a write is confirmed by the log alone, so it can't be skipped as a rollback is.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the region has stopped")]
 async fn a_delete_from_a_damaged_version_stops_no_region() {
     let (sound, _) = with_unwanted_imports().await;
     for blob in sound.stored("published/north/blobs").await.into_keys() {
         let cluster = sound.backup();
         damage(&cluster, &blob, true).await;
         let node = cluster.start_idle().await;
-        if is_served(&node).await {
-            node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
-            let has_stopped = !is_served(&node).await;
-            let bytes = sound.stored("published").await[&blob].clone();
-            cluster.objects.put(&blob.as_str().into(), bytes.into()).await.unwrap();
-            assert_eq!(node.region("north").await.1, 3001);
-            assert!(!has_stopped, "the region has stopped, until {blob} was put back");
-        }
+        node.ok("POST /v1/regions/north/changes", json!({"delete": ["5"]})).await;
+        assert!(is_served(&node).await, "the region has stopped, without {blob}");
+        assert_eq!(node.region("north").await.1, 3001);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blob_that_a_read_finds_missing_is_made_again_unasked() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    node.region("north").await;
+    cluster.kill(&node);
+    let sound = cluster.stored("published/north/blobs").await;
+    damage(&cluster, sound.keys().next().unwrap(), true).await;
+
+    let node = cluster.start().await;
+    node.ask("GET /v1/regions/north/records/a", Value::Null).await;
+    wait(10).await;
+    assert_eq!(node.get("/v1/regions/north/records/a").await["id"], "a");
+    assert_eq!(cluster.stored("published/north/blobs").await, sound);
+    assert_eq!(node.metric("cellsync_repaired_blobs_total").await, 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_damage_has_stopped_confirms_no_more_of_the_back_offices_writes() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    import(&node, 0, 50).await;
+    cluster.kill(&node);
+    // Both the originals and the codes.
+    let sound = cluster.stored("published/north/blobs").await;
+    for blob in sound.keys() {
+        damage(&cluster, blob, true).await;
+    }
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    assert!(!is_served(&node).await);
+    assert_eq!(node.ask("POST /v1/regions/north/changes", upserts(&["b"])).await.0, 500);
+    assert_eq!(node.metric("cellsync_lost_blobs").await, sound.len() as f64);
+
+    for (blob, bytes) in sound {
+        cluster.objects.put(&blob.as_str().into(), bytes.into()).await.unwrap();
+    }
+    node.upsert("north", &["c"]).await;
+    assert_eq!(node.region("north").await.1, 52);
 }

@@ -54,6 +54,7 @@ impl<'a> NetChanges<'a> {
 impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
+        self.replace_losses().await?;
         let first_serial = self.snapshot.next_serial;
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
         let changes = self.winners_among(&changes).await?;
@@ -74,7 +75,7 @@ impl Draft<'_> {
         }
         self.write(net).await?;
         self.snapshot.slot = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
-        if self.version > self.snapshot.manifest.version {
+        if self.version > self.snapshot.manifest.version && !self.losses.originals {
             self.check_recall(first_serial).await
         } else {
             Ok(())
@@ -110,7 +111,13 @@ impl Draft<'_> {
     /// A record that stays as it is costs devices nothing, and one that keeps its vector keeps its code.
     async fn write_unpacked(&mut self, changes: NetChanges<'_>) -> Result<()> {
         let kept = changes.0.iter().filter(|(_, change)| !matches!(change, NetChange::Delete));
-        let stored = self.originals_of(&Vec::from_iter(kept.map(|(id, _)| id.0))).await?;
+        let compares =
+            |change: &NetChange| !self.losses.originals || matches!(change, NetChange::Patch(_));
+        let compared = kept.filter(|(_, change)| compares(change));
+        let stored = self
+            .snapshot
+            .originals_of(&self.blobs, &Vec::from_iter(compared.map(|(id, _)| id.0)))
+            .await?;
         let (mut removed, mut patched, mut fresh) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (id, change) in changes.0 {
             let old = stored.get(&id).map(|old| decode::<Original>(old)).transpose()?;
@@ -136,18 +143,6 @@ impl Draft<'_> {
             self.encode(arrivals).await?;
         }
         Ok(())
-    }
-
-    /// The encoded originals of whichever of these rising [`IdHash`]es the region has.
-    async fn originals_of(&self, ids: &[u128]) -> Result<BTreeMap<IdHash, Bytes>> {
-        let trees = &self.snapshot.trees;
-        let mut by_serial = BTreeMap::new();
-        for (id, entry) in trees.catalog.get_many(&self.blobs, ids).await? {
-            by_serial.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial), IdHash(id));
-        }
-        let serials = Vec::from_iter(by_serial.keys().copied());
-        let originals = trees.originals.get_many(&self.blobs, &serials).await?;
-        Ok(originals.into_iter().map(|(serial, original)| (by_serial[&serial], original)).collect())
     }
 
     /// Stores an encoded [`Original`] under the next serial number, and returns that.

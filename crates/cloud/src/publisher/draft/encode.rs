@@ -92,7 +92,9 @@ impl Draft<'_> {
             let mut groups;
             (groups, next, ()) =
                 tokio::try_join!(biased; encoding, load_next(), self.take_in(encoded))?;
-            self.unsettle_coarse(&mut groups).await?;
+            if !self.losses.originals {
+                self.unsettle_coarse(&mut groups).await?;
+            }
             encoded = self.encode_groups(groups, budget).await?;
             if is_cut {
                 // The rest of the cell must see what was just encoded.

@@ -30,7 +30,10 @@ impl Draft<'_> {
             return Ok(());
         };
         self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;
-        let mut rows = differences(&self.blobs, &self.snapshot, &staged).await?;
+        let mut rows = match self.losses.originals {
+            true => vec![Difference::Vector; staged.iter().map(|part| part.ids.len()).sum()],
+            false => differences(&self.blobs, &self.snapshot, &staged).await?,
+        };
         // More than a batch of new payloads fit in no pack, so devices would fetch the codes anyway.
         let is_patch = |row: &&mut Difference| **row == Difference::Payload;
         if rows.iter_mut().filter(is_patch).count()
@@ -71,7 +74,7 @@ impl Draft<'_> {
         self.snapshot.trees.originals.push(&mut self.writer, run).await?;
         self.writer.upload_all().await?;
 
-        if self.is_recall_check_due(run.entries) {
+        if self.is_recall_check_due(run.entries) && !self.losses.originals {
             self.truth = Some(self.ground_truth_before(run.first as u64).await?);
         }
         let arrivals = self.route_all(Some(run).into(), adopts.then_some(&mut captures)).await?;

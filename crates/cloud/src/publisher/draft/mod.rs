@@ -10,6 +10,7 @@ mod fingerprints;
 mod ground_truth;
 mod import;
 mod last_writer;
+mod losses;
 mod pack;
 mod recall_check;
 mod repartition;
@@ -25,12 +26,13 @@ use cellsync_codec::{AnchorId, Anchors, Cell, CellSum, Record};
 use cellsync_protocol::{CellState, Manifest, content_digest};
 
 use self::ground_truth::GroundTruth;
+use self::losses::Losses;
 use self::pack::PackDraft;
 use super::metadata::{RegionMetadata, malformed};
 use super::receipts::NewReceipts;
 use super::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Link, Snapshot, Trees};
-use super::storage::{BlobWriter, Blobs, Edits, Spill, Tree, decode, encode};
-use super::{Publication, Shared, receipts_v1};
+use super::storage::{BlobId, BlobWriter, Blobs, Edits, Spill, Tree, decode, encode};
+use super::{Publication, Shared, receipts, receipts_v1};
 use crate::Result;
 
 /// About what an edit takes in memory, besides its value.
@@ -47,6 +49,7 @@ pub struct Draft<'a> {
     /// The version that it publishes, which may be the parent's.
     version: u64,
     epoch: u32,
+    /// It is not loaded for a draft that makes no version.
     metadata: RegionMetadata,
     /// What its trees don't have yet.
     pub edits: Trees<Edits>,
@@ -59,14 +62,45 @@ pub struct Draft<'a> {
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
     is_skipped_rollback: bool,
+    losses: Losses,
+    /// The manifest that its snapshot has, if it is drafted again for a repair.
+    first_made: Option<Manifest>,
 }
 
 impl<'a> Draft<'a> {
     /// Starts the snapshot that follows `parent`, and publishes `version`.
     pub async fn new(region: &'a Publication, parent: &Snapshot, version: u64) -> Result<Self> {
+        let writer = BlobWriter::for_snapshot(&region.blobs, parent.number + 1);
+        Draft::with_writer(region, parent, version, writer).await
+    }
+
+    /// Starts the snapshot that was `made` from `parent` again, under the names of which `blob` is one.
+    pub async fn again(
+        region: &'a Publication,
+        parent: &Snapshot,
+        made: &Snapshot,
+        blob: BlobId,
+    ) -> Result<Self> {
+        let writer = BlobWriter::again(&region.blobs, blob);
+        let draft = Draft::with_writer(region, parent, made.manifest.version, writer).await?;
+        Ok(Draft { first_made: Some(made.manifest.clone()), ..draft })
+    }
+
+    async fn with_writer(
+        region: &'a Publication,
+        parent: &Snapshot,
+        version: u64,
+        writer: BlobWriter,
+    ) -> Result<Self> {
         let Publication { shared, blobs, .. } = region;
-        let snapshot = Snapshot { number: parent.number + 1, ..parent.clone() };
-        let writer = BlobWriter::for_snapshot(blobs, snapshot.number);
+        let losses = Losses::of(parent, blobs).await?;
+        let metadata = match version > parent.manifest.version {
+            true if losses.codes && !losses.originals => {
+                RegionMetadata::empty(&shared.space, parent)
+            }
+            true => RegionMetadata::load(&shared.space, blobs, parent).await?,
+            false => RegionMetadata::empty(&shared.space, parent),
+        };
         Ok(Draft {
             region,
             shared,
@@ -74,8 +108,8 @@ impl<'a> Draft<'a> {
             writer,
             version,
             epoch: parent.manifest.epoch,
-            metadata: RegionMetadata::load(&shared.space, blobs, parent).await?,
-            snapshot,
+            metadata,
+            snapshot: Snapshot { number: parent.number + 1, ..parent.clone() },
             edits: Trees::default(),
             edit_bytes: 0,
             anchor_uses: BTreeMap::new(),
@@ -84,7 +118,22 @@ impl<'a> Draft<'a> {
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
             is_skipped_rollback: false,
+            losses,
+            first_made: None,
         })
+    }
+
+    pub fn blobs(&self) -> &Blobs {
+        &self.blobs
+    }
+
+    /// Lets go of the ways to the versions below `version`, and of the receipts that only they need.
+    pub async fn expire_versions_before(&mut self, version: u64) -> Result<()> {
+        let (snapshot, blobs, edits) = (&mut self.snapshot, &self.blobs, &mut self.edits);
+        snapshot.forget_versions_before(version);
+        let trees = &snapshot.trees;
+        receipts::condense(blobs, &trees.receipts, version, &mut edits.receipts).await?;
+        receipts_v1::condense(blobs, &trees.receipts_v1, version, &mut edits.receipts_v1).await
     }
 
     /// Adds an encoded [`Coded`], whose id the region doesn't have.
@@ -140,9 +189,8 @@ impl<'a> Draft<'a> {
     /// Forgets every code and anchor. Devices compare cells to reach this version.
     fn drop_codes(&mut self) {
         let trees = &mut self.snapshot.trees;
-        for tree in
-            [&mut trees.catalog, &mut trees.cells, &mut trees.anchors, &mut trees.anchor_uses]
-        {
+        let Trees { catalog, cells, table, anchors, anchor_uses, .. } = trees;
+        for tree in [catalog, cells, table, anchors, anchor_uses] {
             *tree = Tree::default();
         }
         let emptied = CellState { version: self.version, sum: CellSum::default() };
@@ -197,8 +245,8 @@ impl<'a> Draft<'a> {
         self.writer.upload_all().await
     }
 
-    /// Stores all but the snapshot itself, which the caller commits.
-    pub async fn finish(mut self) -> Result<(Snapshot, RegionMetadata)> {
+    /// Stores all but the snapshot itself, which the caller commits. A new version comes with its metadata.
+    pub async fn finish(mut self) -> Result<(Snapshot, Option<RegionMetadata>)> {
         let (blobs, trees, edits) = (&self.blobs, &self.snapshot.trees, &mut self.edits);
         let (receipts, receipts_v1) = (take(&mut self.receipts), take(&mut self.receipts_v1));
         tokio::try_join!(
@@ -206,7 +254,8 @@ impl<'a> Draft<'a> {
             receipts.post(blobs, &trees.receipts, self.version, &mut edits.receipts),
             receipts_v1.post(blobs, &trees.receipts_v1, &mut edits.receipts_v1),
         )?;
-        if self.version > self.snapshot.manifest.version {
+        let is_new_version = self.version > self.snapshot.manifest.version;
+        if is_new_version {
             self.drop_unused_anchors().await?;
             self.add_version()?;
         }
@@ -220,7 +269,7 @@ impl<'a> Draft<'a> {
             }
         }
         self.writer.flush().await?;
-        Ok((self.snapshot, self.metadata))
+        Ok((self.snapshot, is_new_version.then_some(self.metadata)))
     }
 
     async fn drop_unused_anchors(&mut self) -> Result<()> {
@@ -247,14 +296,18 @@ impl<'a> Draft<'a> {
         for (cell, state) in (0..).zip(table.iter()).filter(|(_, state)| state.version == to) {
             edits.table.insert(cell, Some(encode(state)));
         }
+        let (writer, unix_ms) = match self.first_made.take() {
+            Some(manifest) => (manifest.writer, manifest.unix_ms),
+            None => (context.name.clone(), context.steady_unix_ms()),
+        };
         let target = Manifest {
             version: to,
             epoch: self.epoch,
             count: self.metadata.count(),
             content: content_digest(table.iter().copied(), self.metadata.anchors.digest()),
             parent: snapshot.manifest.digest(),
-            writer: context.name.clone(),
-            unix_ms: context.steady_unix_ms(),
+            writer,
+            unix_ms,
         };
         let begins_epoch = target.epoch != snapshot.manifest.epoch;
         snapshot.largest_cell.1 = table.iter().map(|state| state.sum.count).max().unwrap_or(0);

@@ -127,7 +127,7 @@ impl Draft<'_> {
     }
 
     /// Replaces every code and anchor. Devices compare cells to reach this version.
-    async fn encode_anew(&mut self) -> Result<()> {
+    pub(super) async fn encode_anew(&mut self) -> Result<()> {
         self.drop_codes();
         let arrivals = self.route_all(self.snapshot.trees.originals.clone(), None).await?;
         self.encode(arrivals).await

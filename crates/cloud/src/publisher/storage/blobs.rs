@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cache;
+use super::damage::Damage;
 use crate::context::Context;
 use crate::publisher::PublishTuning;
 use crate::store::stored;
@@ -41,6 +42,14 @@ impl BlobId {
             BlobId::Part(part) => part.0.last_chunk_mut().expect("it has 16 bytes"),
         };
         *nonce = u64::from_be_bytes(*nonce).wrapping_add(1).to_be_bytes();
+        self
+    }
+
+    /// The name of its writer's first blob. A snapshot's writer counts its blobs from 0 in two bytes.
+    pub fn first_of_writer(mut self) -> BlobId {
+        if let BlobId::Snapshot { nonce, .. } = &mut self {
+            nonce[6..].fill(0);
+        }
         self
     }
 
@@ -96,6 +105,7 @@ pub struct Blobs {
     pub context: Arc<Context>,
     pub tuning: Arc<PublishTuning>,
     pub cache: Arc<Cache>,
+    pub damage: Arc<Damage>,
     pub(super) folder: Path,
     /// One writer's blobs that are on their way to the store.
     pub(super) unstored: Arc<Mutex<BTreeMap<BlobId, Bytes>>>,
@@ -108,12 +118,24 @@ impl Blobs {
         cache: Arc<Cache>,
         folder: Path,
     ) -> Blobs {
-        Blobs { context, tuning, cache, folder, unstored: Arc::default() }
+        Blobs { context, tuning, cache, damage: Arc::default(), folder, unstored: Arc::default() }
     }
 
-    /// The same blobs, with nothing in memory that could hide what the store has lost.
+    /// The same blobs, with nothing in memory that could hide what the store has lost. Reading
+    /// them starts no repair.
     pub fn uncached(&self) -> Blobs {
-        Blobs { cache: Arc::new(Cache::new(self.tuning.batch_bytes)), ..self.clone() }
+        let cache = Arc::new(Cache::new(self.tuning.batch_bytes));
+        Blobs { cache, damage: Arc::default(), ..self.clone() }
+    }
+
+    /// Stores what a [repairing](super::BlobWriter::again) writer has kept, and says which blobs.
+    pub async fn store_kept(&self) -> Result<Vec<BlobId>> {
+        let kept = std::mem::take(&mut *self.unstored.lock());
+        for (&blob, bytes) in &kept {
+            self.context.store.put(&self.path(blob), bytes.clone()).await?;
+            self.damage.clear(blob);
+        }
+        Ok(kept.into_keys().collect())
     }
 
     pub fn path(&self, blob: BlobId) -> Path {
@@ -184,14 +206,20 @@ impl Blobs {
             Some(blob) => Some(blob.slice(range.start as usize..)),
             None => self.context.store.get_range(&path, range).await?,
         };
-        let whole = whole.ok_or_else(|| Error::Gone(format!("{path} is no longer kept")))?;
+        let Some(whole) = whole else {
+            self.damage.suspect(first, true);
+            return Err(Error::Gone(format!("{path} is no longer kept")));
+        };
         let cut = |&(place, extent): &Wanted| {
             let start = (extent.offset - first.offset) as usize;
             match whole.get(start..start + extent.len as usize) {
                 Some(bytes) if xxh3_64(bytes) == extent.checksum => {
                     Ok((place, whole.slice_ref(bytes)))
                 }
-                _ => Err(stored::damaged(&path, &format!("is damaged at {:?}", extent.range()))),
+                _ => {
+                    self.damage.suspect(extent, false);
+                    Err(stored::damaged(&path, &format!("is damaged at {:?}", extent.range())))
+                }
             }
         };
         span.iter().map(cut).collect()

@@ -145,7 +145,8 @@ impl Tree {
         Ok(())
     }
 
-    /// Merges `edits` with each run that no longer outweighs all that is newer by enough.
+    /// Merges `edits` with each run that no longer outweighs all that is newer by enough. A run
+    /// that has lost a part stays as it is, and so do the older ones.
     async fn merge_newest(
         &mut self,
         writer: &mut BlobWriter,
@@ -161,6 +162,9 @@ impl Tree {
         let negligible = writer.blobs().tuning.block_bytes as u64 / 16;
         let (mut kept, mut newer) = (self.runs.len(), edited.sum::<u64>());
         for (place, run) in self.runs.iter().enumerate().rev() {
+            if run.has_lost_part(writer.blobs()).await? {
+                break;
+            }
             let has_newer = !edits.is_empty() || place + 1 < self.runs.len();
             let ratio = if run.bytes >= large { LARGE_MERGE_RATIO } else { MERGE_RATIO };
             if has_newer && weight(run) <= negligible.max(newer * ratio) {
@@ -183,7 +187,8 @@ impl Tree {
     pub async fn push(&mut self, writer: &mut BlobWriter, run: SortedRun) -> Result<()> {
         let large = LARGE_RUN_BLOCKS * writer.blobs().tuning.block_bytes as u64;
         let passed = self.runs.iter_mut().rev().take_while(|older| older.last < run.first);
-        match passed.filter(|older| older.bytes.min(run.bytes) >= large).last() {
+        let is_sound = writer.blobs().damage.lost_blobs() == 0;
+        match passed.filter(|older| is_sound && older.bytes.min(run.bytes) >= large).last() {
             Some(older) => {
                 writer.upload_all().await?;
                 let mut joined = RunWriter::default();

@@ -7,8 +7,8 @@ use cellsync_protocol::Digest;
 use tokio::sync::oneshot;
 
 use super::{BlobId, Blobs, Extent};
-use crate::Result;
 use crate::context::stopped;
+use crate::{Error, Result};
 
 /// Starts every blob. Its last byte is the format.
 const HEADER: &[u8] = b"CSPB\x01";
@@ -16,6 +16,8 @@ const HEADER: &[u8] = b"CSPB\x01";
 const UNDER_WAY: usize = 8;
 /// A writer caches this much of what it writes: all of a small publish, which the next one reads.
 const REMEMBERED_BYTES: usize = 1 << 20;
+/// A repair holds the blobs that it would replace in memory, until it has proved them right.
+const MOST_KEPT_BYTES: usize = 256 << 20;
 
 /// Nothing may refer to its extents in the store until [`BlobWriter::flush`] has returned.
 pub struct BlobWriter {
@@ -27,13 +29,20 @@ pub struct BlobWriter {
     closed: Vec<(BlobId, Bytes)>,
     under_way: VecDeque<(BlobId, oneshot::Receiver<Result<()>>)>,
     written_bytes: usize,
+    /// Whether its blobs were stored before, so that it only keeps in memory those that differ.
+    is_repair: bool,
 }
 
 impl BlobWriter {
     /// Writes for the snapshot with this number.
     pub fn for_snapshot(blobs: &Blobs, number: u64) -> BlobWriter {
         let nonce = blobs.context.host.random();
-        BlobWriter::new(blobs, BlobId::Snapshot { number, nonce })
+        BlobWriter::new(blobs, BlobId::Snapshot { number, nonce }.first_of_writer())
+    }
+
+    /// Repeats the work of the writer that made `blob`, and stores nothing.
+    pub fn again(blobs: &Blobs, blob: BlobId) -> BlobWriter {
+        BlobWriter { is_repair: true, ..BlobWriter::new(blobs, blob.first_of_writer()) }
     }
 
     /// Writes for any later snapshot that still accepts `part`.
@@ -50,7 +59,16 @@ impl BlobWriter {
         let (closed, under_way, unstored) = Default::default();
         let blobs = Blobs { unstored, ..blobs.clone() };
         let (open, blob_bytes) = (HEADER.to_vec(), blobs.tuning.blob_bytes);
-        BlobWriter { blobs, id, blob_bytes, open, closed, under_way, written_bytes: 0 }
+        BlobWriter {
+            blobs,
+            id,
+            blob_bytes,
+            open,
+            closed,
+            under_way,
+            written_bytes: 0,
+            is_repair: false,
+        }
     }
 
     /// These can also read what was [handed over](BlobWriter::upload_all), and is not yet stored.
@@ -81,6 +99,10 @@ impl BlobWriter {
     /// Starts storing the full blobs, and waits only if many are under way.
     pub async fn upload_full(&mut self) -> Result<()> {
         for (id, bytes) in std::mem::take(&mut self.closed) {
+            if self.is_repair {
+                self.keep_unless_stored(id, bytes).await?;
+                continue;
+            }
             self.wait_until(UNDER_WAY - 1).await?;
             self.blobs.unstored.lock().insert(id, bytes.clone());
             let (context, path) = (&self.blobs.context, self.blobs.path(id));
@@ -89,6 +111,19 @@ impl BlobWriter {
             self.under_way.push_back((id, stored));
         }
         Ok(())
+    }
+
+    async fn keep_unless_stored(&self, id: BlobId, bytes: Bytes) -> Result<()> {
+        let Blobs { context, unstored, .. } = &self.blobs;
+        let stored = context.store.get_range(&self.blobs.path(id), 0..bytes.len() as u64).await?;
+        let mut kept = unstored.lock();
+        kept.extend((stored.as_ref() != Some(&bytes)).then_some((id, bytes)));
+        match kept.values().map(Bytes::len).sum::<usize>() <= MOST_KEPT_BYTES {
+            true => Ok(()),
+            false => Err(Error::Damaged(
+                "too many of a snapshot's blobs differ from their repair".into(),
+            )),
+        }
     }
 
     /// Starts storing all that was added.

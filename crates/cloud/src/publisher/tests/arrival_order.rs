@@ -331,6 +331,44 @@ async fn records_and_receipts_do_not_depend_on_the_order_of_arrival() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn timestamps_and_receipts_that_are_lost_for_good_are_made_from_each_other() {
+    for seed in 0..20 {
+        let mut run = Run::new(seed);
+        let mut events = history(&mut run.world);
+        events.retain(|event| !matches!(event, Event::Rollback(_) | Event::Clear(_)) || seed < 10);
+        let is_rollback = |event: &Event| matches!(event, Event::Rollback(_));
+        // No rollback can go back past the loss.
+        let later = events.iter().rposition(is_rollback).map_or(events.len() / 2, |at| at + 1);
+        let later = events.split_off(later);
+        for event in events {
+            run.log(event).await;
+        }
+        run.publish().await;
+
+        let region = run.node.region(REGION);
+        let trees = region.refresh().await.unwrap().trees.clone();
+        let lost = [trees.timestamps, trees.receipts][seed as usize % 2].runs()[0].index;
+        super::damage::lose(&mut run.world, &region, lost).await;
+        run.node = run.world.node();
+        let region = run.node.region(REGION);
+        assert!(region.blobs.read_one(lost).await.is_err());
+        region.repair(&Mutex::<Model>::default()).await.unwrap();
+
+        let oldest = Timestamp::of_device(1, StreamId([0; 12]));
+        let deletes = ids().map(|id| Event::ByDevice(oldest, Change::DeviceDelete(id)));
+        for event in later.into_iter().chain(deletes) {
+            run.log(event).await;
+        }
+        run.publish().await;
+        let mut told = Told::default();
+        for device in DEVICES {
+            told.read(device, &receipts(&run.node, device, 0, run.world.head()).await);
+        }
+        assert_eq!(told.last, run.due.last, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_receipts_of_an_id_that_is_written_often_are_kept_and_sent_once() {
     let mut run = Run::new(1);
     for time in 1..=50 {
@@ -342,7 +380,7 @@ async fn the_receipts_of_an_id_that_is_written_often_are_kept_and_sent_once() {
     run.expire().await;
     let region = run.node.region(REGION);
     let tree = region.refresh().await.unwrap().trees.receipts.clone();
-    let stored = super::super::receipts::entries(&region.blobs, &tree, "ada", 0, 50).await;
+    let stored = super::super::receipts::entries(&region.blobs, &tree, Key::of("ada"), 0, 50).await;
     assert_eq!(stored.unwrap().len(), 1);
 }
 

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Anchors};
 
-use self::since::{KeptWrite, Since, published_after};
+use self::since::{KeptWrite, Since};
 use super::Draft;
 use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
@@ -261,7 +261,7 @@ impl Draft<'_> {
         let mut places = BTreeMap::<u64, Vec<usize>>::new();
         kept.values().for_each(|write| places.entry(write.slot).or_default().push(write.at));
         while let Some((&first, _)) = places.first_key_value() {
-            let (commits, mut changes) = (published_after(history, first - 1).await?, Vec::new());
+            let (commits, mut changes) = (history.published_after(first - 1).await?, Vec::new());
             for commit in &commits {
                 let due = places.remove(&commit.slot).into_iter().flatten();
                 changes.extend(due.map(|at| &commit.changes[at].change));

@@ -9,7 +9,7 @@ use super::late::LaterWrites;
 use crate::publisher::snapshot::{IdHash, Snapshot};
 use crate::publisher::timestamps::{self, CaptureKey, IdState, StampedWrite};
 use crate::region::carried::Writer;
-use crate::region::history::{Change, Commit, History, LoggedChange, Undo};
+use crate::region::history::{Change, History, LoggedChange, Undo};
 use crate::{Error, Result};
 
 /// What the log holds after the snapshot that a rollback starts from.
@@ -61,16 +61,6 @@ impl KeptWrite {
     }
 }
 
-/// The next commits after `slot`, which is not the last that was published.
-pub(super) async fn published_after(history: &dyn History, slot: u64) -> Result<Vec<Commit>> {
-    match history.after(slot).await? {
-        none if none.is_empty() => {
-            Err(Error::Damaged("the log ends before what was published of it".into()))
-        }
-        commits => Ok(commits),
-    }
-}
-
 impl Draft<'_> {
     /// The snapshot that a rollback starts from, and the log after that. There is none if either is
     /// no longer kept.
@@ -92,7 +82,7 @@ impl Draft<'_> {
     async fn scan_log(&self, mut slot: u64, undo: Undo, history: &dyn History) -> Result<Scanned> {
         let mut scanned = Scanned::default();
         while slot < self.snapshot.slot {
-            for commit in published_after(history, slot).await? {
+            for commit in history.published_after(slot).await? {
                 slot = commit.slot;
                 if slot > self.snapshot.slot {
                     break;

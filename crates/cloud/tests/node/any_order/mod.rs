@@ -6,6 +6,7 @@ mod limits;
 mod mixed_formats;
 mod moves;
 mod polls;
+mod promotions;
 mod random;
 mod restores;
 

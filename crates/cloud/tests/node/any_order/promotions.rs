@@ -1,0 +1,137 @@
+//! Promotions of held adds that were logged out of order.
+
+use std::collections::BTreeMap;
+
+use cellsync_cloud::ImportPart;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::rig::vector;
+
+/// What decides an id. Timestamps are doubled times, and one more for the back office's.
+#[derive(Clone, Copy, Default)]
+struct Id {
+    highest_held: u64,
+    /// Of the device's deletes, and of all.
+    own_tombstone: u64,
+    tombstone: u64,
+    /// Of the back office's write that is in force, with its record's payload unless it is a delete.
+    by_back_office: (u64, Option<u64>),
+}
+
+impl Id {
+    fn payload(&self) -> Value {
+        json!(self.by_back_office.1.filter(|_| self.by_back_office.0 > self.own_tombstone))
+    }
+}
+
+async fn import(node: &Member, id: &str) {
+    let mut part = ImportPart::new();
+    part.push(id, "0", &vector(id));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    node.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_every_delete() {
+    for (seed, tuning) in (0..).zip(inline_and_by_reference()) {
+        let (node, mut random) =
+            (Cluster::new(tuning).start_idle().await, ChaCha8Rng::seed_from_u64(seed));
+        node.hold("north").await;
+        let device = Device::enroll(&node, "north").await;
+        // Each time is used once, and arrives up to 40 writes early or late.
+        let mut times = Vec::from_iter(1..=400);
+        times.chunks_mut(40).for_each(|some| some.shuffle(&mut random));
+        let (mut ids, mut highest, mut promoted) = ([Id::default(); 5], 0, 0);
+        let mut versions = BTreeMap::new();
+        for time in times {
+            let key = random.random_range(0..ids.len());
+            let (name, state, clouds) = (format!("t/{key}"), &mut ids[key], 2 * highest + 1);
+            match if highest == 0 { 0 } else { random.random_range(0..20) } {
+                0..8 => {
+                    device.upload(&node, &[home((1, time), &[add(&key.to_string(), time)])]).await;
+                    (state.highest_held, highest) =
+                        (state.highest_held.max(2 * time), highest.max(time));
+                }
+                8 | 9 => {
+                    device
+                        .upload(&node, &[everywhere((2, time), &[delete(&key.to_string(), time)])])
+                        .await;
+                    (state.own_tombstone, highest) =
+                        (state.own_tombstone.max(2 * time), highest.max(time));
+                    state.tombstone = state.tombstone.max(2 * time);
+                }
+                10 => {
+                    node.ok("POST /v1/regions/north/changes", json!({"delete": [name]})).await;
+                    (state.tombstone, state.by_back_office) = (clouds, (clouds, None));
+                }
+                11 => {
+                    let record = json!({"id": name, "vector": vector(&name), "payload": 0});
+                    node.ok("POST /v1/regions/north/changes", json!({"upsert": [record]})).await;
+                    state.by_back_office = (clouds, Some(0));
+                }
+                12 => {
+                    import(&node, &name).await;
+                    state.by_back_office = (clouds, Some(0));
+                }
+                13 if !versions.is_empty() => {
+                    let back = random.random_range(0..versions.len().min(8));
+                    let (version, then): (&u64, &[Id; 5]) = versions.iter().nth_back(back).unwrap();
+                    node.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+                    ids.iter_mut()
+                        .zip(then)
+                        .for_each(|(id, then)| id.by_back_office = then.by_back_office);
+                }
+                _ => {
+                    let is_live = state.highest_held > state.tombstone.max(state.by_back_office.0);
+                    let answer = node.promote_newest([&name]).await;
+                    assert_eq!(answer["promoted"] == json!([name]), is_live, "at the time {time}");
+                    if is_live {
+                        state.by_back_office = (state.highest_held, Some(state.highest_held / 2));
+                        promoted += 1;
+                    }
+                }
+            }
+            // Reading publishes the log, so some promotions must do without.
+            if random.random_bool(0.3) {
+                versions.insert(node.region("north").await.0, ids);
+                for (key, id) in ids.iter().enumerate() {
+                    assert_eq!(payload(&node, "north", &format!("t/{key}")).await, id.payload());
+                }
+            }
+        }
+        assert!(promoted > 10, "{promoted}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn promoting_an_add_that_came_in_order_reads_no_earlier_part_of_the_log() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let device = Device::enroll(&node, "north").await;
+    for seq in 1..=300 {
+        device.upload(&node, &[numbered(1, seq..=seq)]).await;
+    }
+    assert_eq!(node.promote_newest(["t/300"]).await["promoted"], json!(["t/300"]));
+    assert!(cluster.stored("regions/north/ids").await.is_empty(), "it has searched the index");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_add_is_not_promoted_over_a_delete_or_a_deletion_of_its_region() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let device = Device::enroll(&node, "north").await;
+    device.upload(&node, &[home((1, 1), &[add("first", 20)])]).await;
+    device.move_to(&node, "south").await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    node.hold("north").await;
+    device.upload(&node, &[everywhere((2, 1), &[delete("deleted", 40)])]).await;
+    let late = [add("cleared", 10), add("live", 25), add("deleted", 30)];
+    device.upload(&node, &[home((3, 1), &late)]).await;
+    let answer = node.promote_newest(["t/cleared", "t/live", "t/deleted"]).await;
+    assert_eq!(answer["promoted"], json!(["t/live"]));
+}

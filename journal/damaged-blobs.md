@@ -1,0 +1,31 @@
+# A damaged blob stopped its region
+
+## The problem
+
+A write is confirmed by the log alone. If publishing it read a damaged or missing blob, if only to merge runs, the region's reads and syncs failed from then on.
+
+## Options
+
+None of these was timed: they differ in what they can promise.
+
+| Option | Verdict |
+| --- | --- |
+| Read what a write needs before confirming it | Uploads would wait for the publisher, and nobody can tell which runs a later merge reads. Patches and imports do check, as they wait for it anyway. |
+| Store each blob twice | It doubles the largest part of the store, and does nothing for existing blobs. |
+| Publish the log again from the last sound snapshot | Versions, serial numbers and receipts would be cut differently. A repeated receipt of format 1 ends a newer capture, and rollbacks need the old snapshots. |
+| **Draft the one snapshot again, under the same names** | A draft has no randomness but its blobs' names, and no clock but its manifest's. The snapshot's checksums prove the result, so it can't give a wrong answer. |
+| **Make one tree from another** | For what is too old to draft again. Codes follow from originals, and timestamps and receipts from each other. |
+
+Lost originals are not made from codes, as an export would then give vectors that nobody wrote.
+
+## What failed
+
+- The first repair found its writer's first name by listing. That fails when two neighbouring blobs are missing, so a writer now counts its blobs from 0.
+- It also read back its own flushed runs from the store. A draft that came out differently then blamed sound blobs, and the repair never ended. It now compares
+  each blob with the stored one, and holds those that differ in memory until the whole snapshot is proved.
+
+## A publish that hangs
+
+A node on an overloaded machine once stopped publishing an import, in one run of over 8,000. The cause is not known. A time limit on a whole publish would
+have to allow for the largest import, so the limit is on silence instead: a publish that nothing has woken for a minute is dropped. The limit doubles each time,
+so that a slow step ends. Waiting for a turn is exempt, since starting again would only lose the place in the queue.

@@ -24,8 +24,9 @@ pub struct Cursor {
     pub seeded: Option<u64>,
     /// Whether it has writes that receipts may speak of.
     pub expects_receipts: bool,
-    /// The last confirmed write's number and name.
-    pub confirmed: (u64, Option<Position>),
+    /// Stands for the adds that are confirmed by now. A sync only passes it on to
+    /// [`Region::settle`](crate::Region::settle), once a later poll has found the region in step.
+    pub confirmed: u64,
     /// A step that was begun and not finished, even before a restart.
     pub pending: Option<Step>,
 }

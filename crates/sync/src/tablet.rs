@@ -3,15 +3,22 @@
 //! A call that may touch the disk is made through [`cellsync_host::Host::offload`], and runs to its
 //! end even if the sync is cancelled. The others are marked as quick.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use cellsync_protocol::{Gap, Health, Step, UploadReply};
+use cellsync_protocol::v2::{
+    Download, Frame, Health, Refusal, SeqSet, Standing, StreamStatus, Witness,
+};
+use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::Source;
 use tokio::sync::Notify;
 
-use crate::{Backlog, Batch, BatchPlan, Cursor, LocalError, Progress};
+use crate::{Cursor, LocalError, Progress};
 
-/// A device, apart from its regions' data.
+/// The most writes that a frame should have. A cut wastes half a frame on average.
+pub const FRAME_WRITES: usize = 8;
+
+/// A device and its own writes.
 pub trait Tablet: Send + Sync + 'static {
     /// One of its regions.
     type Region: Region;
@@ -19,33 +26,51 @@ pub trait Tablet: Send + Sync + 'static {
     /// Its regions now. The same `Arc` comes back until they change. Quick.
     fn regions(&self) -> Arc<Regions<Self::Region>>;
 
-    /// Gets a `notify_one` whenever a region has new writes to upload. Quick.
+    /// Gets a `notify_one` whenever there are new writes to upload. Quick.
     fn upload_is_due(&self) -> &Notify;
 
-    /// What each poll reports.
+    /// Each stream that has an unconfirmed write, or one that could be sent again if the cloud had
+    /// lost it. The oldest comes first. Quick.
+    fn streams(&self) -> Vec<Stream>;
+
+    /// Makes the times of all writes so far final, durably. It is called only after a survey.
+    fn finalize(&self) -> Result<(), LocalError>;
+
+    /// Reads the first of `seqs`, which are final, and as many after it as fit in about `bytes`.
+    /// If the first can't be read, it gives nothing and takes that one out of [`Stream::unsent`].
+    fn read_frame(
+        &self,
+        stream: StreamId,
+        seqs: Range<u64>,
+        bytes: usize,
+    ) -> Result<Option<Frame>, LocalError>;
+
+    /// Takes a whole survey: its statuses replace what the device believed, and the writes that
+    /// aren't final are lifted above its highest time. Only a survey brings another history or
+    /// other write regions. No upload is made or answered while one is under way.
+    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError>;
+
+    /// Takes the reply to an upload, whose statuses add to what the device knew. A refused write
+    /// is never sent again.
+    fn take_confirmations(
+        &self,
+        statuses: &Statuses,
+        refused: Option<Refusal>,
+    ) -> Result<(), LocalError>;
+
+    /// Takes the witnesses, the highest time and the store's time from a reply whose history and
+    /// write regions are those of the last survey. Replies may come out of order. Quick.
+    fn take_standing(&self, standing: &Standing);
+
+    /// The newest witness of each region. Quick.
+    fn witnesses(&self) -> Vec<Witness>;
+
+    /// What each poll reports. The sync fills in the download.
     fn health(&self) -> Result<Health, LocalError>;
 
-    /// Takes the cloud's word on which regions are the device's. It keeps the others as former ones.
-    fn assign(&self, names: &[String]) -> Result<(), LocalError>;
-
-    /// Whether the unsent deletes of `region` are yet to follow the device, should it have been moved. Quick.
-    fn hands_on_deletes(&self, _region: &str) -> bool {
-        false
-    }
-
-    /// Has them follow, if it has been moved and the marks have shown which they are.
-    fn hand_on_deletes(&self, _region: &Self::Region) -> Result<(), LocalError> {
-        Ok(())
-    }
-
-    /// Learns which regions have been the device's first, and so take its deletes. Quick.
-    fn take_write_regions(&self, _names: &[String]) {}
-
-    /// Logs the unsent deletes of `region` in the other write regions that its uploads have heard of.
-    /// Returns the [tag](cellsync_protocol::Briefing::tag) of those, also if a disk has refused.
-    fn repeat_deletes(&self, _region: &Self::Region) -> Option<String> {
-        None
-    }
+    /// Takes the cloud's word on which regions are the device's. It keeps the others as former ones,
+    /// and with `drop_first` lets go of their records at once.
+    fn assign(&self, names: &[String], drop_first: bool) -> Result<(), LocalError>;
 
     /// Lets go of former regions' records, if the assigned ones are complete.
     fn leave_former_regions(&self) -> Result<(), LocalError> {
@@ -68,6 +93,26 @@ pub trait Tablet: Send + Sync + 'static {
         Progress::default()
     }
 }
+
+/// The writes that one open of a device made to one of its logs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stream {
+    /// Its name.
+    pub id: StreamId,
+    /// The region where its writes belong. A stream of deletes has none, and goes to every write region.
+    pub home: Option<Arc<str>>,
+    /// The number of its last write.
+    pub last: u64,
+    /// The number of its last write whose time is final, or 0.
+    pub last_final: u64,
+    /// Its writes that are neither confirmed nor refused, less those that can't be read for now.
+    pub unsent: SeqSet,
+    /// Whether any of its writes is neither confirmed nor refused, readable or not.
+    pub has_unconfirmed: bool,
+}
+
+/// What the cloud has of some streams.
+pub type Statuses = [(StreamId, StreamStatus)];
 
 /// What a poll has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +150,7 @@ impl<R> Regions<R> {
     }
 }
 
-/// What a device has of one region: its own writes, and a version of the cloud's records.
+/// A device's version of one region's records.
 #[async_trait::async_trait]
 pub trait Region: Send + Sync + 'static {
     /// A step that is being downloaded.
@@ -116,33 +161,13 @@ pub trait Region: Send + Sync + 'static {
     /// Its name. Quick.
     fn name(&self) -> &Arc<str>;
 
-    /// Whether its log keeps no add. Quick.
-    fn has_only_deletes(&self) -> bool {
-        false
-    }
+    /// Whether searches still cover its records. A former region is kept in step until they don't. Quick.
+    fn is_searched(&self) -> bool;
 
-    /// How far its writes have got. Quick.
-    fn backlog(&self) -> Backlog;
-
-    /// The number of its last delete that is still to be uploaded. Quick.
-    fn last_unsent_delete(&self) -> Option<u64> {
+    /// How far a first download has got, while one is under way. Quick.
+    fn first_download(&self) -> Option<Download> {
         None
     }
-
-    /// The same among those whose keys have an unsent add in `other`. Quick.
-    fn last_delete_before(&self, _other: &Self) -> Option<u64> {
-        None
-    }
-
-    /// Makes the next upload.
-    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError>;
-
-    /// Takes the cloud's reply to a batch. Returns false if the marks don't show how far the cloud
-    /// has got, so that other streams must be asked about first.
-    fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError>;
-
-    /// Learns which writes uploads have stepped over, before any receipt passes them. Quick.
-    fn take_gaps(&self, _gaps: &[Gap]) {}
 
     /// Where its downloads stand.
     fn cursor(&self) -> Result<Cursor, LocalError>;
@@ -179,8 +204,8 @@ pub trait Region: Send + Sync + 'static {
     /// Forgets a step that can't be finished.
     fn abandon(&self) {}
 
-    /// Learns that it is at `head` with all its receipts. So the cloud holds those of its writes up
-    /// to `confirmed` that are still live, of which it should search `keep_captures`. Quick.
+    /// Learns that it is at `head` with all its receipts. So of the adds that [`Cursor::confirmed`]
+    /// stood for, the cloud holds those that are still live. It should search `keep_captures`. Quick.
     fn settle(&self, head: u64, confirmed: u64, keep_captures: u64);
 
     /// Whether it has so many captures to let go that it shouldn't wait for a held poll's end. Quick.

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use cellsync_codec::{Key, Record};
 use cellsync_index::Snapshot;
-use cellsync_protocol::{Pack, Receipt, Receipts, RecordLists, Resource, Route, Step, open};
+use cellsync_protocol::v2::{self, Receipt, Receipts};
+use cellsync_protocol::{Pack, RecordLists, Resource, Route, Step, open};
 
 use crate::batches::{self, Batch, commit_len};
 use crate::compare::Plan;
@@ -61,7 +62,7 @@ pub struct Part {
     pub(crate) leaf_hint: Option<Bytes>,
     pub(crate) may_use_reserve: bool,
     is_last: bool,
-    receipts: Vec<Receipt>,
+    receipts: Receipts,
 }
 
 #[derive(Debug)]
@@ -97,7 +98,12 @@ impl Part {
                 .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
             Content::Batches { plan, is_first, .. } => *is_first && plan.placement.drops_any(),
         };
-        removes || self.receipts.iter().any(|receipt| matches!(receipt, Receipt::Touched(_)))
+        // An id's new record or delete may end a held capture, which is in no pack.
+        let may_end = |receipt: &Receipt| match receipt {
+            Receipt::Winner { timestamp, vector, .. } => vector.is_none() || timestamp.is_of_cloud(),
+            Receipt::Lost { .. } | Receipt::Cleared { .. } => true,
+        };
+        removes || self.receipts.receipts.iter().any(may_end)
     }
 
     /// The keys of the records that it inserts under ids that start with `prefix`.
@@ -119,7 +125,7 @@ impl Part {
     }
 
     /// The step's receipts, in the last part.
-    pub fn receipts(&self) -> &[Receipt] {
+    pub fn receipts(&self) -> &Receipts {
         &self.receipts
     }
 
@@ -171,10 +177,10 @@ impl Download {
             }
             Route::Compare => (None, self.fetch_batches(source).await?),
         };
-        let Receipts(receipts) = match self.step.receipts_after {
+        let receipts = match self.step.receipts_after {
             Some(after) if is_last => {
-                let resource = Resource::Receipts { after, through: self.step.target.version };
-                open(&self.staging.fetch(source, &resource).await?)?
+                let resource = Resource::ReceiptsV2 { after, through: self.step.target.version };
+                v2::open(&self.staging.fetch(source, &resource).await?)?
             }
             _ => Receipts::default(),
         };

@@ -131,7 +131,7 @@ impl Staging {
             };
             let outcome = match (name, resource) {
                 (Some(name), _) => source.read_cacheable(name, resource, start, sink).await,
-                (None, Resource::Receipts { .. }) => {
+                (None, Resource::ReceiptsV2 { .. }) => {
                     source.read_receipts(self.target, resource, start, sink).await
                 }
                 (None, _) => source.read(resource, start, sink).await,

@@ -1,190 +1,162 @@
-//! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
+//! Which writes an upload carries, and which it announces.
 
-use cellsync_protocol::{
-    Inquiry, OvertakenHead, Position, Question, StreamId, UploadHead, UploadReply, seal,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 
-/// The most writes that a frame should have. A cut wastes half a frame on average.
-pub const FRAME_WRITES: usize = 8;
+use cellsync_protocol::v2::{Question, SeqSet, UploadHead, WriteId, seal};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 
-/// How far a region's writes have got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Backlog {
-    /// The number of the last write.
-    pub last: u64,
-    /// The number of the last that the cloud has confirmed.
-    pub confirmed: u64,
-    /// Whether it could send any confirmed write again, should the cloud have lost it.
-    pub has_confirmed: bool,
-    /// The number of the next to upload, if there is one.
-    pub first_unsent: Option<u64>,
-}
+use crate::{LocalError, Statuses, Stream, Tablet};
 
-/// What the next upload should carry.
-#[derive(Clone, Copy, Debug)]
-pub struct BatchPlan {
-    pub(crate) nonce: [u8; 8],
-    /// The number and name of the write that it starts after, if that isn't confirmed yet.
-    pub(crate) after: Option<(u64, Position)>,
-    /// It ends with the frame that has this write.
-    pub(crate) last: u64,
-    /// About how long it is. With none it has no frames, and only asks for the marks.
-    pub(crate) bytes: Option<usize>,
-    pub(crate) frame_bytes: usize,
-    /// No frame but the first takes it past this length.
-    pub(crate) max_bytes: usize,
-    pub(crate) generation: Option<u64>,
-}
+/// The most streams whose writes one upload carries. It asks about those, those of the upload
+/// ahead, and those that it announces.
+const MAX_CARRIED_STREAMS: usize = MAX_UPLOAD_STREAMS / 4;
+const MAX_ANNOUNCEMENTS: usize = MAX_UPLOAD_STREAMS / 2;
+/// Even the shortest upload may announce this many streams.
+const LEAST_ANNOUNCEMENTS: usize = 4;
+/// An upload has one announcement for this many of its bytes, which keeps them to a quarter.
+const BYTES_PER_ANNOUNCEMENT: usize = 160;
 
-impl BatchPlan {
-    /// Whether the upload will carry writes, if there are any.
-    pub fn has_frames(&self) -> bool {
-        self.bytes.is_some()
+/// The writes of one upload all have the same [`Stream::home`], so they are deletes, or adds to one region.
+pub type Destination = Option<Arc<str>>;
+
+/// Some of a device's writes.
+#[derive(Clone, Debug, Default)]
+pub struct WriteSet(BTreeMap<StreamId, (Destination, SeqSet)>);
+
+impl WriteSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    /// Starts the batch. It asks about `streams`, and carries only their writes. `confirmed` is the
-    /// last confirmed write's number, with the name that the next write must follow.
-    pub fn start(self, streams: Vec<StreamId>, confirmed: (u64, Option<Position>)) -> Batch {
-        let (sent, after) = self.after.map_or(confirmed, |(number, name)| (number, Some(name)));
-        let head = UploadHead { nonce: self.nonce, streams, generation: self.generation };
-        let body = seal(&head);
-        Batch {
-            plan: self,
-            head,
-            body,
-            confirmed: confirmed.0,
-            sent,
-            after,
-            end: None,
-            inquired: Vec::new(),
-            asks_for_facts: false,
-            has_deletes: false,
+    fn insert(&mut self, id: StreamId, home: &Destination, seqs: Range<u64>) {
+        self.0.entry(id).or_insert_with(|| (home.clone(), SeqSet::default())).1.insert(seqs);
+    }
+
+    pub fn extend(&mut self, other: &WriteSet) {
+        for (&id, (home, seqs)) in &other.0 {
+            seqs.ranges().for_each(|seqs| self.insert(id, home, seqs));
         }
     }
 
-    /// Gives the upload a [generation](UploadHead::generation).
-    pub fn in_generation(self, generation: u64) -> BatchPlan {
-        BatchPlan { generation: Some(generation), ..self }
+    /// Takes these writes out of the stream's unsent ones.
+    pub fn remove_from(&self, stream: &mut Stream) {
+        if let Some((_, removed)) = self.0.get(&stream.id) {
+            stream.unsent = stream.unsent.ranges().flat_map(|seqs| removed.missing(seqs)).collect();
+        }
     }
 
-    /// About the bytes that it may spend on earlier writes instead of the next, if any.
-    pub fn room_for_earlier(&self) -> Option<usize> {
-        self.bytes.filter(|_| self.after.is_none()).map(|bytes| bytes.min(self.frame_bytes))
+    /// How many of these writes the statuses show to be logged, and how many there are.
+    pub fn logged_of_all(&self, statuses: &Statuses) -> (u64, u64) {
+        let logged = statuses
+            .iter()
+            .filter_map(|(id, status)| Some(self.0.get(id)?.1.intersection(&status.logged)));
+        let all = self.0.values().map(|(_, seqs)| count(seqs));
+        (logged.map(|seqs| count(&seqs)).sum(), all.sum())
     }
 
-    /// Makes a batch of overtaken adds, from one sealed frame for each of `streams`.
-    pub fn overtaken(self, streams: Vec<StreamId>, frames: &[u8], confirmed: u64) -> Batch {
-        let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
-        Batch { body: [&seal(&OvertakenHead(batch.head.clone())), frames].concat(), ..batch }
+    /// Asks about the streams of these writes.
+    pub fn questions(&self) -> impl Iterator<Item = Question> {
+        self.0.iter().map(|(&id, (home, _))| question(id, home))
     }
+}
 
-    /// Makes a batch that asks about adds, each with its name, its key and the hash of its content.
-    pub fn inquiry(
-        self,
-        adds: Vec<(Position, String, u64)>,
-        questions: Vec<Question>,
-        confirmed: u64,
-    ) -> Batch {
-        let inquired = Vec::from_iter(adds.iter().map(|(name, ..)| *name));
-        let (streams, adds) =
-            adds.into_iter().map(|(name, key, hash)| (name.stream, (name.seq, key, hash))).unzip();
-        let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
-        let asks_for_facts = !questions.is_empty();
-        let body = seal(&Inquiry { head: batch.head.clone(), adds, questions });
-        Batch { body, inquired, asks_for_facts, ..batch }
-    }
+pub fn question(stream: StreamId, home: &Destination) -> Question {
+    Question { stream, home: home.as_deref().map(str::to_owned) }
+}
+
+pub fn count(seqs: &SeqSet) -> u64 {
+    seqs.ranges().map(|seqs| seqs.end - seqs.start).sum()
+}
+
+/// The streams whose last final writes the cloud has yet to hear of, oldest first, as many as an
+/// upload of `bytes` may announce. Then whether those are all.
+pub fn to_announce<'a>(
+    streams: &'a [Stream],
+    announced: &BTreeMap<StreamId, u64>,
+    bytes: usize,
+) -> (Vec<&'a Stream>, bool) {
+    let mut due = streams.iter().filter(|stream| {
+        stream.has_unconfirmed && stream.last_final > *announced.get(&stream.id).unwrap_or(&0)
+    });
+    let most = (bytes / BYTES_PER_ANNOUNCEMENT).clamp(LEAST_ANNOUNCEMENTS, MAX_ANNOUNCEMENTS);
+    (due.by_ref().take(most).collect(), due.next().is_none())
+}
+
+/// What the next upload should carry.
+#[derive(Debug)]
+pub struct BatchPlan {
+    pub nonce: [u8; 8],
+    /// Their unsent writes, in order, as far as those are final.
+    pub streams: Vec<Stream>,
+    pub announced: Vec<Stream>,
+    /// The writes of the upload ahead, whose reply may be lost.
+    pub ahead: WriteSet,
+    /// About how long it is.
+    pub bytes: usize,
+    pub frame_bytes: usize,
+    /// No frame but the first takes it past this length.
+    pub max_bytes: usize,
 }
 
 /// One upload.
 #[derive(Debug)]
 pub struct Batch {
-    plan: BatchPlan,
-    head: UploadHead,
-    body: Vec<u8>,
-    confirmed: u64,
-    sent: u64,
-    after: Option<Position>,
-    /// The number and name of its last write, if it has any.
-    pub(crate) end: Option<(u64, Position)>,
-    inquired: Vec<Position>,
-    asks_for_facts: bool,
-    /// Whether any of its writes is a delete.
-    pub has_deletes: bool,
+    pub head: UploadHead,
+    /// Sealed, end to end.
+    pub frames: Vec<u8>,
+    pub carried: WriteSet,
 }
 
-impl Batch {
-    /// The streams that it asks about.
-    pub fn streams(&self) -> &[StreamId] {
-        &self.head.streams
-    }
+impl BatchPlan {
+    /// Reads the writes from the device's disk.
+    pub fn read(&self, tablet: &impl Tablet) -> Result<Batch, LocalError> {
+        let (mut frames, mut carried) = (Vec::new(), WriteSet::default());
+        let announce = |stream: &Stream| WriteId { stream: stream.id, seq: stream.last_final };
+        let mut head = UploadHead {
+            nonce: self.nonce,
+            announced: self.announced.iter().map(announce).collect(),
+            ..UploadHead::default()
+        };
+        let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));
+        ask(&mut head, announced.chain(self.ahead.questions()));
+        let max_bytes = self.max_bytes.saturating_sub(seal(&head).len());
 
-    /// The adds that it asks about, if it is an [`Inquiry`].
-    pub fn inquired(&self) -> &[Position] {
-        &self.inquired
-    }
-
-    /// Whether the answers to that are [`Facts`](cellsync_protocol::Facts).
-    pub fn asks_for_facts(&self) -> bool {
-        self.asks_for_facts
-    }
-
-    /// Whether it has any of the writes whose turn it is.
-    pub fn has_writes(&self) -> bool {
-        self.end.is_some()
-    }
-
-    /// The generation that it names.
-    pub fn generation(&self) -> Option<u64> {
-        self.head.generation
-    }
-
-    /// The number of the last write that was confirmed when it was made.
-    pub fn confirmed(&self) -> u64 {
-        self.confirmed
-    }
-
-    /// While it has room for another frame: the number that the frame's writes must be above, and
-    /// the frame's [`after`](cellsync_protocol::Frame::after).
-    pub fn next_frame(&self) -> Option<(u64, Option<Position>)> {
-        let bytes = self.plan.bytes?;
-        let has_room =
-            self.end.is_none() || (self.body.len() < bytes && self.sent < self.plan.last);
-        has_room.then_some((self.sent, self.after))
-    }
-
-    /// About the most bytes that a frame should have, unless one write has more.
-    pub fn frame_bytes(&self) -> usize {
-        self.plan.frame_bytes
-    }
-
-    /// Adds a sealed frame, whose last write has this number and name. One that doesn't fit ends the batch.
-    pub fn push(&mut self, frame: &[u8], number: u64, name: Position) {
-        if self.end.is_some() && self.body.len() + frame.len() > self.plan.max_bytes {
-            self.plan.bytes = None;
-            return;
+        'full: for stream in self.streams.iter().take(MAX_CARRIED_STREAMS) {
+            for Range { mut start, end } in stream.unsent.ranges() {
+                let end = end.min(stream.last_final + 1);
+                while start < end {
+                    if !frames.is_empty() && frames.len() >= self.bytes {
+                        break 'full;
+                    }
+                    let Some(frame) = tablet.read_frame(stream.id, start..end, self.frame_bytes)?
+                    else {
+                        start += 1;
+                        continue;
+                    };
+                    let sealed = seal(&frame);
+                    let questions = QUESTION_BYTES * (carried.0.len() + 1);
+                    if !frames.is_empty() && questions + frames.len() + sealed.len() > max_bytes {
+                        break 'full;
+                    }
+                    frames.extend(sealed);
+                    let next = start + frame.writes.len() as u64;
+                    carried.insert(stream.id, &stream.home, start..next);
+                    start = next;
+                }
+            }
         }
-        self.body.extend_from_slice(frame);
-        (self.sent, self.after, self.end) = (number, Some(name), Some((number, name)));
+        ask(&mut head, carried.questions());
+        Ok(Batch { head, frames, carried })
     }
+}
 
-    /// Steps over a write that can't be sent.
-    pub fn skip(&mut self, number: u64) {
-        self.sent = number;
-    }
+/// The longest that a [`Question`] is.
+const QUESTION_BYTES: usize = 16 + cellsync_protocol::MAX_NAME_BYTES;
 
-    /// The number of the write that it starts after.
-    pub(crate) fn follows(&self) -> u64 {
-        self.plan.after.map_or(self.confirmed, |(number, _)| number)
-    }
-
-    pub(crate) fn take_body(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.body)
-    }
-
-    /// Whether `reply` shows that all its writes are logged.
-    pub(crate) fn is_logged(&self, reply: &UploadReply) -> bool {
-        let mut marks = self.head.streams.iter().zip(&reply.marks);
-        self.end
-            .is_none_or(|(_, end)| marks.any(|(id, &mark)| *id == end.stream && mark >= end.seq))
-    }
+/// Adds the questions that the head lacks.
+fn ask(head: &mut UploadHead, questions: impl Iterator<Item = Question>) {
+    let mut asked = BTreeSet::from_iter(head.questions.iter().map(|question| question.stream));
+    head.questions.extend(questions.filter(|question| asked.insert(question.stream)));
 }

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cellsync_protocol::{
-    Health, Held, Manifest, Next, Poll, PollReply, Position, Route, Step, WipeOrder, WireError,
-    check_name, open,
-};
+use cellsync_protocol::v2::{self, Health, Poll, PollReply, Witness};
+use cellsync_protocol::{Held, Manifest, Next, Route, Step, WipeOrder, WireError, check_name, open};
 
 use crate::reply::STALE;
 
@@ -45,7 +43,7 @@ pub enum Decision {
 }
 
 impl Cursor {
-    pub(crate) fn poll(&self, nonce: [u8; 8], health: Health) -> Poll {
+    pub(crate) fn poll(&self, nonce: [u8; 8], health: Health, witnesses: Vec<Witness>) -> Poll {
         let held_version = self.manifest.as_ref().map_or(0, |manifest| manifest.version);
         let needs_vouching = ![0, held_version].contains(&self.receipts_through);
         Poll {
@@ -53,7 +51,7 @@ impl Cursor {
             holds: self.manifest.as_ref().map(Manifest::held),
             damaged: self.is_damaged,
             receipts_through: self.receipts_through,
-            confirmed: self.confirmed.1,
+            witnesses,
             health,
             receipts_of: self.receipts_of.filter(|_| needs_vouching),
         }
@@ -138,8 +136,8 @@ impl Answer {
         if let Ok(order) = open::<WipeOrder>(bytes) {
             return if order.nonce == nonce { Ok(Answer::Wipe) } else { Err(STALE) };
         }
-        let reply: PollReply = open(bytes)?;
-        let is_sound = reply.nonce == nonce && is_assignment(&reply.assigned);
+        let reply: PollReply = v2::open(bytes)?;
+        let is_sound = reply.nonce == nonce && is_assignment(&reply.standing.regions);
         if is_sound { Ok(Answer::Reply(reply)) } else { Err(STALE) }
     }
 }

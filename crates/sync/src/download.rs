@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{
-    Briefing, Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal,
-};
-use cellsync_replica::Provenance;
+use cellsync_protocol::v2::{Health, Poll, PollReply, Standing, seal};
+use cellsync_protocol::{MAX_ERROR_BYTES, Next, Route, Step, routes};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep};
 
@@ -16,14 +14,13 @@ use crate::decide::{Answer, Decision};
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
 use crate::orders::Order;
+use crate::queue::Goal;
 use crate::remote::Remote;
 use crate::syncer::{Activity, Lane};
 use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
 
-/// How often the cloud is asked whether it still has the writes to former regions.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(3600);
 /// How long a step may keep another region waiting. Giving way costs it a connection.
-const TURN_TIME: Duration = Duration::from_secs(30);
+const TURN_TIME: Duration = Duration::from_secs(15);
 /// How long a held poll's reply may wait for its turn, before it is asked for anew.
 const HELD_REPLY_LIFE: Duration = Duration::from_secs(2);
 /// What a turn gets in any case, so that it gains ground however slow the link or the cloud is.
@@ -104,8 +101,7 @@ impl<T: Tablet> Syncer<T> {
 
     /// Resolves when a held poll no longer tells the truth about the device, or holds it back.
     async fn until_outdated(&self, region: &T::Region, poll: &Poll) {
-        let is_drained =
-            || !self.tablet.regions().all.iter().any(|r| self.has_uploads(r, u64::MAX));
+        let is_drained = || !self.has_uploads(&Goal::default());
         let (version, was_pending) = (region.version(), poll.health.pending > 0 && !is_drained());
         loop {
             let changed = self.changed.notified();
@@ -136,10 +132,10 @@ impl<T: Tablet> Syncer<T> {
         // What has changed during a long wait would otherwise wait for another turn.
         let held = held.filter(|_| asked.elapsed() < HELD_REPLY_LIFE);
         let mut turn = Turn { lane, budget: budget.clone(), is_awaited };
-        if !self.tablet.regions().assigned().iter().any(|assigned| Arc::ptr_eq(assigned, region)) {
+        if !self.is_followed(region) {
             return Ok(Outcome::default());
         }
-        turn.lane().wait().await;
+        turn.lane().wait(self.link.ready_for_downloads()).await;
         let began = Instant::now();
         let mut outcome = self.download_in(&mut turn, region, held).await;
         if let Err(failure) = &outcome
@@ -147,16 +143,35 @@ impl<T: Tablet> Syncer<T> {
         {
             outcome = self.obey(&mut turn, region, order).await.map(|()| Outcome::default());
         }
-        self.conclude(turn.lane(), Activity::Download, region, &outcome);
-        let outcome = outcome?;
-        if !self.has_uploads(region, u64::MAX) {
-            // Receipts may have confirmed what an upload was failing to.
-            self.report(Activity::Upload, region, None);
-        }
-        if !self.tablet.regions().former().is_empty() {
+        self.conclude(turn.lane(), Activity::Download(region.name().clone()), &outcome);
+        // Receipts may have confirmed what an upload was failing to.
+        self.review_upload_errors();
+        if outcome.is_ok() && !self.tablet.regions().former().is_empty() {
             self.offload_in(&mut turn, region, |tablet, _| tablet.leave_former_regions()).await?;
+            self.forget_unfollowed(&mut turn);
         }
-        Ok(outcome)
+        outcome
+    }
+
+    /// The regions that are kept in step: the assigned ones, and any other for as long as it is
+    /// searched and the cloud serves it.
+    pub(crate) fn followed(&self) -> Vec<Arc<T::Region>> {
+        let (regions, unserved) = (self.tablet.regions(), self.unserved.lock().clone());
+        let former = regions.former().iter().filter(|it| it.is_searched() && !unserved.contains(it.name()));
+        regions.assigned().iter().chain(former).cloned().collect()
+    }
+
+    pub(crate) fn is_followed(&self, region: &Arc<T::Region>) -> bool {
+        self.followed().iter().any(|followed| Arc::ptr_eq(followed, region))
+    }
+
+    /// Drops the steps and the errors of the regions that are no longer followed.
+    fn forget_unfollowed(&self, turn: &mut Turn<T::Region>) {
+        for region in self.tablet.regions().former().iter().filter(|it| !self.is_followed(it)) {
+            turn.lane().work.remove(region.name());
+            self.report(Activity::Download(region.name().clone()), None);
+        }
+        self.recheck_held_polls();
     }
 
     async fn offload_in<V: Send + 'static>(
@@ -184,13 +199,6 @@ impl<T: Tablet> Syncer<T> {
         }
         let cursor = self.offload_in(turn, region, |_, region| region.cursor()).await?;
         if let Some(step) = cursor.unfinished_step() {
-            let may_confirm =
-                step.receipts_after.is_some() && region.backlog().first_unsent.is_some();
-            if may_confirm && !self.briefed.lock().contains(region.name()) {
-                // Only for the gaps. Any order will come again.
-                let poll = self.poll_from(region, &cursor).await?;
-                self.poll(region, &poll, PollKind::Plain, &turn.budget).await?;
-            }
             self.take_step(turn, region, step, None).await?;
             return Ok(Outcome::default());
         }
@@ -218,7 +226,7 @@ impl<T: Tablet> Syncer<T> {
         order: Order,
     ) -> Attempt<()> {
         match order {
-            Order::Assign(names) => self.reassign(turn, region, names).await,
+            Order::Assign(standing) => self.reassign(turn, region, standing).await,
             Order::Abandon => {
                 turn.lane().work.remove(region.name());
                 self.offload_in(turn, region, |_, region| region.abandon()).await;
@@ -241,19 +249,23 @@ impl<T: Tablet> Syncer<T> {
         reply: PollReply,
     ) -> Attempt<Outcome> {
         let settings = reply.settings_tag();
-        let PollReply { assigned, head, keep_captures, lost_writes, next, .. } = reply;
+        let PollReply { standing, head, keep_captures, next, .. } = reply;
+        let is_served = next != Next::Unassigned;
         let decision = cursor.decide(head, next)?;
-        if lost_writes {
-            self.recheck_marks(region);
+        if self.calls_for_assigning(&standing) {
+            self.reassign(turn, region, standing.clone()).await?;
         }
-        // A store may go back and lose nothing but writes to former regions.
-        let held = cursor.manifest.as_ref().map_or(head, |manifest| manifest.version);
-        if Provenance::is_jump(held, head) || self.rechecked_at.lock().elapsed() > RECHECK_INTERVAL
-        {
-            self.recheck_former_regions();
+        if !is_served {
+            self.unserved.lock().insert(region.name().clone());
         }
-        if !self.is_assigned_to(&assigned) {
-            self.reassign(turn, region, assigned).await?;
+        if !self.is_followed(region) {
+            return Ok(Outcome::default());
+        }
+        if decision != Decision::Forked && self.surveyed.lock().is_void() {
+            Box::pin(self.survey_before_installing(Some(&standing), &turn.budget)).await?;
+            if !self.hear(&standing) {
+                return Ok(Outcome { must_wait: true, ..Outcome::default() });
+            }
         }
         let is_in_step = match decision {
             Decision::Step(step) => {
@@ -273,41 +285,21 @@ impl<T: Tablet> Syncer<T> {
             Decision::InStep => true,
         };
         if is_in_step {
-            region.settle(head, if lost_writes { 0 } else { cursor.confirmed.0 }, keep_captures);
+            region.settle(head, cursor.confirmed, keep_captures);
             self.tablet.note(Contact::InStep(region.name()));
         }
         Ok(Outcome { head: Some(head), in_step: is_in_step.then_some(settings), must_wait: false })
-    }
-
-    /// Takes an upload's word that `region` is no longer the device's first.
-    pub(crate) async fn move_from(
-        &self,
-        region: &Arc<T::Region>,
-        names: Vec<String>,
-    ) -> Attempt<()> {
-        let is_first = || Arc::ptr_eq(&self.tablet.regions().all[0], region);
-        if !is_first() {
-            return Ok(());
-        }
-        let lane = Some(self.downloads.clone().lock_owned().await);
-        let mut turn = Turn { lane, budget: Budget::default(), is_awaited: false };
-        if is_first() { self.reassign(&mut turn, region, names).await } else { Ok(()) }
     }
 
     async fn reassign(
         &self,
         turn: &mut Turn<T::Region>,
         region: &Arc<T::Region>,
-        names: Vec<String>,
+        Standing { regions, drop_first, .. }: Standing,
     ) -> Attempt<()> {
-        turn.lane().work.retain(|name, _| names.iter().any(|kept| **kept == **name));
-        self.offload_in(turn, region, move |tablet, _| tablet.assign(&names)).await?;
-        // Any of them may have been the first meanwhile.
-        self.briefed.lock().clear();
-        for former in self.tablet.regions().former() {
-            self.report(Activity::Download, former, None);
-        }
-        self.recheck_former_regions();
+        self.offload_in(turn, region, move |tablet, _| tablet.assign(&regions, drop_first)).await?;
+        self.unserved.lock().clear();
+        self.forget_unfollowed(turn);
         self.link.interrupted.notify_waiters();
         Ok(())
     }
@@ -327,15 +319,17 @@ impl<T: Tablet> Syncer<T> {
     }
 
     async fn poll_from(&self, region: &Arc<T::Region>, cursor: &Cursor) -> Attempt<Poll> {
-        Ok(self.poll_with(cursor, self.offload(region, |tablet, _| tablet.health()).await?))
+        let health = self.offload(region, |tablet, _| tablet.health()).await?;
+        Ok(self.poll_with(region, cursor, health))
     }
 
-    pub(crate) fn poll_with(&self, cursor: &Cursor, mut health: Health) -> Poll {
+    pub(crate) fn poll_with(&self, region: &T::Region, cursor: &Cursor, mut health: Health) -> Poll {
+        health.download = region.first_download();
         health.last_error = self.last_error().or(health.last_error);
         if let Some(error) = &mut health.last_error {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
         }
-        cursor.poll(self.host.random(), health)
+        cursor.poll(self.host.random(), health, self.witnesses())
     }
 
     /// The version that a region is catching up to, unless it has reached that.
@@ -352,7 +346,7 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Attempt<Answer> {
         let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
-        let (hold, mut headers) = match kind {
+        let (hold, headers) = match kind {
             PollKind::Plain => (None, Vec::from_iter(goal)),
             PollKind::Held { hold, settings } => {
                 (Some(hold), vec![(routes::SETTINGS_HEADER, settings)])
@@ -362,11 +356,6 @@ impl<T: Tablet> Syncer<T> {
                 (None, goal.into_iter().chain([pending]).collect())
             }
         };
-        if !self.briefed.lock().contains(region.name()) {
-            let is_alone = self.tablet.regions().all.len() == 1;
-            let wanted = if is_alone { "gaps" } else { Briefing::WITH_REGIONS };
-            headers.push((Briefing::HEADER, wanted.into()));
-        }
         let request = Request {
             headers,
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll), budget)
@@ -379,13 +368,7 @@ impl<T: Tablet> Syncer<T> {
         match &answer {
             Ok(Answer::Reply(reply)) => {
                 self.tablet.note(Contact::Accepted);
-                reply.briefing.iter().flat_map(|it| &it.gaps).for_each(|it| region.take_gaps(it));
-                if let Some(names) =
-                    reply.briefing.as_ref().and_then(|it| it.write_regions.as_ref())
-                {
-                    self.tablet.take_write_regions(names);
-                }
-                self.briefed.lock().insert(region.name().clone());
+                self.hear(&reply.standing);
             }
             Err(failure) if !failure.refuses_token() => {}
             Ok(Answer::Wipe) | Err(_) => self.tablet.note(Contact::Refused),
@@ -399,10 +382,10 @@ impl<T: Tablet> Syncer<T> {
         // Beside this and the turn, each that waits for the lane has a reference to it.
         let has_queue = || Arc::strong_count(&self.downloads) > 2;
         let is_wanted =
-            || is_awaited || (has_queue() && self.tablet.regions().assigned().len() > 1);
+            || is_awaited || (has_queue() && self.followed().len() > 1);
         sleep(TURN_TIME).await;
         while !is_wanted() || self.traffic().received < least {
-            sleep(TURN_TIME / 30).await;
+            sleep(TURN_TIME / 15).await;
         }
     }
 
@@ -415,6 +398,7 @@ impl<T: Tablet> Syncer<T> {
         step: Step,
         download: Option<<T::Region as Region>::Download>,
     ) -> Attempt<bool> {
+        Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
         let mut download = match download {
             Some(download) => download,
             None => {
@@ -462,9 +446,6 @@ impl<T: Tablet> Syncer<T> {
             .await??;
         if !is_last {
             turn.lane().work.insert(region.name().clone(), (step, download));
-        } else if step.restored || step.route == Route::Compare {
-            // The cloud may have gone back to a backup.
-            self.recheck_former_regions();
         }
         Ok(is_last)
     }

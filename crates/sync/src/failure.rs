@@ -1,24 +1,16 @@
-//! Why an exchange with the cloud failed, and how long to wait before the next.
+//! Why an exchange with the cloud failed.
 
 use std::io;
 use std::time::Duration;
 
-use cellsync_host::Host;
 use cellsync_protocol::WireError;
-use cellsync_protocol::routes::{BAD_TOKEN, JUST_REVOKED, NEVER_FIRST, NOT_ASSIGNED};
+use cellsync_protocol::v2::codes;
 use http::StatusCode;
-use tokio::time::sleep;
 
 use crate::{Error, LocalError};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(40);
-/// Short, since a link that returns should be used at once, and a dead one costs the cloud nothing.
-const LONGEST_LINK_PAUSE: Duration = Duration::from_secs(1);
-/// Most cuts are over within a few seconds, so this many pauses are shorter still.
-const BRIEF_PAUSES: u32 = 20;
-const BRIEF_PAUSE: Duration = Duration::from_millis(400);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-const PAUSE_FOR_UPGRADE: Duration = Duration::from_secs(30);
+/// The kind of a transport's error if the device has refused the other side's certificate.
+pub const REFUSED_CERTIFICATE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 /// The outcome of one attempt.
 pub type Attempt<T> = Result<T, Failure>;
@@ -37,8 +29,9 @@ pub enum Failure {
     Gone,
     #[error("the downloaded changes don't lead to the cloud's manifest")]
     Mismatch,
-    #[error("a node of an earlier release can't take a pending payload: upgrade the nodes")]
-    Outdated,
+    /// The cloud's store has gone back, or is a backup.
+    #[error("{0}")]
+    RestoreNeeded(String),
     /// The token is good, but not for this region.
     #[error("the cloud refused this device: {0}")]
     Forbidden(String),
@@ -54,26 +47,52 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// `message` is there only if the reply has the shape of the cloud's. Gateways refuse in that shape
-    /// too, so a refusal that changes the device's state must have the cloud's own words.
+    /// `error` has the code and the message, if the reply has the shape of the cloud's. Gateways
+    /// refuse in that shape too, so a refusal that changes the device's state must have the cloud's own code.
     pub fn of_status(
         status: StatusCode,
-        message: Option<String>,
+        error: Option<(String, String)>,
         retry_after: Option<Duration>,
     ) -> Failure {
-        match (status, message) {
-            (StatusCode::UNAUTHORIZED, Some(message))
-                if [BAD_TOKEN, JUST_REVOKED].contains(&&*message) =>
-            {
+        let (code, message) = error.unzip();
+        match (status, code.as_deref(), message) {
+            (StatusCode::UNAUTHORIZED, Some(codes::BAD_TOKEN), Some(message)) => {
                 Failure::Lasting(Error::Unauthorized(message))
             }
-            (StatusCode::FORBIDDEN, Some(message))
-                if [NEVER_FIRST, NOT_ASSIGNED].contains(&&*message) =>
-            {
-                Failure::Forbidden(message)
+            (
+                StatusCode::FORBIDDEN,
+                Some(codes::NOT_A_WRITE_REGION | codes::NOT_ASSIGNED),
+                Some(message),
+            ) => Failure::Forbidden(message),
+            (StatusCode::SERVICE_UNAVAILABLE, Some(codes::RESTORE_NEEDED), Some(message)) => {
+                Failure::RestoreNeeded(message)
             }
-            (StatusCode::GONE | StatusCode::RANGE_NOT_SATISFIABLE, _) => Failure::Gone,
-            (status, message) => Failure::Status { status, message, retry_after },
+            (StatusCode::GONE | StatusCode::RANGE_NOT_SATISFIABLE, ..) => Failure::Gone,
+            (status, _, message) => Failure::Status { status, message, retry_after },
+        }
+    }
+
+    /// Whether one side has turned the other down, which only an operator is likely to change.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Failure::Cut(error) => error.kind() == REFUSED_CERTIFICATE,
+            Failure::Status { status, .. } => {
+                status.is_client_error()
+                    && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(status)
+            }
+            Failure::Lasting(_) | Failure::Forbidden(_) | Failure::RestoreNeeded(_) => true,
+            _ => false,
+        }
+    }
+
+    /// The error that a sync of `region` ends with if this keeps happening, unless it should go on trying.
+    pub fn into_lasting(self, region: &str) -> Option<Error> {
+        match self {
+            Failure::Lasting(error) => Some(error),
+            Failure::Local(error) => Some(Error::Local(error)),
+            Failure::Forbidden(cause) => Some(Error::Unauthorized(cause)),
+            Failure::RestoreNeeded(_) => Some(Error::Forked(region.into())),
+            _ => None,
         }
     }
 
@@ -105,6 +124,7 @@ impl Failure {
     pub fn calls_for_new_connections(&self) -> bool {
         match self {
             Failure::Status { status, .. } => status.is_server_error(),
+            Failure::RestoreNeeded(_) => true,
             failure => matches!(failure, Failure::Cut(_) | Failure::Stalled | Failure::Unusable(_)),
         }
     }
@@ -112,7 +132,6 @@ impl Failure {
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Failure::Status { retry_after, .. } => *retry_after,
-            Failure::Outdated => Some(PAUSE_FOR_UPGRADE),
             _ => None,
         }
     }
@@ -130,58 +149,5 @@ impl From<cellsync_replica::Error> for Failure {
             Mismatch => Failure::Mismatch,
             Index(error) => Failure::Local(error.into()),
         }
-    }
-}
-
-/// Between a half and one and a half times `mean`, so that a fleet doesn't move in step.
-pub fn jitter(host: &Host, mean: Duration) -> Duration {
-    mean.mul_f64(0.5 + f64::from(u16::from_le_bytes(host.random())) / 65536.0)
-}
-
-/// Pauses that grow while attempts keep failing.
-#[derive(Debug, Default)]
-pub struct Backoff {
-    failures: u32,
-    /// How many failures there have been that a retry is unlikely to help.
-    lasting: usize,
-}
-
-impl Backoff {
-    /// Starts the pauses again from the shortest.
-    pub fn reset(&mut self) {
-        *self = Backoff::default();
-    }
-
-    pub async fn pause(&mut self, host: &Host, failure: &Failure) {
-        let longest = match failure {
-            Failure::Cut(_) if self.failures < BRIEF_PAUSES => BRIEF_PAUSE,
-            Failure::Cut(_) | Failure::Stalled => LONGEST_LINK_PAUSE,
-            _ => LONGEST_PAUSE,
-        };
-        let pause = (FIRST_PAUSE * (1 << self.failures.min(10))).min(longest);
-        self.failures = self.failures.saturating_add(1);
-        sleep(jitter(host, pause)).await;
-    }
-
-    /// Pauses, unless each of `urls` and one more have given a failure that would last.
-    pub async fn pause_or_give_up(
-        &mut self,
-        host: &Host,
-        failure: Failure,
-        urls: usize,
-    ) -> Result<(), Error> {
-        match failure {
-            Failure::Budget => return Err(Error::Budget),
-            Failure::Lasting(error) if self.lasting >= urls => return Err(error),
-            Failure::Local(error) if self.lasting >= urls => return Err(Error::Local(error)),
-            Failure::Forbidden(cause) if self.lasting >= urls => {
-                return Err(Error::Unauthorized(cause));
-            }
-            Failure::Lasting(_) | Failure::Local(_) | Failure::Forbidden(_) => self.lasting += 1,
-            // A URL that is down has no opinion.
-            _ => {}
-        }
-        self.pause(host, &failure).await;
-        Ok(())
     }
 }

@@ -6,6 +6,7 @@
 //! simulated one, and a load test's clients that have no index and no disk.
 
 mod batch;
+mod backoff;
 mod budget;
 mod decide;
 mod download;
@@ -17,10 +18,11 @@ mod link;
 mod orders;
 mod pace;
 mod probe;
-mod refusal;
+mod queue;
 mod remote;
 mod reply;
 mod session;
+mod survey;
 mod syncer;
 mod tablet;
 mod transport;
@@ -28,11 +30,10 @@ mod turns;
 mod upload;
 mod urls;
 
-pub use batch::{Backlog, Batch, BatchPlan, FRAME_WRITES};
 pub use decide::Cursor;
 pub use error::{Error, LocalError};
 pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};
 pub use syncer::{Settings, Syncer, Traffic};
-pub use tablet::{Contact, Region, Regions, Tablet};
+pub use tablet::{Contact, FRAME_WRITES, Region, Regions, Statuses, Stream, Tablet};
 pub use transport::{Body, Transport};

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_protocol::v2::Standing;
 use http::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
@@ -22,8 +23,8 @@ const ORDER_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub enum Order {
     Wipe,
-    /// These are the device's regions now.
-    Assign(Vec<String>),
+    /// The device has other regions now, or must let go of its former ones.
+    Assign(Standing),
     /// The step is no longer worth finishing.
     Abandon,
 }
@@ -66,7 +67,7 @@ impl<T: Tablet> Syncer<T> {
         self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
     }
 
-    pub(crate) async fn ask_for_order(
+    async fn ask_for_order(
         &self,
         region: &Arc<T::Region>,
         is_stuck: bool,
@@ -76,24 +77,23 @@ impl<T: Tablet> Syncer<T> {
         let (cursor, health) =
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
         let cursor = cursor.unwrap_or_default();
-        let poll = self.poll_with(&cursor, health.unwrap_or_default());
+        let poll = self.poll_with(region, &cursor, health.unwrap_or_default());
         let pending = cursor.pending.as_ref().map(|step| step.target.version);
         let kind = pending.map_or(PollKind::Plain, |pending| PollKind::Beside { pending });
         let Answer::Reply(reply) = self.poll(region, &poll, kind, budget).await.ok()? else {
             return Some(Order::Wipe);
         };
-        if reply.lost_writes {
-            self.recheck_marks(region);
-        }
-        if !self.is_assigned_to(&reply.assigned) {
-            return Some(Order::Assign(reply.assigned));
+        if self.calls_for_assigning(&reply.standing) {
+            return Some(Order::Assign(reply.standing));
         }
         let is_in_the_way = is_stuck && cursor.has_other_route(&reply.next);
         (is_in_the_way || cursor.is_overtaken_by(&reply.next)).then_some(Order::Abandon)
     }
 
-    /// Whether the device's regions are exactly these.
-    pub(crate) fn is_assigned_to(&self, names: &[String]) -> bool {
-        self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(names)
+    /// Whether the device has other regions than the cloud says, or searches any that it should drop.
+    pub(crate) fn calls_for_assigning(&self, standing: &Standing) -> bool {
+        let regions = self.tablet.regions();
+        !regions.assigned().iter().map(|region| &**region.name()).eq(&standing.regions)
+            || (standing.drop_first && regions.former().iter().any(|region| region.is_searched()))
     }
 }

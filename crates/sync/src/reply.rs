@@ -14,8 +14,8 @@ use crate::failure::{Attempt, Failure};
 
 /// A reply has stalled unless this much of it arrives in each stall timeout.
 const LEAST_PROGRESS_BYTES: usize = 256;
-/// The longest reply that isn't a download.
-const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// The longest reply that isn't a download. A stream with thousands of gaps has a long status.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 
 pub const STALE: WireError = WireError::Malformed("it doesn't answer this request");
@@ -98,7 +98,7 @@ impl Reply {
                 seconds.map(|seconds| Duration::from_secs(seconds).min(MAX_RETRY_AFTER));
             return Err(Failure::of_status(
                 self.head.status,
-                self.error_message().await,
+                self.error().await,
                 retry_after,
             ));
         }
@@ -138,15 +138,15 @@ impl Reply {
         Ok(chunk)
     }
 
-    /// The message of an error reply, if it has the shape of the cloud's.
-    async fn error_message(&mut self) -> Option<String> {
+    /// The code and the message of an error reply, if it has the shape of the cloud's.
+    async fn error(&mut self) -> Option<(String, String)> {
         let mut bytes = Vec::new();
         while let Some(chunk) = self.next().await.ok()?.filter(|_| bytes.len() < MAX_MESSAGE_BYTES)
         {
             bytes.extend_from_slice(&chunk);
         }
         let json: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
-        let field = |name| json.get("error")?.get(name)?.as_str();
-        field("code").and(field("message")).map(String::from)
+        let field = |name| json.get("error")?.get(name)?.as_str().map(String::from);
+        field("code").zip(field("message"))
     }
 }

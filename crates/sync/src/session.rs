@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::backoff::{Backoff, jitter};
 use crate::budget::Budget;
 use crate::download::Outcome;
-use crate::failure::jitter;
+use crate::queue::Goal;
 use crate::syncer::{Activity, WAIT_PAUSE};
 use crate::turns::Turns;
+use crate::upload::Uploaded;
 use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 
 /// The least time between two calls of a watcher.
@@ -74,18 +76,21 @@ struct Session<'a, T: Tablet> {
     options: &'a SyncOptions,
     start: Traffic,
     budget: Budget,
-    /// Each region's last write at the start.
-    goals: Vec<(Arc<T::Region>, u64)>,
+    /// The writes that had been made at the start.
+    goal: Goal,
 }
 
 impl<T: Tablet> Syncer<T> {
     /// Returns once every earlier write is confirmed or refused, and every write that the cloud had
     /// confirmed is installed. It retries through cuts, within the limits of `options`.
     pub async fn sync(&self, options: &SyncOptions) -> Result<(), Error> {
-        let regions = self.tablet.regions();
-        let goals = regions.all.iter().map(|region| (region.clone(), region.backlog().last));
+        let goal = Goal::of(&self.tablet.streams());
+        if self.why_stranded(&goal).is_some() {
+            // An operator may have acted since the last one.
+            self.surveyed.lock().make_due();
+        }
         let (start, budget) = (self.traffic(), Budget::new(options.max_bytes));
-        let session = Session { syncer: self, options, start, budget, goals: goals.collect() };
+        let session = Session { syncer: self, options, start, budget, goal };
         let versions_before = self.versions();
         let outcome = tokio::select! {
             biased;
@@ -111,7 +116,7 @@ impl<T: Tablet> Syncer<T> {
         let timeout = Error::Timeout { cause: None }.to_string();
         let cause = self.last_error().filter(|error| *error != timeout);
         if cause.is_none() {
-            self.report(Activity::Download, &self.tablet.regions().all[0], Some(timeout));
+            self.report(Activity::Download(self.first_region().name().clone()), Some(timeout));
         }
         Error::Timeout { cause }
     }
@@ -132,10 +137,8 @@ impl<T: Tablet> Session<'_, T> {
                 drained => drained?,
             }
             // Only a poll made after the last upload shows what that upload has led to.
-            if was_drained && self.are_assigned_drained() {
-                // Each comparison of cells has the former regions' marks checked. That needs no
-                // further poll, which in a busy region would lead to another comparison.
-                return self.drain().await.and(caught_up);
+            if was_drained && (caught_up.is_err() || self.is_drained()) {
+                return caught_up.and(self.syncer.why_stranded(&self.goal).map_or(Ok(()), Err));
             }
             if round > 1 {
                 // The cloud keeps losing writes, or saying so.
@@ -146,46 +149,33 @@ impl<T: Tablet> Session<'_, T> {
     }
 
     fn is_drained(&self) -> bool {
-        !self.goals.iter().any(|(region, last)| self.syncer.has_uploads(region, *last))
+        !self.syncer.has_uploads(&self.goal)
     }
 
-    fn are_assigned_drained(&self) -> bool {
-        let regions = self.syncer.tablet.regions();
-        let is_assigned = |region| regions.assigned().iter().any(|it| Arc::ptr_eq(it, region));
-        let mut assigned = self.goals.iter().filter(|(region, _)| is_assigned(region));
-        !assigned.any(|(region, last)| self.syncer.has_uploads(region, *last))
-    }
-
-    fn turns(&self) -> Turns<'_> {
-        Turns::new(&self.syncer.host, self.syncer.link.url_count())
-    }
-
-    /// Uploads every region's writes. One that fails gives way to the next.
     async fn drain(&self) -> Result<(), Error> {
-        let (mut turns, regions) = (self.turns(), self.goals.iter().map(|(region, _)| region));
-        let last = BTreeMap::from_iter(self.goals.iter().map(|(r, last)| (r.name(), *last)));
-        let is_due =
-            |region: &&Arc<T::Region>| self.syncer.has_uploads(region, last[region.name()]);
-        loop {
-            let due = Vec::from_iter(regions.clone().filter(is_due));
-            let Some(region) = turns.among(&due) else { return turns.outcome(regions) };
-            match self.syncer.upload(region, last[region.name()], &self.budget).await {
-                Ok(()) => turns.note_progress(&**region),
-                Err(failure) => turns.note_failure(&**region, failure).await,
+        let (syncer, mut backoff) = (self.syncer, Backoff::default());
+        while !self.is_drained() {
+            match syncer.upload(&self.goal, &self.budget).await {
+                Ok(Uploaded::Writes) => backoff.reset(),
+                Ok(Uploaded::Nothing) => backoff.note_answer(),
+                Err(failure) => {
+                    let (region, urls) = (syncer.first_region(), syncer.link.url_count());
+                    backoff.pause_or_give_up(&syncer.host, failure, region.name(), urls).await?;
+                }
             }
         }
+        Ok(())
     }
 
     /// Brings each region in turn to the head that the cloud has now. Beside a drain it stops when
     /// that does, since the next round's heads are the ones that count, and they only move further off.
     async fn catch_up(&self, was_drained: bool, budget: &Budget) -> Result<(), Error> {
-        let (syncer, mut turns, mut heads) = (self.syncer, self.turns(), BTreeMap::new());
+        let (syncer, mut turns, mut heads) = (self.syncer, Turns::new(&self.syncer.host, self.syncer.link.url_count()), BTreeMap::new());
         while was_drained || !self.is_drained() {
-            let regions = syncer.tablet.regions();
-            let due = regions.assigned().iter().filter(|region| !has_reached(&***region, &heads));
-            let due = Vec::from_iter(due);
+            let followed = syncer.followed();
+            let due = Vec::from_iter(followed.iter().filter(|it| !has_reached(&***it, &heads)));
             let Some(region) = turns.among(&due) else {
-                return turns.outcome(regions.assigned().iter());
+                return turns.outcome(syncer.tablet.regions().assigned().iter());
             };
             let received = syncer.traffic().received;
             match syncer.download(region, None, budget, due.len() > 1).await {

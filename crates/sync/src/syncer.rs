@@ -14,19 +14,25 @@ use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::backoff::{Backoff, jitter};
+use crate::batch::{Destination, WriteSet};
 use crate::budget::Budget;
 use crate::download::Downloads;
-use crate::failure::{Attempt, Backoff, Failure, jitter};
+use crate::failure::{Attempt, Failure};
 use crate::hold::{HoldLength, PollRate};
 use crate::link::Link;
-use crate::upload::Uploads;
+use crate::queue::Goal;
+use crate::survey::Surveyed;
+use crate::upload::{Uploaded, Uploads};
 use crate::urls::{Urls, base_url};
-use crate::{Error, Region, Tablet, Transport};
+use crate::{Error, LocalError, Region, Tablet, Transport};
 
 /// The mean pause after the cloud has said that it has no step ready.
 pub(crate) const WAIT_PAUSE: Duration = Duration::from_millis(200);
+/// A node that is too busy relays for others, so this much of its `Retry-After` holds for every URL.
+const SHARED_REST: Duration = Duration::from_secs(4);
 /// A longer setting is as good as endless, and sums with it would overflow.
 const LONGEST_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -77,11 +83,16 @@ pub struct Traffic {
     pub received: u64,
 }
 
-/// Work that can fail. If both do, the status shows the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Work that can fail. If several do, the status shows the first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Activity {
-    Download,
-    Upload,
+    Download(Arc<str>),
+    /// A survey, or any other upload with no writes.
+    Question,
+    /// Its error stays until writes get through, however many questions are answered.
+    Upload(Destination),
+    /// Some writes can't be sent until an operator has acted.
+    Stranded,
 }
 
 /// Keeps one device in step with the cloud. Its futures need a tokio runtime, and may be dropped at
@@ -93,36 +104,40 @@ pub struct Syncer<T: Tablet> {
     poll_interval: Duration,
     pub(crate) uploads: tokio::sync::Mutex<Lane<Uploads>>,
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
-    /// The regions whose confirmed writes the cloud may have lost.
-    pub(crate) to_recheck: Mutex<BTreeSet<Arc<str>>>,
-    /// The regions of which a poll has brought the [`Briefing`](cellsync_protocol::Briefing).
-    pub(crate) briefed: Mutex<BTreeSet<Arc<str>>>,
-    /// When the former regions last joined them.
-    pub(crate) rechecked_at: Mutex<Instant>,
+    pub(crate) surveyed: Mutex<Surveyed>,
+    /// Writes that a region with a damaged log can't take. They wait for the next survey.
+    pub(crate) set_aside: Mutex<WriteSet>,
+    /// Held during a call that changes the device's writes, which may outlast the future that made it.
+    changing_writes: Arc<tokio::sync::Mutex<()>>,
+    /// The former regions that the cloud no longer serves to the device.
+    pub(crate) unserved: Mutex<BTreeSet<Arc<str>>>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
     /// When a poll was last answered, or one that wasn't held last failed.
     pub(crate) polled_at: Mutex<Option<Instant>>,
     pub(crate) hold_length: Mutex<HoldLength>,
-    /// Whether deletes have failed to follow the device, as on a full disk. They are then sent without.
-    pub(crate) is_move_stuck: Mutex<bool>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
-    /// What is going wrong now, by activity and region.
-    errors: Mutex<BTreeMap<(Activity, Arc<str>), String>>,
+    /// Ends the loops' pauses, once an attempt has succeeded after a failure.
+    mended: Notify,
+    /// What is going wrong now.
+    errors: Mutex<BTreeMap<Activity, String>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Lane<W> {
     pub work: W,
-    /// When the cloud has asked to be tried again.
-    not_before: Option<Instant>,
+    /// When the cloud has asked to be tried again, and a random time to add, so that a fleet spreads out.
+    rest: Option<(Instant, Duration)>,
 }
 
 impl<W> Lane<W> {
-    pub async fn wait(&mut self) {
-        if let Some(instant) = self.not_before.filter(|&instant| instant > Instant::now()) {
-            sleep_until(instant).await;
+    /// Waits for as long as the cloud has asked, and at least for `url_rest`.
+    pub async fn wait(&mut self, url_rest: Duration) {
+        let Some((end, spread)) = self.rest else { return };
+        let end = if url_rest.is_zero() { end } else { end.max(Instant::now() + url_rest + spread) };
+        if end > Instant::now() {
+            sleep_until(end).await;
         }
     }
 }
@@ -146,25 +161,24 @@ impl<T: Tablet> Syncer<T> {
         let session = [settings.folder_id, host.random()].map(hex::encode).join(".");
         let stall_timeout = settings.stall_timeout.min(LONGEST_WAIT);
         let link = Link::new(transport, urls, token, session, stall_timeout);
-        let syncer = Syncer {
+        Ok(Syncer {
             host,
             tablet,
             link: Arc::new(link),
             poll_interval: settings.poll_interval.min(LONGEST_WAIT),
             uploads: Default::default(),
             downloads: Default::default(),
-            to_recheck: Mutex::default(),
-            briefed: Mutex::default(),
-            rechecked_at: Mutex::new(Instant::now()),
+            surveyed: Mutex::default(),
+            set_aside: Mutex::default(),
+            changing_writes: Arc::default(),
+            unserved: Mutex::default(),
             goals: Mutex::default(),
             polled_at: Mutex::default(),
             hold_length: Mutex::default(),
-            is_move_stuck: Mutex::default(),
+            mended: Notify::new(),
             changed: Notify::new(),
             errors: Mutex::default(),
-        };
-        syncer.recheck_former_regions();
-        Ok(syncer)
+        })
     }
 
     /// The bytes sent and received so far.
@@ -184,26 +198,28 @@ impl<T: Tablet> Syncer<T> {
 
     /// Uploads writes as they are made.
     pub async fn upload_forever(&self) {
-        let mut backoff = Backoff::default();
+        let (mut backoff, everything) = (Backoff::default(), Goal::default());
         loop {
-            let (mut has_moved, mut failure) = (false, None);
-            for region in &self.tablet.regions().all {
-                if self.has_uploads(region, u64::MAX) {
-                    match self.upload(region, u64::MAX, &Budget::default()).await {
-                        Ok(()) => has_moved = true,
-                        Err(error) => failure = Some(error),
-                    }
+            while self.has_uploads(&everything) {
+                match self.upload(&everything, &Budget::default()).await {
+                    Ok(Uploaded::Writes) => backoff.reset(),
+                    Ok(Uploaded::Nothing) => backoff.note_answer(),
+                    Err(failure) => self.pause(&mut backoff, &failure).await,
                 }
             }
-            match failure {
-                _ if has_moved => backoff.reset(),
-                Some(failure) => backoff.pause(&self.host, &failure).await,
-                None => {
-                    self.recheck_held_polls();
-                    self.tablet.upload_is_due().notified().await;
-                }
-            }
+            backoff.reset();
+            self.recheck_held_polls();
+            let next_survey = self.surveyed.lock().due();
+            let next_survey = next_survey.unwrap_or_else(|| Instant::now() + LONGEST_WAIT);
+            _ = timeout_at(next_survey, self.tablet.upload_is_due().notified()).await;
         }
+    }
+
+    /// Pauses a loop. After a long failure that may be minutes, unless other work shows that it is over.
+    async fn pause(&self, backoff: &mut Backoff, failure: &Failure) {
+        let pause = backoff.after(&self.host, failure);
+        let mended = async { tokio::join!(self.mended.notified(), sleep(SHARED_REST)) };
+        _ = timeout(pause, mended).await;
     }
 
     /// Polls each region, and downloads what is new.
@@ -211,18 +227,18 @@ impl<T: Tablet> Syncer<T> {
         loop {
             let regions = self.tablet.regions();
             let is_current = || Arc::ptr_eq(&regions, &self.tablet.regions());
-            let loops =
-                regions.assigned().iter().map(|region| self.follow(region, &is_current).boxed());
+            let followed = self.followed();
+            let loops = followed.iter().map(|it| self.keep_in_step(it, &is_current).boxed());
             select_all(loops).await;
         }
     }
 
-    /// Keeps one region in step for as long as the device's regions stay the same.
-    async fn follow(&self, region: &Arc<T::Region>, is_current: &(impl Fn() -> bool + Sync)) {
+    /// Keeps one region in step for as long as it is followed, and the device's regions stay the same.
+    async fn keep_in_step(&self, region: &Arc<T::Region>, is_current: &(impl Fn() -> bool + Sync)) {
         let (mut backoff, mut rate) = (Backoff::default(), PollRate::default());
         // While the region is in step, the tag of the settings that the cloud last gave.
         let mut settings = None;
-        while is_current() {
+        while is_current() && self.is_followed(region) {
             let mut held = None;
             match settings {
                 Some(settings) if self.link.features().hold => {
@@ -247,26 +263,24 @@ impl<T: Tablet> Syncer<T> {
                     if failure.is_after_progress(self.traffic().received - received) {
                         backoff.reset();
                     }
-                    backoff.pause(&self.host, &failure).await;
+                    self.pause(&mut backoff, &failure).await;
                 }
             }
         }
     }
 
-    /// Asks the cloud whether it still has the writes to former regions, which are not polled.
-    pub(crate) fn recheck_former_regions(&self) {
-        *self.rechecked_at.lock() = Instant::now();
-        for region in self.tablet.regions().former() {
-            if region.backlog().has_confirmed {
-                self.recheck_marks(region);
-            }
-        }
+    pub(crate) fn first_region(&self) -> Arc<T::Region> {
+        self.tablet.regions().all[0].clone()
     }
 
-    /// Has the next upload check the cloud's marks for a region.
-    pub(crate) fn recheck_marks(&self, region: &T::Region) {
-        self.to_recheck.lock().insert(region.name().clone());
-        self.tablet.upload_is_due().notify_one();
+    /// Runs a call that changes the device's writes, once any earlier one has finished.
+    pub(crate) async fn change_writes(
+        &self,
+        change: impl FnOnce(&T) -> Result<(), LocalError> + Send + 'static,
+    ) -> Attempt<()> {
+        let turn = self.changing_writes.clone().lock_owned().await;
+        let tablet = self.tablet.clone();
+        Ok(self.host.offload(move || (change(&tablet), turn).0).await?)
     }
 
     /// Runs a call that may block. It keeps the device open until it has finished.
@@ -290,32 +304,53 @@ impl<T: Tablet> Syncer<T> {
         &self,
         lane: &mut Lane<W>,
         activity: Activity,
-        region: &T::Region,
         outcome: &Attempt<V>,
     ) {
         let failure = outcome.as_ref().err();
-        if matches!(failure, Some(Failure::Budget)) {
-            return;
+        match failure {
+            Some(Failure::Budget) => return,
+            None | Some(Failure::Local(_) | Failure::Gone | Failure::Mismatch) => {}
+            Some(_) => self.surveyed.lock().may_finalize = false,
         }
-        lane.not_before = failure
-            .and_then(|failure| failure.retry_after())
-            .map(|pause| Instant::now() + pause + jitter(&self.host, pause / 4));
-        self.report(activity, region, failure.map(ToString::to_string));
+        if let Some(pause) = failure.and_then(Failure::retry_after) {
+            let shared = pause.min(SHARED_REST);
+            let end = Instant::now() + shared + jitter(&self.host, shared / 4);
+            lane.rest = Some((end, jitter(&self.host, pause / 4)));
+        }
+        if failure.is_none() && matches!(activity, Activity::Upload(_)) {
+            self.report(Activity::Question, None);
+        }
+        self.report(activity, failure.map(ToString::to_string));
     }
 
     /// Notes what is going wrong with an activity, or that nothing is.
-    pub(crate) fn report(&self, activity: Activity, region: &T::Region, error: Option<String>) {
-        let (mut errors, key) = (self.errors.lock(), (activity, region.name().clone()));
-        let Some(error) = error else { return drop(errors.remove(&key)) };
-        if !errors.contains_key(&key) {
-            tracing::warn!(region = &**region.name(), ?activity, "{error}");
+    pub(crate) fn report(&self, activity: Activity, error: Option<String>) {
+        let mut errors = self.errors.lock();
+        let Some(error) = error else {
+            return errors.remove(&activity).map_or((), |_| self.mended.notify_waiters());
+        };
+        if !errors.contains_key(&activity) {
+            tracing::warn!(?activity, "{error}");
         }
-        errors.insert(key, error);
+        errors.insert(activity, error);
         self.recheck_held_polls();
     }
 
+    /// Forgets the errors of uploads that are no longer needed, and reports writes that can't be sent.
+    pub(crate) fn review_upload_errors(&self) {
+        let everything = Goal::default();
+        let unsent = self.sendable(self.tablet.streams(), &everything);
+        let has_uploads = !unsent.is_empty() || self.has_uploads(&everything);
+        self.errors.lock().retain(|activity, _| match activity {
+            Activity::Upload(destination) => unsent.iter().any(|it| it.home == *destination),
+            Activity::Question => has_uploads,
+            Activity::Download(_) | Activity::Stranded => true,
+        });
+        self.report(Activity::Stranded, self.why_stranded(&everything).map(|it| it.to_string()));
+    }
+
     pub(crate) fn has_download_error(&self, region: &T::Region) -> bool {
-        self.errors.lock().contains_key(&(Activity::Download, region.name().clone()))
+        self.errors.lock().contains_key(&Activity::Download(region.name().clone()))
     }
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cellsync_host::Host;
 
-use crate::failure::{Backoff, Failure};
+use crate::backoff::Backoff;
+use crate::failure::Failure;
 use crate::{Error, Region};
 
 /// Whose turn it is, and how each region has fared.
@@ -48,7 +49,8 @@ impl<'a> Turns<'a> {
     pub async fn note_failure(&mut self, region: &impl Region, failure: Failure) {
         self.pass();
         let backoff = self.backoffs.entry(region.name().clone()).or_default();
-        if let Err(error) = backoff.pause_or_give_up(self.host, failure, self.url_count).await {
+        let paused = backoff.pause_or_give_up(self.host, failure, region.name(), self.url_count);
+        if let Err(error) = paused.await {
             self.given_up.insert(region.name().clone(), error);
         }
     }

@@ -1,437 +1,425 @@
-//! Sending a region's writes.
+//! Sending a device's writes: deletes first, and then adds.
+//!
+//! The cloud logs each write once, whatever came before it. So any write may be sent at any time, and
+//! a request that is lost, late or repeated does no harm.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{Briefing, Position, UploadReply, WireError, open, routes};
+use cellsync_protocol::v2::{StreamStatus, UploadHead, UploadReply, Witness, open, seal};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId, WireError, routes};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tokio::time::{Instant, sleep_until};
 
+use crate::batch::{Batch, BatchPlan, Destination, WriteSet, to_announce};
 use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::decide::is_assignment;
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
-use crate::orders::Order;
 use crate::pace::{Pace, Sample};
-use crate::refusal::is_outdated;
+use crate::queue::{Goal, Queue, Setbacks};
 use crate::reply::STALE;
+use crate::survey::Survey;
 use crate::syncer::Activity;
-use crate::{Backlog, Batch, BatchPlan, Contact, LocalError, Region, Syncer, Tablet};
+use crate::{Contact, Error, Region, Statuses, Stream, Syncer, Tablet};
 
-/// No more pending writes than this are just the latest captures, and no backlog.
-const BACKLOG_WRITES: u64 = 64;
-
-/// Enough for the marks and the writes, if those are turned away for each condition first.
-const REQUESTS_FOR_DELETES: usize = 4;
+/// A reply, and its statuses with their streams.
+type Answer = (UploadReply, Vec<(StreamId, StreamStatus)>);
 
 /// What uploads remember between requests.
 #[derive(Default)]
 pub struct Uploads {
     pace: Pace,
-    /// The regions whose marks are known, because their last request was answered.
-    known: BTreeSet<Arc<str>>,
-    /// For each region whose last writes got no reply, its last confirmed write before them.
-    cut: BTreeMap<Arc<str>, u64>,
+    /// The last upload, until a reply shows what has arrived of it.
+    unanswered: Option<Unanswered>,
     /// Whether the link seems to last for only one exchange at a time, so that writes must go with
     /// the first request after a cut. The cloud skips those that it has.
     is_link_brief: bool,
-    /// Whether the next request does so. If that is cut too, only the marks can show what arrived.
+    /// Whether the next request does so. If that is cut too, only a question can show what arrived.
     may_skip_asking: bool,
-    /// The end of the backlog that is being drained. No request runs past it, or the backlog would
-    /// be confirmed only with the captures that have been made meanwhile.
-    backlog: Option<(Arc<str>, u64)>,
     /// A request that set off before the last one was answered.
     follower: Option<InFlight>,
-    /// Whether the last reply came from a cloud that logs the deletes of a device that it has moved.
-    is_unguarded: bool,
-    /// The last delete that a poll has gone before, for that reason.
-    polled_for: Option<(Arc<str>, u64)>,
+    /// By stream, the last write that the cloud has heard of.
+    announced: BTreeMap<StreamId, u64>,
+    setbacks: Setbacks,
+    /// The survey that is under way.
+    pub survey: Option<Survey>,
 }
 
 impl Uploads {
-    /// The last write to send for now. A new backlog begins once the cloud can be reached.
-    fn backlog_end(&mut self, region: &Arc<str>, backlog: Backlog, is_reached: bool) -> u64 {
-        self.backlog.take_if(|(name, end)| name != region || *end <= backlog.confirmed);
-        if is_reached && backlog.last.saturating_sub(backlog.confirmed) > BACKLOG_WRITES {
-            self.backlog.get_or_insert((region.clone(), backlog.last));
+    pub fn drop_follower(&mut self) {
+        self.follower = None;
+    }
+
+    pub fn start_from_survey(&mut self, statuses: &Statuses) {
+        (self.follower, self.survey) = (None, None);
+        self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
+        self.note_arrivals(statuses);
+    }
+
+    /// Learns from a request with no frames what had arrived of the last upload.
+    fn note_arrivals(&mut self, statuses: &Statuses) {
+        let cut = self.unanswered.take().filter(|upload| !upload.has_stalled);
+        if cut.is_some_and(|upload| upload.carried.logged_of_all(statuses).0 == 0) {
+            // Perhaps a proxy passes on only whole bodies, or the link was cut too soon.
+            self.pace.shorten();
+            self.is_link_brief = true;
         }
-        self.backlog.as_ref().map_or(u64::MAX, |(_, end)| *end)
     }
 }
 
-/// A request that is under way.
+struct Unanswered {
+    destination: Destination,
+    carried: WriteSet,
+    has_stalled: bool,
+}
+
+/// An upload that is under way.
 struct InFlight {
-    region: Arc<str>,
-    batch: Batch,
+    destination: Destination,
+    carried: WriteSet,
+    /// The writes of the upload that it follows.
+    ahead: WriteSet,
     bytes: usize,
     start: Instant,
-    reply: MaybeDone<BoxFuture<'static, Attempt<UploadReply>>>,
+    reply: MaybeDone<BoxFuture<'static, Attempt<Answer>>>,
 }
 
 impl InFlight {
-    /// Whether it has failed, or follows writes that the cloud doesn't have.
-    fn is_futile(&mut self, confirmed: u64) -> bool {
-        self.batch.follows() > confirmed || self.has_failed()
-    }
-
     fn has_failed(&mut self) -> bool {
         Pin::new(&mut self.reply).output_mut().is_some_and(|reply| reply.is_err())
     }
 }
 
+/// What one request has led to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Uploaded {
+    /// The cloud has taken or refused writes.
+    Writes,
+    /// It has only answered questions, or there was nothing to do.
+    Nothing,
+}
+
 impl<T: Tablet> Syncer<T> {
-    /// Whether a region has writes up to `last` to send, or a reason to check the cloud's marks.
-    pub(crate) fn has_uploads(&self, region: &T::Region, last: u64) -> bool {
-        self.to_recheck.lock().contains(region.name())
-            || region.backlog().first_unsent.is_some_and(|number| number <= last)
+    /// Whether there are writes of `goal` to send, or a survey to make.
+    pub(crate) fn has_uploads(&self, goal: &Goal) -> bool {
+        let streams = self.tablet.streams();
+        let is_survey_due = !streams.is_empty() && self.surveyed.lock().is_due();
+        is_survey_due || !self.sendable(streams, goal).is_empty()
     }
 
-    /// Sees one request through: for the marks if they aren't known, or else with the next writes.
-    pub(crate) async fn upload(
-        &self,
-        region: &Arc<T::Region>,
-        last: u64,
-        budget: &Budget,
-    ) -> Attempt<()> {
-        Box::pin(self.upload_deletes_before(region, budget)).await;
-        self.take_upload_turn(region, last, budget).await
+    /// The streams that have unsent writes of `goal` which the cloud can take, with only those.
+    pub(crate) fn sendable(&self, mut streams: Vec<Stream>, goal: &Goal) -> Vec<Stream> {
+        let (surveyed, set_aside) = (self.surveyed.lock(), self.set_aside.lock());
+        streams.retain_mut(|stream| {
+            goal.trim(stream);
+            set_aside.remove_from(stream);
+            stream.unsent.last().is_some()
+                && stream.home.as_ref().is_none_or(|home| surveyed.is_writable(home))
+        });
+        streams
     }
 
-    /// Tries to send the deletes of other regions before a region's adds of their keys. Once such
-    /// an add has arrived, the back office may copy it to where the delete would end it.
-    async fn upload_deletes_before(&self, region: &Arc<T::Region>, budget: &Budget) {
-        if region.last_delete_before(region).is_some() {
-            self.offload(region, |tablet, region| tablet.repeat_deletes(region)).await;
-        }
-        let regions = self.tablet.regions();
-        for other in regions.all.iter().filter(|other| !Arc::ptr_eq(other, region)) {
-            for _ in 0..REQUESTS_FOR_DELETES {
-                let Some(last) = other.last_delete_before(region) else { break };
-                // Its own turn meets any failure again.
-                if self.take_upload_turn(other, last, budget).await.is_err() {
-                    return;
-                }
+    /// Why some writes of `goal` stay pending though all that can be sent has been.
+    pub(crate) fn why_stranded(&self, goal: &Goal) -> Option<Error> {
+        let mut streams = self.tablet.streams();
+        streams.iter_mut().for_each(|stream| goal.trim(stream));
+        let surveyed = self.surveyed.lock();
+        streams.iter().filter(|stream| stream.unsent.last().is_some()).find_map(|stream| {
+            let is_needed = |region: &&String| stream.home.as_deref().is_none_or(|it| it == *region);
+            match &stream.home {
+                Some(home) if !surveyed.is_writable(home) => Some(Error::Unauthorized(format!(
+                    "{home} has never been this device's first region, so its captures stay pending"
+                ))),
+                _ => surveyed.damaged_regions.iter().find(is_needed).cloned().map(Error::Forked),
             }
-        }
+        })
     }
 
-    async fn take_upload_turn(
-        &self,
-        region: &Arc<T::Region>,
-        last: u64,
-        budget: &Budget,
-    ) -> Attempt<()> {
+    pub(crate) fn witnesses(&self) -> Vec<Witness> {
+        self.tablet.witnesses().into_iter().take(MAX_UPLOAD_STREAMS).collect()
+    }
+
+    /// Sees one request through: a survey, a question about the last upload, or the next writes.
+    pub(crate) async fn upload(&self, goal: &Goal, budget: &Budget) -> Attempt<Uploaded> {
         let mut lane = self.uploads.lock().await;
-        if !self.has_uploads(region, last) {
-            return Ok(());
+        if !self.has_uploads(goal) {
+            return Ok(Uploaded::Nothing);
         }
-        lane.wait().await;
-        let outcome = self.upload_in(&mut lane.work, region, last, budget).await;
-        self.conclude(&mut lane, Activity::Upload, region, &outcome);
+        lane.wait(self.link.ready_for_uploads()).await;
+        let (activity, outcome) = self.upload_in(&mut lane.work, goal, budget).await;
+        self.conclude(&mut lane, activity, &outcome);
+        self.review_upload_errors();
         outcome
     }
 
     async fn upload_in(
         &self,
         uploads: &mut Uploads,
-        region: &Arc<T::Region>,
-        last: u64,
+        goal: &Goal,
         budget: &Budget,
-    ) -> Attempt<()> {
-        let name = region.name();
-        if uploads.is_unguarded && uploads.known.contains(name) {
-            Box::pin(self.poll_before_deletes(uploads, region, budget)).await;
+    ) -> (Activity, Attempt<Uploaded>) {
+        let asked = |outcome: Attempt<()>| (Activity::Question, outcome.map(|()| Uploaded::Nothing));
+        if uploads.survey.is_some() || self.surveyed.lock().is_due() {
+            return asked(self.survey(uploads, budget).await);
         }
-        // Unknown until the reply, also if this future is dropped.
-        let was_known = uploads.known.remove(name);
-        let needs_recheck = self.to_recheck.lock().contains(name);
-        let (knows_marks, full) = (was_known && !needs_recheck, uploads.pace.request_bytes());
-        let last = last.min(uploads.backlog_end(name, region.backlog(), knows_marks));
-        uploads.follower.take_if(|next| next.region != *name || needs_recheck);
-        // If the request ahead has failed, its follower is of use only if the marks say so.
-        let follower = uploads.follower.take_if(|_| knows_marks);
-        let has_frames =
-            knows_marks || (std::mem::take(&mut uploads.may_skip_asking) && !needs_recheck);
-        let is_follower = follower.is_some();
-        let InFlight { batch, bytes, start, mut reply, .. } = match follower {
-            Some(follower) => follower,
-            None => {
-                let bytes = has_frames.then(|| uploads.pace.next_request_bytes());
-                self.prepare(region, &uploads.pace, None, last, bytes, budget).await?
+        let is_known = uploads.unanswered.is_none();
+        if let Some(follower) = uploads.follower.take_if(|_| is_known) {
+            let activity = Activity::Upload(follower.destination.clone());
+            return (activity, self.await_reply(uploads, follower, true, goal, budget).await);
+        }
+        let Some(queue) = self.next_queue(uploads, goal, &[]) else { return asked(Ok(())) };
+        let skips_asking = std::mem::take(&mut uploads.may_skip_asking) && queue.has_final_writes();
+        if !skips_asking {
+            if queue.needs_finalizing() && !self.surveyed.lock().may_finalize {
+                return asked(self.survey(uploads, budget).await);
             }
+            if !is_known {
+                return asked(self.ask_what_arrived(uploads, budget).await);
+            }
+        }
+        uploads.follower = None;
+        let activity = Activity::Upload(queue.destination().clone());
+        let outcome = match self.prepare(uploads, queue, goal, &[], budget).await {
+            Ok(Some(upload)) => self.await_reply(uploads, upload, false, goal, budget).await,
+            Ok(None) => Ok(Uploaded::Nothing),
+            Err(failure) => Err(failure),
         };
-        if batch.end.is_some() {
-            // Until the reply, also if this future is dropped.
-            uploads.cut.insert(name.clone(), batch.confirmed());
-            uploads.may_skip_asking = knows_marks && uploads.is_link_brief;
-        }
+        (activity, outcome)
+    }
 
-        let started = Instant::now();
-        // Other regions take turns with this one, and their requests would get in between.
-        let is_rival =
-            |other: &Arc<T::Region>| other.name() != name && self.has_uploads(other, u64::MAX);
-        let wants_follower = knows_marks
-            && batch.end.is_some_and(|(end, _)| end < last)
-            && !self.tablet.regions().all.iter().any(is_rival);
-        let follow = async {
-            let at = uploads.pace.follow_at(bytes, start, is_follower);
-            if let Some(at) = at.filter(|_| wants_follower) {
-                sleep_until(at).await;
-                // A short one might reach the log first. An error will come again in its turn.
-                let bytes = Some(uploads.pace.next_request_bytes());
-                let next =
-                    self.prepare(region, &uploads.pace, batch.end, last, bytes, budget).await;
-                let is_worth_it = |next: &InFlight| {
-                    next.bytes >= full / 4 && budget.allows(next.bytes as u64 + MESSAGE_BYTES)
-                };
-                uploads.follower = next.ok().filter(is_worth_it);
+    /// The writes whose turn it is, less those that are `in_flight`.
+    fn next_queue(&self, uploads: &Uploads, goal: &Goal, in_flight: &[&WriteSet]) -> Option<Queue> {
+        let mut streams = self.tablet.streams();
+        let (_, all) = to_announce(&streams, &uploads.announced, uploads.pace.request_bytes());
+        for stream in &mut streams {
+            in_flight.iter().for_each(|writes| writes.remove_from(stream));
+        }
+        Queue::next(self.sendable(streams, goal), &uploads.setbacks, all)
+    }
+
+    async fn ask_what_arrived(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
+        let Some(Unanswered { destination, carried, .. }) = &uploads.unanswered else { return Ok(()) };
+        let head = UploadHead { questions: carried.questions().collect(), ..Default::default() };
+        let destination = destination.clone();
+        let (reply, statuses) = self.ask(uploads, &destination, head, budget).await?;
+        uploads.note_arrivals(&statuses);
+        uploads.follower.take_if(InFlight::has_failed);
+        self.take_answer(uploads, (reply, statuses)).await.map(drop)
+    }
+
+    /// Sends a request with no frames.
+    pub(crate) async fn ask(
+        &self,
+        uploads: &mut Uploads,
+        destination: &Destination,
+        head: UploadHead,
+        budget: &Budget,
+    ) -> Attempt<Answer> {
+        let (head, started) = (UploadHead { nonce: self.host.random(), ..head }, Instant::now());
+        let body = seal(&head);
+        let reply = self.request(&uploads.pace, destination, &head, body, budget);
+        let follower = async {
+            if let Some(follower) = &mut uploads.follower {
+                (&mut follower.reply).await;
             }
-            if let Some(next) = &mut uploads.follower {
-                (&mut next.reply).await;
+            std::future::pending().await
+        };
+        let answer = tokio::select! { biased; answer = reply => answer, never = follower => never };
+        let answer = answer.inspect_err(|failure| self.note_refusal(failure))?;
+        uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
+        Ok(answer)
+    }
+
+    /// Waits for an upload's reply, and starts the next upload meanwhile if the link is steady.
+    async fn await_reply(
+        &self,
+        uploads: &mut Uploads,
+        InFlight { destination, carried, ahead, bytes, start, mut reply }: InFlight,
+        is_follower: bool,
+        goal: &Goal,
+        budget: &Budget,
+    ) -> Attempt<Uploaded> {
+        // These hold until the reply, also if this future is dropped.
+        let upload =
+            Unanswered { destination: destination.clone(), carried: carried.clone(), has_stalled: false };
+        let was_known = uploads.unanswered.replace(upload).is_none();
+        uploads.may_skip_asking = was_known && uploads.is_link_brief;
+        uploads.setbacks.note_cut(&destination);
+
+        let follow = async {
+            if let Some(at) = uploads.pace.follow_at(bytes, start, is_follower).filter(|_| was_known) {
+                sleep_until(at).await;
+                let in_flight = [&carried, &ahead];
+                uploads.follower = self.follow(uploads, &destination, goal, &in_flight, budget).await;
+            }
+            if let Some(follower) = &mut uploads.follower {
+                (&mut follower.reply).await;
             }
             std::future::pending().await
         };
         tokio::select! { biased; () = &mut reply => {} () = follow => {} }
 
-        match Pin::new(&mut reply).take_output().expect("it has been awaited") {
-            Ok(reply) if batch.end.is_some() => {
-                uploads.cut.remove(name);
-                uploads.may_skip_asking = false;
-                uploads.is_link_brief &= !knows_marks;
-                let connecting =
-                    if knows_marks { Duration::ZERO } else { uploads.pace.connecting_time() };
-                uploads.pace.answered(Sample {
-                    bytes,
-                    took: start.elapsed().saturating_sub(connecting),
-                    is_follower,
-                    logging_time: self.link.logging_time(),
-                    is_all_logged: batch.is_logged(&reply),
-                });
-                uploads.follower.take_if(|_| !batch.is_logged(&reply));
-                self.take_ack(uploads, region, batch, reply).await
-            }
-            Ok(reply) => {
-                uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
-                self.take_ack(uploads, region, batch, reply).await?;
-                let confirmed = region.backlog().confirmed;
-                uploads.follower.take_if(|next| next.is_futile(confirmed));
-                Ok(())
-            }
-            // The cloud has gone back to before the device had this region, so it lacks its writes.
-            Err(failure @ Failure::Forbidden(_)) => {
-                // It then has none of its captures there for a former region's deletes to end.
-                let is_first = Arc::ptr_eq(&self.tablet.regions().all[0], region);
-                let mark = if !is_first && region.has_only_deletes() { u64::MAX } else { 0 };
-                self.offload(region, move |_, region| assume_marks(region, mark)).await?;
-                self.to_recheck.lock().remove(name);
-                if region.backlog().first_unsent.is_some() { Err(failure) } else { Ok(()) }
-            }
+        let answer = match Pin::new(&mut reply).take_output().expect("it has been awaited") {
+            Ok(answer) => answer,
             Err(failure) => {
-                if failure.refuses_token() {
-                    self.tablet.note(Contact::Refused);
-                }
+                self.note_refusal(&failure);
                 let is_cut = matches!(failure, Failure::Cut(_));
                 uploads.may_skip_asking &= is_cut;
                 // If only the reply was lost, the follower's will do, and the link needn't idle.
                 let goes_on = uploads.follower.as_mut().is_some_and(|next| !next.has_failed());
                 // Behind a balancer the two have different nodes, and the first may be gone.
                 let is_same_node = self.link.url_count() > 1;
-                if is_cut
-                    && goes_on
-                    && is_same_node
-                    && knows_marks
-                    && uploads.pace.has_arrived(bytes, start)
-                {
-                    uploads.known.insert(name.clone());
+                if is_cut && goes_on && is_same_node && uploads.pace.has_arrived(bytes, start) {
+                    uploads.unanswered = None;
                     uploads.pace.reconnected();
                 }
-                if batch.end.is_some() && matches!(failure, Failure::Stalled) {
+                if !is_cut {
+                    uploads.setbacks.note_failure(&destination);
+                }
+                if matches!(failure, Failure::Stalled) {
                     uploads.follower = None;
-                    uploads.cut.remove(name);
+                    uploads.unanswered.iter_mut().for_each(|upload| upload.has_stalled = true);
                     uploads.pace.stalled();
                 }
-                Err(failure)
+                return Err(failure);
             }
+        };
+        (uploads.unanswered, uploads.may_skip_asking) = (None, false);
+        uploads.is_link_brief &= !was_known;
+        let (logged, all) = carried.logged_of_all(&answer.1);
+        let connecting = if was_known { Duration::ZERO } else { uploads.pace.connecting_time() };
+        uploads.pace.answered(Sample {
+            bytes,
+            took: start.elapsed().saturating_sub(connecting),
+            is_follower,
+            logging_time: self.link.logging_time(),
+            is_all_logged: logged == all,
+        });
+        let UploadReply { refused, damaged_regions, .. } = &answer.0;
+        let is_explained = logged > 0 || refused.is_some() || !damaged_regions.is_empty();
+        if logged < all && !damaged_regions.is_empty() {
+            self.set_aside.lock().extend(&carried);
+            self.surveyed.lock().damaged_regions.clone_from(damaged_regions);
         }
-    }
-
-    async fn take_ack(
-        &self,
-        uploads: &mut Uploads,
-        region: &Arc<T::Region>,
-        batch: Batch,
-        reply: UploadReply,
-    ) -> Attempt<()> {
-        let (name, confirmed_before) = (region.name(), batch.confirmed());
-        uploads.is_unguarded = reply.generation.is_none();
-        let moved_to = reply.moved_to().filter(|names| is_assignment(names)).map(<[_]>::to_vec);
-        let should_confirm =
-            batch.has_writes() && reply.refused.is_none() && !reply.is_turned_away();
-        if should_confirm && batch.has_deletes {
-            *self.is_move_stuck.lock() = false;
-        }
-        let is_known =
-            self.offload(region, move |_, region| region.apply_ack(&batch, reply)).await?;
-        let confirmed = region.backlog().confirmed;
-        if uploads.cut.remove(name) == Some(confirmed) {
-            // Nothing of it arrived. Perhaps a proxy passes on only whole bodies, or it came too late.
-            uploads.pace.shorten();
-            uploads.is_link_brief = true;
-        }
-        if is_known {
-            uploads.known.insert(name.clone());
-            self.to_recheck.lock().remove(name);
-        }
-        if should_confirm && confirmed == confirmed_before {
+        if self.take_answer(uploads, answer).await? && !is_explained {
+            uploads.setbacks.note_failure(&destination);
             return Err(WireError::Malformed("it confirms none of the writes sent").into());
         }
-        if is_known {
-            self.hand_on_deletes(region, moved_to).await;
-        }
-        Ok(())
+        uploads.setbacks.note_success(&destination);
+        Ok(Uploaded::Writes)
     }
 
-    /// Has a region's unsent deletes follow a device that has been moved, before they are sent. Polls
-    /// and upkeep report any failure.
-    async fn hand_on_deletes(&self, region: &Arc<T::Region>, moved_to: Option<Vec<String>>) {
-        let was_turned_away = moved_to.is_some();
-        if let Some(names) = moved_to {
-            _ = self.move_from(region, names).await;
-        }
-        let is_owed = || self.tablet.hands_on_deletes(region.name());
-        if (was_turned_away || is_owed()) && !Arc::ptr_eq(&self.tablet.regions().all[0], region) {
-            _ = self.offload(region, |tablet, region| tablet.hand_on_deletes(region)).await;
-        }
-        *self.is_move_stuck.lock() |= was_turned_away && is_owed();
-    }
-
-    /// Hears of a move before deletes are sent. It tries once, so that no failing poll holds them up.
-    async fn poll_before_deletes(
+    /// The upload that should follow those `in_flight`, if any is worth it.
+    async fn follow(
         &self,
         uploads: &mut Uploads,
-        region: &Arc<T::Region>,
+        destination: &Destination,
+        goal: &Goal,
+        in_flight: &[&WriteSet],
         budget: &Budget,
-    ) {
-        let name = region.name();
-        let last = self.tablet.hands_on_deletes(name).then(|| region.last_unsent_delete());
-        let due = last.flatten().map(|number| (name.clone(), number));
-        if due.is_none() || std::mem::replace(&mut uploads.polled_for, due.clone()) == due {
-            return;
+    ) -> Option<InFlight> {
+        let queue = self.next_queue(uploads, goal, in_flight)?;
+        // An add that overtook a delete might be copied by the back office before that arrives.
+        if queue.destination() != destination || !queue.has_final_writes() {
+            return None;
         }
-        let moved_to = match self.ask_for_order(region, false, budget).await {
-            Some(Order::Assign(names)) if names[0] != **name => Some(names),
-            _ => None,
-        };
-        self.hand_on_deletes(region, moved_to).await;
+        let least_bytes = uploads.pace.request_bytes() / 4;
+        // An error will come again in its turn.
+        let next = self.prepare(uploads, queue, goal, in_flight, budget).await.ok()??;
+        (next.bytes >= least_bytes && budget.allows(next.bytes as u64 + MESSAGE_BYTES)).then_some(next)
     }
 
-    /// What the cloud should check before it logs a batch.
-    fn conditions(
-        &self,
-        region: &T::Region,
-        batch: &Batch,
-        regions_tag: Option<String>,
-    ) -> Vec<(&'static str, String)> {
-        let if_first = batch.has_deletes
-            && self.tablet.hands_on_deletes(region.name())
-            && !*self.is_move_stuck.lock();
-        let if_first = if_first.then(|| (Briefing::IF_FIRST_HEADER, "1".into()));
-        let if_regions = regions_tag.map(|tag| (Briefing::IF_REGIONS_HEADER, tag));
-        if_first.into_iter().chain(if_regions).collect()
+    /// Passes a reply on to the device, unless it calls for a survey. Returns whether it has.
+    async fn take_answer(&self, uploads: &mut Uploads, (reply, statuses): Answer) -> Attempt<bool> {
+        if !self.hear(&reply.standing) {
+            return Ok(false);
+        }
+        for (id, status) in &statuses {
+            let announced = uploads.announced.entry(*id).or_default();
+            *announced = status.announced.max(*announced);
+        }
+        self.change_writes(move |it| it.take_confirmations(&statuses, reply.refused)).await?;
+        Ok(true)
     }
 
-    /// Makes a request, which sets off when its reply is first awaited.
+    fn note_refusal(&self, failure: &Failure) {
+        match failure {
+            // The cloud has gone back to before the device had that region.
+            Failure::Forbidden(_) => self.surveyed.lock().make_due(),
+            failure if failure.refuses_token() => self.tablet.note(Contact::Refused),
+            _ => {}
+        }
+    }
+
+    /// Makes an upload, which sets off when its reply is first awaited. There is none if no write can be read.
     async fn prepare(
         &self,
-        region: &Arc<T::Region>,
-        pace: &Pace,
-        after: Option<(u64, Position)>,
-        last: u64,
-        bytes: Option<usize>,
+        uploads: &mut Uploads,
+        mut queue: Queue,
+        goal: &Goal,
+        in_flight: &[&WriteSet],
         budget: &Budget,
-    ) -> Attempt<InFlight> {
+    ) -> Attempt<Option<InFlight>> {
+        if queue.needs_finalizing() && self.surveyed.lock().may_finalize {
+            self.change_writes(T::finalize).await?;
+            let Some(renewed) = self.next_queue(uploads, goal, in_flight) else { return Ok(None) };
+            queue = renewed;
+        }
         let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
-        let frame_bytes = pace.frame_bytes().min(max_bytes / 2);
+        let (streams, destination) = (self.tablet.streams(), queue.destination().clone());
+        let (announced, _) = to_announce(&streams, &uploads.announced, uploads.pace.request_bytes());
         let plan = BatchPlan {
             nonce: self.host.random(),
-            after,
-            last,
-            bytes,
-            frame_bytes,
+            streams: queue.0,
+            announced: announced.into_iter().cloned().collect(),
+            ahead: in_flight.first().copied().cloned().unwrap_or_default(),
+            bytes: uploads.pace.next_request_bytes(),
+            frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
             max_bytes,
-            generation: None,
         };
-        let make = move |tablet: &T, region: &T::Region| {
-            let batch = region.next_batch(plan)?;
-            // A request for the marks brings the write regions, so that no frames are sent in vain.
-            let is_due =
-                batch.has_deletes || (!plan.has_frames() && region.last_unsent_delete().is_some());
-            Ok::<_, LocalError>((batch, is_due.then(|| tablet.repeat_deletes(region)).flatten()))
-        };
-        let (mut batch, regions_tag) = self.offload(region, make).await?;
-        let body = batch.take_body();
-        if body.len() > max_bytes {
+        let tablet = self.tablet.clone();
+        let (batch, ahead) = self.host.offload(move || (plan.read(&*tablet), plan.ahead)).await;
+        let Batch { head, frames, carried } =
+            batch.inspect_err(|_| uploads.setbacks.note_failure(&destination))?;
+        if carried.is_empty() {
+            return Ok(None);
+        }
+        let body = [seal(&head), frames].concat();
+        let bytes = body.len();
+        if bytes > max_bytes {
             return Err(Failure::Budget);
         }
-        let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
-        let purpose =
-            Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
-        let request = Request {
-            headers: self.conditions(region, &batch, regions_tag),
-            ..Request::post(purpose, routes::upload(region.name()), body, budget)
-        };
-        let read = move |bytes: &[u8]| {
-            let is_fresh =
-                |reply: &UploadReply| reply.nonce == plan.nonce && reply.marks.len() == streams;
-            Some(open(bytes)?).filter(is_fresh).ok_or(STALE)
-        };
-        let body = request.body.clone().unwrap_or_default();
-        let reply = async move {
-            let reply = link.ask(request, read).await?;
-            // Such a write stays pending, where a refusal would give it up.
-            if reply.refused.as_ref().is_some_and(|refusal| is_outdated(refusal, &body)) {
-                link.rotate(purpose);
-                return Err(Failure::Outdated);
-            }
-            Ok(reply)
-        };
-        let reply = maybe_done(reply.boxed());
-        Ok(InFlight { region: region.name().clone(), batch, bytes, start: Instant::now(), reply })
+        let reply = maybe_done(self.request(&uploads.pace, &destination, &head, body, budget));
+        Ok(Some(InFlight { destination, carried, ahead, bytes, start: Instant::now(), reply }))
     }
-}
 
-/// Makes all of a region's writes pending, or none, as replies would in which each stream has `mark`.
-fn assume_marks(region: &impl Region, mark: u64) -> Result<(), LocalError> {
-    let plan = BatchPlan {
-        nonce: [0; 8],
-        after: None,
-        last: u64::MAX,
-        bytes: None,
-        frame_bytes: 0,
-        max_bytes: 0,
-        generation: None,
-    };
-    loop {
-        let batch = region.next_batch(plan)?;
-        let marks = vec![mark; batch.streams().len()];
-        let reply = UploadReply {
-            nonce: plan.nonce,
-            marks,
-            refused: None,
-            generation: None,
-            briefing: None,
+    /// Any region takes deletes and questions, so those go to the device's first.
+    fn request(
+        &self,
+        pace: &Pace,
+        destination: &Destination,
+        head: &UploadHead,
+        body: Vec<u8>,
+        budget: &Budget,
+    ) -> BoxFuture<'static, Attempt<Answer>> {
+        let region = destination.clone().unwrap_or_else(|| self.first_region().name().clone());
+        let sending_time = pace.reply_time(body.len(), self.link.features().defer);
+        let request =
+            Request::post(Purpose::Upload { sending_time }, routes::upload(&region), body, budget);
+        let (nonce, link) = (head.nonce, self.link.clone());
+        let asked = Vec::from_iter(head.questions.iter().map(|question| question.stream));
+        let read = move |bytes: &[u8]| {
+            let mut reply: UploadReply = open(bytes)?;
+            let statuses = std::mem::take(&mut reply.streams);
+            let is_sound = reply.nonce == nonce
+                && statuses.len() == asked.len()
+                && is_assignment(&reply.standing.regions);
+            is_sound.then(|| (reply, asked.iter().copied().zip(statuses).collect())).ok_or(STALE)
         };
-        let (is_known, confirmed) = (region.apply_ack(&batch, reply)?, region.backlog().confirmed);
-        let is_done = match mark {
-            0 => is_known || confirmed >= batch.confirmed(),
-            _ => confirmed <= batch.confirmed(),
-        };
-        if is_done {
-            return Ok(());
-        }
+        async move { link.ask(request, read).await }.boxed()
     }
 }

@@ -50,7 +50,7 @@ pub struct Visit {
 }
 
 /// A URL, and how it has fared.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Known {
     url: String,
     /// When it last failed on trial, or for more than a cut.
@@ -59,6 +59,8 @@ struct Known {
     was_cut_on_trial: bool,
     /// How many more probes it gets, if a healthy answer would undo its failure.
     probes_left: Option<u32>,
+    /// When it has asked to be tried again.
+    not_before: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +79,7 @@ impl Urls {
     pub fn new(all: Vec<String>) -> Urls {
         let all = all
             .into_iter()
-            .map(|url| Known { url, failed: None, was_cut_on_trial: false, probes_left: None })
+            .map(|url| Known { url, ..Known::default() })
             .collect();
         Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false }
     }
@@ -127,6 +129,28 @@ impl Urls {
             Some(home) => home,
             None => place + 1,
         });
+    }
+
+    /// Notes that a URL has asked not to be tried for a while.
+    pub fn rest(&mut self, visit: &Visit, pause: Duration) {
+        if let Some(place) = self.place_of(&visit.url) {
+            self.all[place].not_before = Some(Instant::now() + pause);
+        }
+    }
+
+    /// Goes to the next URL that isn't resting. If all are, it goes to the one whose rest ends first,
+    /// and says how long that takes.
+    pub fn skip_resting(&mut self) -> Duration {
+        let rest = |place: &usize| {
+            let not_before = self.all[place % self.count()].not_before;
+            not_before.map_or(Duration::ZERO, |end| end.saturating_duration_since(Instant::now()))
+        };
+        let place = (self.place()..).take(self.count()).min_by_key(rest).expect("it has a URL");
+        let rest = rest(&place);
+        if place != self.place() {
+            self.go_to(place);
+        }
+        rest
     }
 
     /// Gives up `silent` for `url`, which has answered a copy of its request. It returns the visit
@@ -229,6 +253,16 @@ mod tests {
         assert_eq!((urls.follow("http://b", |_, _| true), host(&urls)), (None, 'b'));
         assert_eq!(fail(&mut urls, true), 'a');
         assert_eq!((urls.follow("http://b", |_, _| true), host(&urls)), (None, 'a'));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_url_that_asks_for_a_rest_is_skipped_until_all_have() {
+        let mut urls = at_a();
+        for (seconds, next) in [(600, ('b', 0)), (20, ('c', 0)), (90, ('b', 20))] {
+            urls.rest(&urls.current(), Duration::from_secs(seconds));
+            let rest = urls.skip_resting();
+            assert_eq!((host(&urls), rest.as_secs()), next);
+        }
     }
 
     #[test]

@@ -179,6 +179,16 @@ impl Link {
         Traffic { sent: self.sent_bytes.load(Relaxed), received: self.received_bytes.load(Relaxed) }
     }
 
+    /// Goes to a URL that takes uploads now, or else says how long that will be.
+    pub fn ready_for_uploads(&self) -> Duration {
+        self.upload_urls.lock().skip_resting()
+    }
+
+    /// Goes to a URL that takes polls and downloads now, or else says how long that will be.
+    pub fn ready_for_downloads(&self) -> Duration {
+        self.download_urls.lock().skip_resting()
+    }
+
     /// Sends the next request to another URL, or through a balancer to another node.
     pub fn rotate(&self, purpose: Purpose) {
         let mut urls = self.urls(purpose);
@@ -209,6 +219,9 @@ impl Link {
         let reconnects = self.reconnects.load(Relaxed);
         let outcome = self.exchange(&mut visit, &request, &mut hint, sink).await;
         let mut urls = self.urls(request.purpose);
+        if let Some(pause) = outcome.as_ref().err().and_then(Failure::retry_after) {
+            urls.rest(&visit, pause);
+        }
         match &outcome {
             Ok(()) => {
                 self.stalls.store(0, Relaxed);

@@ -1,0 +1,97 @@
+//! How long to wait after a failure.
+
+use std::time::Duration;
+
+use cellsync_host::Host;
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::failure::Failure;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(40);
+/// Short, since a link that returns should be used at once, and a dead one costs nothing.
+const LONGEST_LINK_PAUSE: Duration = Duration::from_secs(1);
+/// Most cuts are over within a few seconds, so this many pauses are shorter still.
+const BRIEF_PAUSES: u32 = 20;
+const BRIEF_PAUSE: Duration = Duration::from_millis(400);
+/// Any other failure costs bytes. Its pauses double up to this, and then grow with how long it has lasted.
+const USUAL_PAUSE: Duration = Duration::from_secs(4);
+/// A pause is this many times shorter than the refusals before it have lasted.
+const REFUSAL_DIVISOR: u32 = 4;
+/// An outage is likelier to end by itself.
+const OUTAGE_DIVISOR: u32 = 16;
+/// At about 5 KB for a try with its handshake, a loop then costs 1.5 MB a day.
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// A device with a full disk must still hear of deletes and orders, and its polls are small.
+const LONGEST_LOCAL_PAUSE: Duration = Duration::from_secs(30);
+
+/// Between a half and one and a half times `mean`, so that a fleet doesn't move in step.
+pub fn jitter(host: &Host, mean: Duration) -> Duration {
+    mean.mul_f64(0.5 + f64::from(u16::from_le_bytes(host.random())) / 65536.0)
+}
+
+/// Pauses that grow while attempts keep failing.
+#[derive(Debug, Default)]
+pub struct Backoff {
+    /// Since the link last carried a reply.
+    cuts: u32,
+    /// The other failures, and the sum of their pauses.
+    failures: u32,
+    paused: Duration,
+    /// How many failures there have been that a retry is unlikely to help.
+    lasting: usize,
+}
+
+impl Backoff {
+    /// Starts the pauses again from the shortest.
+    pub fn reset(&mut self) {
+        *self = Backoff::default();
+    }
+
+    /// Notes that the link works, though whatever else has failed may fail again.
+    pub fn note_answer(&mut self) {
+        self.cuts = 0;
+    }
+
+    /// The pause to make after `failure`.
+    pub fn after(&mut self, host: &Host, failure: &Failure) -> Duration {
+        let doubled = FIRST_PAUSE * (1 << self.cuts.saturating_add(self.failures).min(10));
+        let (divisor, longest) = match failure {
+            _ if failure.is_refusal() => (REFUSAL_DIVISOR, LONGEST_PAUSE),
+            Failure::Cut(_) | Failure::Stalled => {
+                let is_brief = matches!(failure, Failure::Cut(_)) && self.cuts < BRIEF_PAUSES;
+                self.cuts = self.cuts.saturating_add(1);
+                let longest = if is_brief { BRIEF_PAUSE } else { LONGEST_LINK_PAUSE };
+                return jitter(host, doubled.min(longest));
+            }
+            Failure::Local(_) => (OUTAGE_DIVISOR, LONGEST_LOCAL_PAUSE),
+            _ => (OUTAGE_DIVISOR, LONGEST_PAUSE),
+        };
+        let pause = doubled.min(USUAL_PAUSE).max(self.paused / divisor).min(longest);
+        (self.failures, self.paused) = (self.failures.saturating_add(1), self.paused + pause);
+        jitter(host, pause)
+    }
+
+    /// Pauses a sync of `region`, unless each of `urls` and one more have given a failure that would last.
+    pub async fn pause_or_give_up(
+        &mut self,
+        host: &Host,
+        failure: Failure,
+        region: &str,
+        urls: usize,
+    ) -> Result<(), Error> {
+        if matches!(failure, Failure::Budget) {
+            return Err(Error::Budget);
+        }
+        let pause = self.after(host, &failure);
+        // A URL that is down has no opinion.
+        if let Some(error) = failure.into_lasting(region) {
+            if self.lasting >= urls {
+                return Err(error);
+            }
+            self.lasting += 1;
+        }
+        sleep(pause).await;
+        Ok(())
+    }
+}

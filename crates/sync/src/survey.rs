@@ -1,0 +1,175 @@
+//! Asking the cloud about all of a device's streams, in all its write regions.
+//!
+//! A survey's answer replaces what the device believed, and shows whether its calendar is behind. So
+//! one is made before anything is sent or installed: at each open, in each new history, whenever the
+//! write regions change, and once an hour.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cellsync_protocol::v2::{HistoryId, Question, Standing, StreamStatus, UploadHead, UploadReply};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
+use tokio::time::Instant;
+
+use crate::batch::{WriteSet, question};
+use crate::budget::Budget;
+use crate::failure::Attempt;
+use crate::syncer::Activity;
+use crate::upload::Uploads;
+use crate::{Syncer, Tablet};
+
+/// A store may go back and lose only writes to regions that the device no longer polls.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// What a stream's status depends on, beside the logs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Basis {
+    history: HistoryId,
+    write_regions: BTreeSet<String>,
+}
+
+impl Basis {
+    fn of(Standing { history, regions, former_regions, .. }: &Standing) -> Basis {
+        let write_regions = regions.iter().take(1).chain(former_regions).cloned().collect();
+        Basis { history: *history, write_regions }
+    }
+}
+
+/// What the last survey has shown, and whether that still holds.
+#[derive(Debug, Default)]
+pub struct Surveyed {
+    /// There is none before the first survey, or once a reply has shown another.
+    basis: Option<Basis>,
+    /// When the next is due in any case.
+    due: Option<Instant>,
+    /// Whether every request since has reached the cloud. Otherwise the device may have missed a
+    /// restore, and a survey may have to lift its newer writes.
+    pub may_finalize: bool,
+    /// The write regions whose logs are damaged.
+    pub damaged_regions: Vec<String>,
+}
+
+impl Surveyed {
+    /// Whether nothing may be sent or installed before the next survey.
+    pub fn is_void(&self) -> bool {
+        self.basis.is_none()
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_void() || self.due.is_some_and(|due| due <= Instant::now())
+    }
+
+    pub fn make_due(&mut self) {
+        self.due = Some(Instant::now());
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.due.filter(|&due| due > Instant::now())
+    }
+
+    /// Whether the cloud takes the device's adds to `region`, as far as is known.
+    pub fn is_writable(&self, region: &str) -> bool {
+        self.basis.as_ref().is_none_or(|basis| basis.write_regions.contains(region))
+    }
+}
+
+/// A survey that takes several requests. It goes on where it was cut.
+pub struct Survey {
+    questions: Vec<Question>,
+    statuses: Vec<(StreamId, StreamStatus)>,
+    /// That of the replies so far.
+    basis: Option<Basis>,
+}
+
+impl<T: Tablet> Syncer<T> {
+    /// Passes a reply's standing on to the device if the last survey still holds, and says whether it does.
+    pub(crate) fn hear(&self, standing: &Standing) -> bool {
+        let mut surveyed = self.surveyed.lock();
+        surveyed.basis.take_if(|basis| *basis != Basis::of(standing));
+        let holds = !surveyed.is_void();
+        drop(surveyed);
+        if holds {
+            self.tablet.take_standing(standing);
+        } else {
+            self.tablet.upload_is_due().notify_one();
+        }
+        holds
+    }
+
+    /// Makes a survey, unless the last still holds. A device with no writes has nothing to ask or to
+    /// lift, so for it the standing that a poll has just brought will do.
+    pub(crate) async fn survey_before_installing(
+        &self,
+        polled: Option<&Standing>,
+        budget: &Budget,
+    ) -> Attempt<()> {
+        while self.surveyed.lock().is_void() {
+            let mut lane = self.uploads.lock().await;
+            match polled {
+                _ if !self.surveyed.lock().is_void() => {}
+                Some(standing) if self.tablet.streams().is_empty() => {
+                    self.take_survey(&mut lane.work, standing.clone(), Vec::new()).await?;
+                }
+                _ => {
+                    lane.wait(self.link.ready_for_uploads()).await;
+                    let outcome = self.survey(&mut lane.work, budget).await;
+                    self.conclude(&mut lane, Activity::Question, &outcome);
+                    outcome?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sees one request of a survey through.
+    pub(crate) async fn survey(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
+        uploads.drop_follower();
+        let survey = uploads.survey.get_or_insert_with(|| {
+            let streams = self.tablet.streams();
+            let questions = streams.iter().map(|it| question(it.id, &it.home)).collect();
+            Survey { questions, statuses: Vec::new(), basis: None }
+        });
+        let questions = survey.questions[survey.statuses.len()..].iter().take(MAX_UPLOAD_STREAMS);
+        let head = UploadHead {
+            questions: questions.cloned().collect(),
+            survey: true,
+            witnesses: self.witnesses(),
+            ..UploadHead::default()
+        };
+        let (UploadReply { standing, damaged_regions, .. }, statuses) =
+            self.ask(uploads, &None, head, budget).await?;
+
+        let mut survey = uploads.survey.take().expect("it has just been asked");
+        let basis = Basis::of(&standing);
+        if *survey.basis.get_or_insert_with(|| basis.clone()) != basis {
+            return Ok(());
+        }
+        survey.statuses.extend(statuses);
+        if survey.statuses.len() < survey.questions.len() {
+            uploads.survey = Some(survey);
+            return Ok(());
+        }
+        self.take_survey(uploads, standing, survey.statuses).await?;
+        let mut surveyed = self.surveyed.lock();
+        (surveyed.may_finalize, surveyed.damaged_regions) = (true, damaged_regions);
+        Ok(())
+    }
+
+    async fn take_survey(
+        &self,
+        uploads: &mut Uploads,
+        standing: Standing,
+        statuses: Vec<(StreamId, StreamStatus)>,
+    ) -> Attempt<()> {
+        // Void until the device has taken it, also if this future is dropped.
+        *self.surveyed.lock() = Surveyed::default();
+        *self.set_aside.lock() = WriteSet::default();
+        uploads.start_from_survey(&statuses);
+        let basis = Some(Basis::of(&standing));
+        self.change_writes(move |tablet| tablet.take_survey(&standing, &statuses)).await?;
+        let due = Some(Instant::now() + SURVEY_INTERVAL);
+        *self.surveyed.lock() = Surveyed { basis, due, ..Surveyed::default() };
+        self.tablet.upload_is_due().notify_one();
+        Ok(())
+    }
+}

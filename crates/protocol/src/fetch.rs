@@ -53,6 +53,13 @@ pub enum Resource {
         /// By rising cell.
         picks: Vec<Pick>,
     },
+    /// The asking device's [`crate::v2::Receipts`].
+    ReceiptsV2 {
+        /// They belong to versions above this.
+        after: u64,
+        /// And at or below this.
+        through: u64,
+    },
 }
 message!(Resource);
 

@@ -206,7 +206,9 @@ impl Bundle {
             Resource::Records { picks, .. } => {
                 seal(&RecordLists(picks.iter().map(|p| self.picked(p)).collect::<Result<_>>()?))
             }
-            Resource::Pack(_) | Resource::Receipts { .. } => return Err(Error::Gone),
+            Resource::Pack(_) | Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => {
+                return Err(Error::Gone);
+            }
         })
     }
 }

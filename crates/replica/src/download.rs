@@ -100,7 +100,9 @@ impl Part {
         };
         // An id's new record or delete may end a held capture, which is in no pack.
         let may_end = |receipt: &Receipt| match receipt {
-            Receipt::Winner { timestamp, vector, .. } => vector.is_none() || timestamp.is_of_cloud(),
+            Receipt::Winner { timestamp, vector, .. } => {
+                vector.is_none() || timestamp.is_of_cloud()
+            }
             Receipt::Lost { .. } | Receipt::Cleared { .. } => true,
         };
         removes || self.receipts.receipts.iter().any(may_end)

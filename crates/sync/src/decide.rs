@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use cellsync_protocol::v2::{self, Health, Poll, PollReply, Witness};
-use cellsync_protocol::{Held, Manifest, Next, Route, Step, WipeOrder, WireError, check_name, open};
+use cellsync_protocol::{
+    Held, Manifest, Next, Route, Step, WipeOrder, WireError, check_name, open,
+};
 
 use crate::reply::STALE;
 
@@ -18,10 +20,8 @@ pub struct Cursor {
     pub receipts_through: u64,
     /// The last manifest that came with them, if that is known. It outlives the replica.
     pub receipts_of: Option<Held>,
-    /// The version of a bundle that an earlier release installed, which the cloud isn't told.
-    pub seeded: Option<u64>,
-    /// Whether it has writes that receipts may speak of.
-    pub expects_receipts: bool,
+    /// Whether it must read all its receipts again, as in a new history.
+    pub rereads: bool,
     /// Stands for the adds that are confirmed by now. A sync only passes it on to
     /// [`Region::settle`](crate::Region::settle), once a later poll has found the region in step.
     pub confirmed: u64,
@@ -61,10 +61,10 @@ impl Cursor {
     pub(crate) fn unfinished_step(&self) -> Option<Step> {
         let mut step = self.pending.clone()?;
         // The region may have gained or lost receipts since the cloud named this step.
-        if !step.restored {
-            let lacks_some = self.receipts_through < step.target.version && self.expects_receipts;
-            step.receipts_after = lacks_some.then_some(self.receipts_through);
-        }
+        step.restored |= self.rereads;
+        let lacks_some = self.receipts_through < step.target.version;
+        step.receipts_after =
+            if step.restored { Some(0) } else { lacks_some.then_some(self.receipts_through) };
         Some(step)
     }
 
@@ -92,7 +92,7 @@ impl Cursor {
     /// Whether the reply to a poll from `earlier` still fits. Later confirmations don't matter.
     pub(crate) fn is_where(&self, earlier: &Cursor) -> bool {
         let place = |c: &Cursor| {
-            (c.manifest.as_ref().map(Manifest::held), c.is_damaged, c.receipts_through)
+            (c.manifest.as_ref().map(Manifest::held), c.is_damaged, c.receipts_through, c.rereads)
         };
         self.pending.is_none() && place(self) == place(earlier)
     }
@@ -101,11 +101,10 @@ impl Cursor {
     pub(crate) fn decide(&self, head: u64, next: Next) -> Result<Decision, WireError> {
         let version = self.manifest.as_ref().map(|manifest| manifest.version);
         // Receipts from beyond the head are of a lost history, so all must be read again.
-        let is_ahead = self.receipts_through > head;
+        let rereads = self.rereads || self.receipts_through > head;
         let restart = |step| Step { restored: true, receipts_after: Some(0), ..step };
         Ok(match (next, &self.manifest) {
-            (Next::InStep | Next::Step(_), _) if self.seeded > Some(head) => Decision::Forked,
-            (Next::InStep, Some(held)) if held.version == head && is_ahead => {
+            (Next::InStep, Some(held)) if held.version == head && rereads => {
                 let (target, route) = (held.clone(), Route::Stay);
                 Decision::Step(Step { target, route, restored: true, receipts_after: Some(0) })
             }
@@ -113,7 +112,7 @@ impl Cursor {
             (Next::InStep, _) => {
                 return Err(WireError::Malformed("its version is not the device's"));
             }
-            (Next::Step(step), _) => Decision::Step(if is_ahead { restart(step) } else { step }),
+            (Next::Step(step), _) => Decision::Step(if rereads { restart(step) } else { step }),
             (Next::Wait, _) => Decision::Wait { head: Some(head).filter(|_| Some(head) > version) },
             (Next::Unassigned | Next::Abandon, _) => Decision::Wait { head: None },
             (Next::Forked, _) => Decision::Forked,
@@ -154,7 +153,7 @@ mod tests {
 
     fn at(version: u64, receipts_through: u64) -> Cursor {
         let manifest = Some(Manifest { version, ..Manifest::default() });
-        Cursor { manifest, receipts_through, expects_receipts: true, ..Cursor::default() }
+        Cursor { manifest, receipts_through, ..Cursor::default() }
     }
 
     fn step_to(version: u64) -> Step {
@@ -181,13 +180,6 @@ mod tests {
     }
 
     #[test]
-    fn a_cloud_that_is_behind_an_earlier_releases_bundle_has_lost_history() {
-        let cursor = Cursor { seeded: Some(9), ..at(7, 7) };
-        assert_eq!(cursor.decide(7, Next::InStep), Ok(Decision::Forked));
-        assert_eq!(cursor.decide(9, Next::Step(step_to(9))), Ok(Decision::Step(step_to(9))));
-    }
-
-    #[test]
     fn a_wait_names_a_head_only_beyond_the_version_held() {
         assert_eq!(at(7, 7).decide(7, Next::Wait), Ok(Decision::Wait { head: None }));
         assert_eq!(at(7, 7).decide(8, Next::Wait), Ok(Decision::Wait { head: Some(8) }));
@@ -197,8 +189,8 @@ mod tests {
     fn an_unfinished_step_asks_for_the_receipts_that_are_lacking_now() {
         let cursor = Cursor { pending: Some(step_to(9)), ..at(7, 5) };
         assert_eq!(cursor.unfinished_step().unwrap().receipts_after, Some(5));
-        let silent = Cursor { expects_receipts: false, ..cursor };
-        assert_eq!(silent.unfinished_step().unwrap().receipts_after, None);
+        let cursor = Cursor { rereads: true, ..cursor };
+        assert_eq!(cursor.unfinished_step().unwrap().receipts_after, Some(0));
     }
 
     #[test]

@@ -157,7 +157,8 @@ impl<T: Tablet> Syncer<T> {
     /// searched and the cloud serves it.
     pub(crate) fn followed(&self) -> Vec<Arc<T::Region>> {
         let (regions, unserved) = (self.tablet.regions(), self.unserved.lock().clone());
-        let former = regions.former().iter().filter(|it| it.is_searched() && !unserved.contains(it.name()));
+        let former =
+            regions.former().iter().filter(|it| it.is_searched() && !unserved.contains(it.name()));
         regions.assigned().iter().chain(former).cloned().collect()
     }
 
@@ -323,7 +324,12 @@ impl<T: Tablet> Syncer<T> {
         Ok(self.poll_with(region, cursor, health))
     }
 
-    pub(crate) fn poll_with(&self, region: &T::Region, cursor: &Cursor, mut health: Health) -> Poll {
+    pub(crate) fn poll_with(
+        &self,
+        region: &T::Region,
+        cursor: &Cursor,
+        mut health: Health,
+    ) -> Poll {
         health.download = region.first_download();
         health.last_error = self.last_error().or(health.last_error);
         if let Some(error) = &mut health.last_error {
@@ -381,8 +387,7 @@ impl<T: Tablet> Syncer<T> {
         let least = self.traffic().received + LEAST_TURN_BYTES;
         // Beside this and the turn, each that waits for the lane has a reference to it.
         let has_queue = || Arc::strong_count(&self.downloads) > 2;
-        let is_wanted =
-            || is_awaited || (has_queue() && self.followed().len() > 1);
+        let is_wanted = || is_awaited || (has_queue() && self.followed().len() > 1);
         sleep(TURN_TIME).await;
         while !is_wanted() || self.traffic().received < least {
             sleep(TURN_TIME / 15).await;

@@ -78,7 +78,8 @@ impl Failure {
             Failure::Cut(error) => error.kind() == REFUSED_CERTIFICATE,
             Failure::Status { status, .. } => {
                 status.is_client_error()
-                    && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(status)
+                    && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS]
+                        .contains(status)
             }
             Failure::Lasting(_) | Failure::Forbidden(_) | Failure::RestoreNeeded(_) => true,
             _ => false,

@@ -19,6 +19,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
+use crate::failure::REFUSED_CERTIFICATE;
 use crate::{Body, Error, Transport};
 
 /// The start of 2026, in seconds since 1970. A clock that shows an earlier time is wrong.
@@ -81,9 +82,23 @@ impl Transport for HttpTransport {
 
 /// An error with its causes, since the last of them is the one that says something.
 fn cut(error: reqwest::Error) -> io::Error {
-    let error: &dyn std::error::Error = &error.without_url();
+    let error: &(dyn std::error::Error + 'static) = &error.without_url();
     let chain = std::iter::successors(Some(error), |error| error.source());
-    io::Error::other(chain.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    let message = chain.clone().map(ToString::to_string).collect::<Vec<_>>().join(": ");
+    let kind = if chain.clone().any(refuses_certificate) {
+        REFUSED_CERTIFICATE
+    } else {
+        io::ErrorKind::Other
+    };
+    io::Error::new(kind, message)
+}
+
+fn refuses_certificate(error: &(dyn std::error::Error + 'static)) -> bool {
+    // The source of an `io::Error` skips the error that it wraps.
+    match error.downcast_ref::<io::Error>().and_then(io::Error::get_ref) {
+        Some(wrapped) => refuses_certificate(wrapped),
+        None => matches!(error.downcast_ref(), Some(rustls::Error::InvalidCertificate(_))),
+    }
 }
 
 /// The usual checks of a certificate, for a device whose clock may be behind.

@@ -5,8 +5,8 @@
 //! [`Region`]s, and the network through a [`Transport`]. So the same code drives a real device, a
 //! simulated one, and a load test's clients that have no index and no disk.
 
-mod batch;
 mod backoff;
+mod batch;
 mod budget;
 mod decide;
 mod download;

@@ -138,7 +138,8 @@ mod tests {
 
     #[test]
     fn a_backlog_is_drained_before_the_captures_that_follow_it_are_made_final() {
-        let needs = |last_final, last| Queue(vec![stream(1, None, last_final, last)]).needs_finalizing();
+        let needs =
+            |last_final, last| Queue(vec![stream(1, None, last_final, last)]).needs_finalizing();
         assert!(needs(0, 1) && needs(1, 15_000));
         assert!(!needs(15_000, 15_300) && !needs(8, 40));
     }

@@ -96,11 +96,7 @@ impl Reply {
                 self.header(header::RETRY_AFTER).and_then(|text| text.trim().parse().ok());
             let retry_after =
                 seconds.map(|seconds| Duration::from_secs(seconds).min(MAX_RETRY_AFTER));
-            return Err(Failure::of_status(
-                self.head.status,
-                self.error().await,
-                retry_after,
-            ));
+            return Err(Failure::of_status(self.head.status, self.error().await, retry_after));
         }
         if self.header(header::CONTENT_TYPE) != Some(routes::CONTENT_TYPE) {
             return Err(WireError::Foreign.into());

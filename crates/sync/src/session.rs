@@ -170,7 +170,11 @@ impl<T: Tablet> Session<'_, T> {
     /// Brings each region in turn to the head that the cloud has now. Beside a drain it stops when
     /// that does, since the next round's heads are the ones that count, and they only move further off.
     async fn catch_up(&self, was_drained: bool, budget: &Budget) -> Result<(), Error> {
-        let (syncer, mut turns, mut heads) = (self.syncer, Turns::new(&self.syncer.host, self.syncer.link.url_count()), BTreeMap::new());
+        let (syncer, mut turns, mut heads) = (
+            self.syncer,
+            Turns::new(&self.syncer.host, self.syncer.link.url_count()),
+            BTreeMap::new(),
+        );
         while was_drained || !self.is_drained() {
             let followed = syncer.followed();
             let due = Vec::from_iter(followed.iter().filter(|it| !has_reached(&***it, &heads)));

@@ -134,8 +134,10 @@ pub(crate) struct Lane<W> {
 impl<W> Lane<W> {
     /// Waits for as long as the cloud has asked, and at least for `url_rest`.
     pub async fn wait(&mut self, url_rest: Duration) {
-        let Some((end, spread)) = self.rest else { return };
-        let end = if url_rest.is_zero() { end } else { end.max(Instant::now() + url_rest + spread) };
+        let (mut end, spread) = self.rest.unwrap_or((Instant::now(), Duration::ZERO));
+        if !url_rest.is_zero() {
+            end = end.max(Instant::now() + url_rest + spread);
+        }
         if end > Instant::now() {
             sleep_until(end).await;
         }

@@ -128,7 +128,8 @@ impl<T: Tablet> Syncer<T> {
         streams.iter_mut().for_each(|stream| goal.trim(stream));
         let surveyed = self.surveyed.lock();
         streams.iter().filter(|stream| stream.unsent.last().is_some()).find_map(|stream| {
-            let is_needed = |region: &&String| stream.home.as_deref().is_none_or(|it| it == *region);
+            let is_needed =
+                |region: &&String| stream.home.as_deref().is_none_or(|it| it == *region);
             match &stream.home {
                 Some(home) if !surveyed.is_writable(home) => Some(Error::Unauthorized(format!(
                     "{home} has never been this device's first region, so its captures stay pending"
@@ -161,7 +162,8 @@ impl<T: Tablet> Syncer<T> {
         goal: &Goal,
         budget: &Budget,
     ) -> (Activity, Attempt<Uploaded>) {
-        let asked = |outcome: Attempt<()>| (Activity::Question, outcome.map(|()| Uploaded::Nothing));
+        let asked =
+            |outcome: Attempt<()>| (Activity::Question, outcome.map(|()| Uploaded::Nothing));
         if uploads.survey.is_some() || self.surveyed.lock().is_due() {
             return asked(self.survey(uploads, budget).await);
         }
@@ -201,7 +203,9 @@ impl<T: Tablet> Syncer<T> {
     }
 
     async fn ask_what_arrived(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
-        let Some(Unanswered { destination, carried, .. }) = &uploads.unanswered else { return Ok(()) };
+        let Some(Unanswered { destination, carried, .. }) = &uploads.unanswered else {
+            return Ok(());
+        };
         let head = UploadHead { questions: carried.questions().collect(), ..Default::default() };
         let destination = destination.clone();
         let (reply, statuses) = self.ask(uploads, &destination, head, budget).await?;
@@ -243,17 +247,23 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Attempt<Uploaded> {
         // These hold until the reply, also if this future is dropped.
-        let upload =
-            Unanswered { destination: destination.clone(), carried: carried.clone(), has_stalled: false };
+        let upload = Unanswered {
+            destination: destination.clone(),
+            carried: carried.clone(),
+            has_stalled: false,
+        };
         let was_known = uploads.unanswered.replace(upload).is_none();
         uploads.may_skip_asking = was_known && uploads.is_link_brief;
         uploads.setbacks.note_cut(&destination);
 
         let follow = async {
-            if let Some(at) = uploads.pace.follow_at(bytes, start, is_follower).filter(|_| was_known) {
+            if let Some(at) =
+                uploads.pace.follow_at(bytes, start, is_follower).filter(|_| was_known)
+            {
                 sleep_until(at).await;
                 let in_flight = [&carried, &ahead];
-                uploads.follower = self.follow(uploads, &destination, goal, &in_flight, budget).await;
+                uploads.follower =
+                    self.follow(uploads, &destination, goal, &in_flight, budget).await;
             }
             if let Some(follower) = &mut uploads.follower {
                 (&mut follower.reply).await;
@@ -329,7 +339,8 @@ impl<T: Tablet> Syncer<T> {
         let least_bytes = uploads.pace.request_bytes() / 4;
         // An error will come again in its turn.
         let next = self.prepare(uploads, queue, goal, in_flight, budget).await.ok()??;
-        (next.bytes >= least_bytes && budget.allows(next.bytes as u64 + MESSAGE_BYTES)).then_some(next)
+        (next.bytes >= least_bytes && budget.allows(next.bytes as u64 + MESSAGE_BYTES))
+            .then_some(next)
     }
 
     /// Passes a reply on to the device, unless it calls for a survey. Returns whether it has.
@@ -371,7 +382,8 @@ impl<T: Tablet> Syncer<T> {
         let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let (streams, destination) = (self.tablet.streams(), queue.destination().clone());
-        let (announced, _) = to_announce(&streams, &uploads.announced, uploads.pace.request_bytes());
+        let (announced, _) =
+            to_announce(&streams, &uploads.announced, uploads.pace.request_bytes());
         let plan = BatchPlan {
             nonce: self.host.random(),
             streams: queue.0,

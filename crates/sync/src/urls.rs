@@ -77,10 +77,7 @@ pub struct Urls {
 
 impl Urls {
     pub fn new(all: Vec<String>) -> Urls {
-        let all = all
-            .into_iter()
-            .map(|url| Known { url, ..Known::default() })
-            .collect();
+        let all = all.into_iter().map(|url| Known { url, ..Known::default() }).collect();
         Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false }
     }
 

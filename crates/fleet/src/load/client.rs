@@ -3,17 +3,20 @@
 //! It makes each capture when the sync asks for it. It checks what it downloads against the digest or
 //! checksum that the cloud gave, and then claims the version without storing it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_host::Host;
+use cellsync_protocol::v2::{
+    Frame, Health, Receipt, Receipts, Refusal, Scope, SeqSet, Standing, TIME_UNITS_PER_MS,
+    Timestamp, Witness, Write, WriteId, open, seal,
+};
 use cellsync_protocol::{
-    Action, Digest, Dtype, Frame, Health, Manifest, PackedVectors, Position, Receipt, Receipts,
-    Resource, Route, Step, StreamId, Token, UploadReply, WireError, Write, open, seal,
+    Digest, Dtype, Manifest, PackedVectors, Resource, Route, Step, StreamId, Token, WireError,
 };
 use cellsync_replica::Source;
 use cellsync_sync::{
-    Backlog, Batch, BatchPlan, Cursor, FRAME_WRITES, LocalError, Region, Regions, Settings, Syncer,
-    Tablet,
+    Cursor, FRAME_WRITES, LocalError, Region, Regions, Settings, Statuses, Stream, Syncer, Tablet,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,6 +30,8 @@ use crate::data::Vectors;
 
 /// What a tablet's disk might have free, for the polls to report.
 const FREE_BYTES: u64 = 20 << 30;
+/// The time between two captures, in a shift of eight hours with 15,000.
+const CAPTURE_INTERVAL: u64 = 1920 * TIME_UNITS_PER_MS;
 
 pub struct LightClient {
     regions: Arc<Regions<LightRegion>>,
@@ -47,10 +52,16 @@ pub struct LightRegion {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     manifest: Option<Manifest>,
     receipts_through: u64,
+    logged: SeqSet,
     confirmed: u64,
+    /// What its captures' times count from. It is settled once they are final.
+    start_time: u64,
+    is_final: bool,
+    witnesses: Vec<Witness>,
 }
 
 /// What has arrived of a step.
@@ -72,6 +83,9 @@ impl LightClient {
         let receipts_through = manifest.as_ref().map_or(0, |manifest| manifest.version);
         let transport =
             RadioTransport::new(shared.destinations.clone(), meter.radio.clone(), meter.clone());
+        let now = host.clock.unix_ms() * TIME_UNITS_PER_MS;
+        let start_time = now.saturating_sub(captures * CAPTURE_INTERVAL);
+        let state = State { manifest, receipts_through, start_time, ..State::default() };
         let region = Arc::new(LightRegion {
             shared: shared.clone(),
             name: token.regions[0].as_str().into(),
@@ -80,7 +94,7 @@ impl LightClient {
             stream: StreamId(host.random()),
             captures,
             meter,
-            state: Mutex::new(State { manifest, receipts_through, confirmed: 0 }),
+            state: Mutex::new(state),
         });
         let regions = Arc::new(Regions::new(vec![region.clone()], 1));
         let tablet = Arc::new(LightClient { regions, upload_is_due: Notify::new() });
@@ -91,6 +105,10 @@ impl LightClient {
             ..Settings::default()
         };
         Ok((Syncer::new(host, tablet, Arc::new(transport), token, &settings)?, region))
+    }
+
+    fn region(&self) -> &LightRegion {
+        &self.regions.all[0]
     }
 }
 
@@ -112,13 +130,86 @@ impl Tablet for LightClient {
         &self.upload_is_due
     }
 
-    fn health(&self) -> Result<Health, LocalError> {
-        let backlog = self.regions.all[0].backlog();
-        let (pending, build) = (backlog.last - backlog.confirmed, env!("CARGO_PKG_VERSION").into());
-        Ok(Health { pending, free_bytes: FREE_BYTES, build, last_error: None })
+    fn streams(&self) -> Vec<Stream> {
+        let LightRegion { name, stream, captures, state, .. } = self.region();
+        let state = state.lock();
+        let stream = Stream {
+            id: *stream,
+            home: Some(name.clone()),
+            last: *captures,
+            last_final: if state.is_final { *captures } else { 0 },
+            unsent: state.logged.missing(1..captures + 1).into_iter().collect(),
+            has_unconfirmed: state.confirmed < *captures,
+        };
+        Vec::from_iter((*captures > 0).then_some(stream))
     }
 
-    fn assign(&self, names: &[String]) -> Result<(), LocalError> {
+    fn finalize(&self) -> Result<(), LocalError> {
+        self.region().state.lock().is_final = true;
+        Ok(())
+    }
+
+    fn read_frame(
+        &self,
+        _: StreamId,
+        seqs: Range<u64>,
+        _: usize,
+    ) -> Result<Option<Frame>, LocalError> {
+        let seqs = seqs.start..seqs.end.min(seqs.start + FRAME_WRITES as u64);
+        let frame = self.region().frame(seqs);
+        self.region().meter.made(frame.writes.len() as u64, seal(&frame).len());
+        Ok(Some(frame))
+    }
+
+    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
+        let region = self.region();
+        let mut state = region.state.lock();
+        if !state.is_final {
+            state.start_time = state.start_time.max(standing.highest_time);
+        }
+        let keeps_all =
+            statuses.iter().all(|(_, it)| it.logged.intersection(&state.logged) == state.logged);
+        drop(state);
+        region.expect(Promise::ExactlyOnce, keeps_all, || {
+            format!("a survey lacks confirmed captures: {statuses:?}")
+        });
+        self.take_standing(standing);
+        self.take_confirmations(statuses, None)
+    }
+
+    fn take_confirmations(
+        &self,
+        statuses: &Statuses,
+        refused: Option<Refusal>,
+    ) -> Result<(), LocalError> {
+        let region = self.region();
+        for (_, status) in statuses {
+            let is_right = status.logged.last() <= Some(region.captures) && refused.is_none();
+            region.expect(Promise::ExactlyOnce, is_right, || {
+                format!("an upload got {status:?} and {refused:?}")
+            });
+            if is_right {
+                region.confirm(&status.logged);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_standing(&self, standing: &Standing) {
+        self.region().state.lock().witnesses.clone_from(&standing.witnesses);
+    }
+
+    fn witnesses(&self) -> Vec<Witness> {
+        self.region().state.lock().witnesses.clone()
+    }
+
+    fn health(&self) -> Result<Health, LocalError> {
+        let pending = self.region().captures - self.region().confirmed();
+        let build = env!("CARGO_PKG_VERSION").into();
+        Ok(Health { pending, free_bytes: FREE_BYTES, build, ..Health::default() })
+    }
+
+    fn assign(&self, names: &[String], _drop_first: bool) -> Result<(), LocalError> {
         Err(format!("a light client can't move to {names:?}").into())
     }
 }
@@ -128,27 +219,36 @@ impl LightRegion {
         self.state.lock().manifest.clone()
     }
 
-    /// The name of its write with this number, which counts from 1.
-    fn position(&self, seq: u64) -> Option<Position> {
-        (seq > 0).then_some(Position { stream: self.stream, seq })
+    /// The time of its capture with this number, which counts from 1.
+    fn time(&self, seq: u64) -> u64 {
+        self.state.lock().start_time + seq * CAPTURE_INTERVAL
     }
 
-    /// Seals the writes numbered above `after`, up to `last`.
-    fn frame(&self, after: u64, last: u64) -> Vec<u8> {
+    fn frame(&self, seqs: Range<u64>) -> Frame {
         let vectors = &self.shared.captures;
-        let mut values = vec![0.0; (last - after) as usize * vectors.dim()];
-        let writes = (after..last).zip(values.chunks_mut(vectors.dim())).map(|(place, vector)| {
-            let record = Captures::record(&self.device, self.client, place);
+        let mut values = vec![0.0; (seqs.end - seqs.start) as usize * vectors.dim()];
+        let writes = seqs.clone().zip(values.chunks_mut(vectors.dim())).map(|(seq, vector)| {
+            let record = Captures::record(&self.device, self.client, seq - 1);
             vectors.fill(record.row, vector);
             let key = record.id[self.device.len() + 1..].to_owned();
-            Write { key, action: Action::Add { payload: record.payload } }
+            Write { key, time: self.time(seq), payload: Some(record.payload) }
         });
-        seal(&Frame {
-            first: Position { stream: self.stream, seq: after + 1 },
-            after: self.position(after),
+        Frame {
+            first: WriteId { stream: self.stream, seq: seqs.start },
+            scope: Scope::Home,
             writes: writes.collect(),
-            vectors: PackedVectors::pack(&values, Dtype::F32),
-        })
+            vectors: PackedVectors::pack_tightly(&values, Dtype::F32),
+        }
+    }
+
+    fn confirm(&self, logged: &SeqSet) {
+        let mut state = self.state.lock();
+        logged.ranges().for_each(|seqs| state.logged.insert(seqs));
+        let confirmed = state.logged.ranges().map(|seqs| seqs.end - seqs.start).sum();
+        if confirmed > state.confirmed {
+            self.meter.confirmed(confirmed - state.confirmed, confirmed == self.captures);
+            state.confirmed = confirmed;
+        }
     }
 
     fn expect(&self, promise: Promise, held: bool, what: impl FnOnce() -> String) {
@@ -166,38 +266,8 @@ impl Region for LightRegion {
         &self.name
     }
 
-    fn backlog(&self) -> Backlog {
-        let confirmed = self.state.lock().confirmed;
-        let first_unsent = (confirmed < self.captures).then_some(confirmed + 1);
-        Backlog { last: self.captures, confirmed, has_confirmed: confirmed > 0, first_unsent }
-    }
-
-    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {
-        let confirmed = self.state.lock().confirmed;
-        let mut batch = plan.start(vec![self.stream], (confirmed, self.position(confirmed)));
-        while let Some((after, _)) = batch.next_frame().filter(|next| next.0 < self.captures) {
-            let last = self.captures.min(after + FRAME_WRITES as u64);
-            let frame = self.frame(after, last);
-            self.meter.made(last - after, frame.len());
-            batch.push(&frame, last, Position { stream: self.stream, seq: last });
-        }
-        Ok(batch)
-    }
-
-    fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
-        let mark = reply.marks[0];
-        let is_right =
-            (batch.confirmed()..=self.captures).contains(&mark) && reply.refused.is_none();
-        self.expect(Promise::ExactlyOnce, is_right, || {
-            format!("with {} confirmed, an upload got {reply:?}", batch.confirmed())
-        });
-        if is_right && mark > batch.confirmed() {
-            let mut state = self.state.lock();
-            let before = state.confirmed;
-            state.confirmed = before.max(mark);
-            self.meter.confirmed(state.confirmed - before, state.confirmed == self.captures);
-        }
-        Ok(true)
+    fn is_searched(&self) -> bool {
+        true
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {
@@ -205,8 +275,6 @@ impl Region for LightRegion {
         Ok(Cursor {
             manifest: state.manifest.clone(),
             receipts_through: state.receipts_through,
-            expects_receipts: self.captures > 0,
-            confirmed: (state.confirmed, self.position(state.confirmed)),
             ..Cursor::default()
         })
     }
@@ -244,7 +312,7 @@ impl Region for LightRegion {
         }
         let Some(after) = step.receipts_after else { return Ok(Vec::new()) };
         if open::<Receipts>(receipts).is_err() {
-            let resource = Resource::Receipts { after, through: step.target.version };
+            let resource = Resource::ReceiptsV2 { after, through: step.target.version };
             let offset = receipts.len() as u64;
             let mut keep = |bytes: &[u8]| {
                 receipts.extend_from_slice(bytes);
@@ -252,7 +320,7 @@ impl Region for LightRegion {
             };
             source.read(&resource, offset, &mut keep).await?;
         }
-        Ok(open::<Receipts>(receipts)?.0)
+        Ok(open::<Receipts>(receipts)?.receipts)
     }
 
     fn install(
@@ -265,7 +333,11 @@ impl Region for LightRegion {
             format!("a step leads from version {held:?} to {}", target.version)
         });
         // Nothing overwrites or deletes a light client's captures.
-        let is_own = |receipt: &Receipt| matches!(receipt, Receipt::Logged { upto, .. } if upto.stream == self.stream && upto.seq <= self.captures);
+        let last = Timestamp::of_device(self.time(self.captures), self.stream);
+        let is_own = |receipt: &Receipt| {
+            matches!(*receipt, Receipt::Winner { timestamp, vector: Some(_), .. }
+                if timestamp <= last && timestamp == Timestamp::of_device(timestamp.time, self.stream))
+        };
         self.expect(Promise::ExactlyOnce, receipts.iter().all(is_own), || {
             format!("it got the receipts {receipts:?}")
         });

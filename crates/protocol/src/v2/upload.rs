@@ -137,6 +137,10 @@ pub struct UploadReply {
     /// Where the cloud stopped reading.
     #[n(3)]
     pub refused: Option<Refusal>,
+    /// The write regions whose logs are damaged. The reply rests on the others, and shows nothing as
+    /// logged that belongs in one of these.
+    #[n(4)]
+    pub damaged_regions: Vec<String>,
 }
 
 impl Message for UploadReply {

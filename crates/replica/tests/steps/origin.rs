@@ -129,7 +129,8 @@ impl Origin {
     fn answer(&self, resource: &Resource) -> Vec<u8> {
         match resource {
             Resource::Pack(_) => self.pack.clone(),
-            Resource::Receipts { .. } => seal(&Receipts(vec![Receipt::Touched(Key(1))])),
+            Resource::Receipts { .. } => panic!("a replica asks for receipts of format 2"),
+            Resource::ReceiptsV2 { .. } => v2::seal(&v2::Receipts::default()),
             Resource::Table { .. } => seal(&self.table()),
             Resource::Anchors { ids, .. } => {
                 let anchor = |&id| Anchor { id, bytes: self.anchors.get(id).unwrap() };

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::{
-    Deferred, Features, UploadHead, UploadReply, open, routes, seal, sealed_len,
-};
+use cellsync_protocol::v2::{self, Frame, Standing, StreamStatus, UploadHead, UploadReply};
+use cellsync_protocol::{Deferred, Features, routes, seal, sealed_len};
 use cellsync_sync::{Body, Transport};
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
@@ -18,11 +17,13 @@ use http::{Request, Response, header};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub const NODES: usize = 6;
+pub const REGION: &str = "north";
 pub const FRAME_BYTES: usize = 11_000;
+/// Of the tablet's one stream. No test gets so far.
+pub const LAST_WRITE: u64 = 1 << 20;
 const BURST_BYTES: usize = 8400;
 const HEAD_BYTES: usize = 400;
 const HELLO_BYTES: usize = 1600;
@@ -30,7 +31,6 @@ const ROUND_TRIP: Duration = Duration::from_millis(200);
 /// How long the cloud takes to move a lost node's regions, and a balancer to leave that node out.
 const TAKEOVER: Duration = Duration::from_millis(3200);
 const EJECTION: Duration = Duration::from_millis(1500);
-const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(3);
 /// In a shift change: the node that is paused for 400 ms in every 500, and so stands aside.
 const SLOW_NODE: usize = 2;
 /// And for how long the download of the region's changes shares the link.
@@ -58,7 +58,7 @@ pub struct Network {
     named: usize,
     /// Whether the store is quick, one node is slow, and downloads come to an end.
     is_shift_change: bool,
-    mark: Arc<watch::Sender<u64>>,
+    status: Arc<Mutex<StreamStatus>>,
     state: Arc<Mutex<State>>,
 }
 
@@ -95,7 +95,7 @@ impl Network {
         let cuts = (0..20).map(|_| after(60.0)..after(3.0)).collect();
         let state =
             State { random, uplink_free: began, lost_replies: 0, idle: Vec::new(), reconnects: 0 };
-        let (mark, state) = (Arc::default(), Arc::new(Mutex::new(state)));
+        let (status, state) = (Arc::default(), Arc::new(Mutex::new(state)));
         Network {
             began,
             cuts,
@@ -103,7 +103,7 @@ impl Network {
             loses_writer,
             named: 0,
             is_shift_change: false,
-            mark,
+            status,
             state,
         }
     }
@@ -177,8 +177,8 @@ impl Network {
         (Connection { node, ends, reconnects: state.reconnects }, true)
     }
 
-    /// Logs whole frames, if they follow those that are logged, and gives the mark.
-    async fn log(self, node: usize, frames: Bytes) -> u64 {
+    /// Logs whole frames, and gives the stream's status.
+    async fn log(self, node: usize, frames: Bytes) -> StreamStatus {
         let [storing, committing] =
             if self.is_shift_change { [10..80, 10..120] } else { [100..300, 100..600] };
         sleep(self.millis(storing)).await;
@@ -189,18 +189,13 @@ impl Network {
             sleep_until(self.lost_at + TAKEOVER).await;
         }
         sleep(self.millis(committing)).await;
-        if frames.len() >= FRAME_BYTES {
-            let after = u64::from_le_bytes(frames[..8].try_into().unwrap()) - 1;
-            let (mut mark, last) =
-                (self.mark.subscribe(), after + (frames.len() / FRAME_BYTES) as u64);
-            if timeout(OVERTAKEN_PATIENCE, mark.wait_for(|&mark| mark >= after).map(drop))
-                .await
-                .is_ok()
-            {
-                self.mark.send_modify(|mark| *mark = last.max(*mark));
-            }
+        let mut status = self.status.lock();
+        for frame in frames.chunks_exact(FRAME_BYTES) {
+            let seq = v2::open::<Frame>(frame).unwrap().first.seq;
+            status.logged.insert(seq..seq + 1);
+            status.announced = LAST_WRITE;
         }
-        *self.mark.borrow()
+        status.clone()
     }
 
     async fn exchange(
@@ -221,7 +216,7 @@ impl Network {
             return Ok(health.body(self.then_idle(to, stream::empty().boxed())).unwrap());
         }
         let head_bytes = sealed_len(&body).unwrap();
-        let UploadHead { nonce, .. } = open(&body[..head_bytes]).unwrap();
+        let UploadHead { nonce, .. } = v2::open(&body[..head_bytes]).unwrap();
         let mut arriving =
             Arriving { network: self, node: to.node, frames: body.slice(head_bytes..), bytes: 0 };
         for burst in arriving.frames.clone().chunks(BURST_BYTES) {
@@ -234,7 +229,7 @@ impl Network {
         }
         let (arrived, network) = (Instant::now(), self.clone());
         let logging = tokio::spawn(self.clone().log(to.node, std::mem::take(&mut arriving.frames)));
-        let mut answering = logging.map(move |mark| {
+        let mut answering = logging.map(move |status| {
             let least = usize::from(Instant::now() >= network.lost_at + TAKEOVER);
             let headers = [
                 (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
@@ -243,12 +238,12 @@ impl Network {
                 (routes::UPLOAD_TO_HEADER, format!("https://node-{}", network.named.max(least))),
             ];
             let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
-            let body = seal(&UploadReply {
+            let body = v2::seal(&UploadReply {
                 nonce,
-                marks: vec![mark.unwrap()],
+                standing: Standing { regions: vec![REGION.into()], ..Standing::default() },
+                streams: vec![status.unwrap()],
                 refused: None,
-                generation: None,
-                briefing: None,
+                damaged_regions: Vec::new(),
             });
             Deferred { status: 200, headers, body }
         });

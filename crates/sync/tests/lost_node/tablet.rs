@@ -1,21 +1,25 @@
 //! A tablet with an endless backlog, which times its confirmations as the load test does.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{Health, Position, Step, StreamId, UploadReply};
+use cellsync_protocol::v2::{
+    self, Frame, Health, Refusal, Scope, SeqSet, Standing, Witness, Write, WriteId,
+};
+use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::Source;
-use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError, Region, Regions, Tablet};
+use cellsync_sync::{Cursor, LocalError, Region, Regions, Statuses, Stream, Tablet};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::network::{FRAME_BYTES, Network, Usage, air_time};
+use crate::network::{FRAME_BYTES, LAST_WRITE, Network, REGION, Usage, air_time};
 
 const STREAM: StreamId = StreamId([1; 12]);
 
 pub struct Backlogged(Arc<Regions<Drain>>, Notify);
 
-/// Each of its writes is one frame, which starts with its number.
+/// Each of its writes is one frame.
 pub struct Drain {
     name: Arc<str>,
     network: Arc<Network>,
@@ -24,6 +28,7 @@ pub struct Drain {
 
 #[derive(Default)]
 struct State {
+    logged: SeqSet,
     confirmed: u64,
     at_confirmation: Usage,
     longest_stall: Duration,
@@ -33,11 +38,15 @@ impl Backlogged {
     pub fn new(drain: &Arc<Drain>) -> Backlogged {
         Backlogged(Arc::new(Regions::new(vec![drain.clone()], 1)), Notify::new())
     }
+
+    fn drain(&self) -> &Drain {
+        &self.0.all[0]
+    }
 }
 
 impl Drain {
     pub fn new(network: Arc<Network>) -> Drain {
-        Drain { name: "north".into(), network, state: Mutex::default() }
+        Drain { name: REGION.into(), network, state: Mutex::default() }
     }
 
     /// The most link-up time between two confirmations, less the time to send what the second confirmed.
@@ -66,11 +75,77 @@ impl Tablet for Backlogged {
         &self.1
     }
 
+    fn streams(&self) -> Vec<Stream> {
+        let unsent = self.drain().state.lock().logged.missing(1..LAST_WRITE + 1);
+        vec![Stream {
+            id: STREAM,
+            home: Some(self.drain().name.clone()),
+            last: LAST_WRITE,
+            last_final: LAST_WRITE,
+            unsent: unsent.into_iter().collect(),
+            has_unconfirmed: true,
+        }]
+    }
+
+    fn finalize(&self) -> Result<(), LocalError> {
+        unreachable!("all its writes are final")
+    }
+
+    fn read_frame(
+        &self,
+        stream: StreamId,
+        seqs: Range<u64>,
+        _: usize,
+    ) -> Result<Option<Frame>, LocalError> {
+        let frame = |payload_bytes| Frame {
+            first: WriteId { stream, seq: seqs.start },
+            scope: Scope::Home,
+            writes: vec![Write {
+                key: "k".into(),
+                time: 1,
+                payload: Some("0".repeat(payload_bytes)),
+            }],
+            vectors: Default::default(),
+        };
+        let excess = v2::seal(&frame(FRAME_BYTES)).len() - FRAME_BYTES;
+        Ok(Some(frame(FRAME_BYTES - excess)))
+    }
+
+    fn take_survey(&self, _: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
+        self.take_confirmations(statuses, None)
+    }
+
+    fn take_confirmations(
+        &self,
+        statuses: &Statuses,
+        _: Option<Refusal>,
+    ) -> Result<(), LocalError> {
+        let (mut state, usage) = (self.drain().state.lock(), self.drain().network.usage());
+        statuses[0].1.logged.ranges().for_each(|seqs| state.logged.insert(seqs));
+        let confirmed: u64 = state.logged.ranges().map(|seqs| seqs.end - seqs.start).sum();
+        if let frames @ 1.. = confirmed - state.confirmed {
+            let before = std::mem::replace(&mut state.at_confirmation, usage);
+            let sending = air_time(frames as usize * FRAME_BYTES);
+            let stall = usage.up_time.saturating_sub(before.up_time + sending);
+            if usage.faults == before.faults {
+                state.longest_stall = state.longest_stall.max(stall);
+            }
+            state.confirmed = confirmed;
+        }
+        Ok(())
+    }
+
+    fn take_standing(&self, _: &Standing) {}
+
+    fn witnesses(&self) -> Vec<Witness> {
+        Vec::new()
+    }
+
     fn health(&self) -> Result<Health, LocalError> {
         unreachable!("it only uploads")
     }
 
-    fn assign(&self, _: &[String]) -> Result<(), LocalError> {
+    fn assign(&self, _: &[String], _: bool) -> Result<(), LocalError> {
         unreachable!("it only uploads")
     }
 }
@@ -84,33 +159,8 @@ impl Region for Drain {
         &self.name
     }
 
-    fn backlog(&self) -> Backlog {
-        let confirmed = self.state.lock().confirmed;
-        Backlog { last: 1 << 20, confirmed, has_confirmed: true, first_unsent: Some(confirmed + 1) }
-    }
-
-    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {
-        let mut batch = plan.start(vec![STREAM], (self.state.lock().confirmed, None));
-        while let Some((after, _)) = batch.next_frame() {
-            let (seq, mut frame) = (after + 1, vec![0; FRAME_BYTES]);
-            frame[..8].copy_from_slice(&seq.to_le_bytes());
-            batch.push(&frame, seq, Position { stream: STREAM, seq });
-        }
-        Ok(batch)
-    }
-
-    fn apply_ack(&self, _: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
-        let (mut state, usage) = (self.state.lock(), self.network.usage());
-        if let Some(frames @ 1..) = reply.marks[0].checked_sub(state.confirmed) {
-            let before = std::mem::replace(&mut state.at_confirmation, usage);
-            let sending = air_time(frames as usize * FRAME_BYTES);
-            let stall = usage.up_time.saturating_sub(before.up_time + sending);
-            if usage.faults == before.faults {
-                state.longest_stall = state.longest_stall.max(stall);
-            }
-            state.confirmed += frames;
-        }
-        Ok(true)
+    fn is_searched(&self) -> bool {
+        false
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {

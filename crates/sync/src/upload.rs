@@ -34,6 +34,8 @@ pub struct Uploads {
     pace: Pace,
     /// The last upload, until a reply shows what has arrived of it.
     unanswered: Option<Unanswered>,
+    /// The writes of uploads whose replies alone seem to be lost. A follower's reply will tell.
+    in_doubt: WriteSet,
     /// Whether the link seems to last for only one exchange at a time, so that writes must go with
     /// the first request after a cut. The cloud skips those that it has.
     is_link_brief: bool,
@@ -61,7 +63,8 @@ impl Uploads {
 
     /// Learns from a request with no frames what had arrived of the last upload.
     fn note_arrivals(&mut self, statuses: &Statuses) {
-        let cut = self.unanswered.take().filter(|upload| !upload.has_stalled);
+        self.in_doubt = WriteSet::default();
+        let cut = self.unanswered.take().filter(|upload| upload.tests_link);
         if cut.is_some_and(|upload| upload.carried.logged_of_all(statuses).0 == 0) {
             // Perhaps a proxy passes on only whole bodies, or the link was cut too soon.
             self.pace.shorten();
@@ -73,15 +76,15 @@ impl Uploads {
 struct Unanswered {
     destination: Destination,
     carried: WriteSet,
-    has_stalled: bool,
+    /// Whether its loss would show that requests are too long for the link. A follower comes after
+    /// one that has got through, and a stall has shortened them already.
+    tests_link: bool,
 }
 
 /// An upload that is under way.
 struct InFlight {
     destination: Destination,
     carried: WriteSet,
-    /// The writes of the upload that it follows.
-    ahead: WriteSet,
     bytes: usize,
     start: Instant,
     reply: MaybeDone<BoxFuture<'static, Attempt<Answer>>>,
@@ -172,7 +175,9 @@ impl<T: Tablet> Syncer<T> {
             let activity = Activity::Upload(follower.destination.clone());
             return (activity, self.await_reply(uploads, follower, true, goal, budget).await);
         }
-        let Some(queue) = self.next_queue(uploads, goal, &[]) else { return asked(Ok(())) };
+        let Some(queue) = self.next_queue(uploads, goal, &WriteSet::default()) else {
+            return asked(Ok(()));
+        };
         let skips_asking = std::mem::take(&mut uploads.may_skip_asking) && queue.has_final_writes();
         if !skips_asking {
             if queue.needs_finalizing() && !self.surveyed.lock().may_finalize {
@@ -184,7 +189,7 @@ impl<T: Tablet> Syncer<T> {
         }
         uploads.follower = None;
         let activity = Activity::Upload(queue.destination().clone());
-        let outcome = match self.prepare(uploads, queue, goal, &[], budget).await {
+        let outcome = match self.prepare(uploads, queue, goal, &WriteSet::default(), budget).await {
             Ok(Some(upload)) => self.await_reply(uploads, upload, false, goal, budget).await,
             Ok(None) => Ok(Uploaded::Nothing),
             Err(failure) => Err(failure),
@@ -193,12 +198,10 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// The writes whose turn it is, less those that are `in_flight`.
-    fn next_queue(&self, uploads: &Uploads, goal: &Goal, in_flight: &[&WriteSet]) -> Option<Queue> {
+    fn next_queue(&self, uploads: &Uploads, goal: &Goal, in_flight: &WriteSet) -> Option<Queue> {
         let mut streams = self.tablet.streams();
         let (_, all) = to_announce(&streams, &uploads.announced, uploads.pace.request_bytes());
-        for stream in &mut streams {
-            in_flight.iter().for_each(|writes| writes.remove_from(stream));
-        }
+        streams.iter_mut().for_each(|stream| in_flight.remove_from(stream));
         Queue::next(self.sendable(streams, goal), &uploads.setbacks, all)
     }
 
@@ -241,7 +244,7 @@ impl<T: Tablet> Syncer<T> {
     async fn await_reply(
         &self,
         uploads: &mut Uploads,
-        InFlight { destination, carried, ahead, bytes, start, mut reply }: InFlight,
+        InFlight { destination, carried, bytes, start, mut reply }: InFlight,
         is_follower: bool,
         goal: &Goal,
         budget: &Budget,
@@ -250,7 +253,7 @@ impl<T: Tablet> Syncer<T> {
         let upload = Unanswered {
             destination: destination.clone(),
             carried: carried.clone(),
-            has_stalled: false,
+            tests_link: !is_follower,
         };
         let was_known = uploads.unanswered.replace(upload).is_none();
         uploads.may_skip_asking = was_known && uploads.is_link_brief;
@@ -261,7 +264,8 @@ impl<T: Tablet> Syncer<T> {
                 uploads.pace.follow_at(bytes, start, is_follower).filter(|_| was_known)
             {
                 sleep_until(at).await;
-                let in_flight = [&carried, &ahead];
+                let mut in_flight = uploads.in_doubt.clone();
+                in_flight.extend(&carried);
                 uploads.follower =
                     self.follow(uploads, &destination, goal, &in_flight, budget).await;
             }
@@ -284,6 +288,7 @@ impl<T: Tablet> Syncer<T> {
                 let is_same_node = self.link.url_count() > 1;
                 if is_cut && goes_on && is_same_node && uploads.pace.has_arrived(bytes, start) {
                     uploads.unanswered = None;
+                    uploads.in_doubt.extend(&carried);
                     uploads.pace.reconnected();
                 }
                 if !is_cut {
@@ -291,13 +296,14 @@ impl<T: Tablet> Syncer<T> {
                 }
                 if matches!(failure, Failure::Stalled) {
                     uploads.follower = None;
-                    uploads.unanswered.iter_mut().for_each(|upload| upload.has_stalled = true);
+                    uploads.unanswered.iter_mut().for_each(|upload| upload.tests_link = false);
                     uploads.pace.stalled();
                 }
                 return Err(failure);
             }
         };
         (uploads.unanswered, uploads.may_skip_asking) = (None, false);
+        uploads.in_doubt = WriteSet::default();
         uploads.is_link_brief &= !was_known;
         let (logged, all) = carried.logged_of_all(&answer.1);
         let connecting = if was_known { Duration::ZERO } else { uploads.pace.connecting_time() };
@@ -328,7 +334,7 @@ impl<T: Tablet> Syncer<T> {
         uploads: &mut Uploads,
         destination: &Destination,
         goal: &Goal,
-        in_flight: &[&WriteSet],
+        in_flight: &WriteSet,
         budget: &Budget,
     ) -> Option<InFlight> {
         let queue = self.next_queue(uploads, goal, in_flight)?;
@@ -371,7 +377,7 @@ impl<T: Tablet> Syncer<T> {
         uploads: &mut Uploads,
         mut queue: Queue,
         goal: &Goal,
-        in_flight: &[&WriteSet],
+        in_flight: &WriteSet,
         budget: &Budget,
     ) -> Attempt<Option<InFlight>> {
         if queue.needs_finalizing() && self.surveyed.lock().may_finalize {
@@ -388,13 +394,13 @@ impl<T: Tablet> Syncer<T> {
             nonce: self.host.random(),
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
-            ahead: in_flight.first().copied().cloned().unwrap_or_default(),
+            ahead: in_flight.clone(),
             bytes: uploads.pace.next_request_bytes(),
             frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
             max_bytes,
         };
         let tablet = self.tablet.clone();
-        let (batch, ahead) = self.host.offload(move || (plan.read(&*tablet), plan.ahead)).await;
+        let batch = self.host.offload(move || plan.read(&*tablet)).await;
         let Batch { head, frames, carried } =
             batch.inspect_err(|_| uploads.setbacks.note_failure(&destination))?;
         if carried.is_empty() {
@@ -406,7 +412,7 @@ impl<T: Tablet> Syncer<T> {
             return Err(Failure::Budget);
         }
         let reply = maybe_done(self.request(&uploads.pace, &destination, &head, body, budget));
-        Ok(Some(InFlight { destination, carried, ahead, bytes, start: Instant::now(), reply }))
+        Ok(Some(InFlight { destination, carried, bytes, start: Instant::now(), reply }))
     }
 
     /// Any region takes deletes and questions, so those go to the device's first.

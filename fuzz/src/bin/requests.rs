@@ -16,7 +16,7 @@ async fn call(cloud: &Cloud, key: &str, method: &str, path: &str, body: Vec<u8>)
 
 async fn run(target: u8, edits: &[Edit]) {
     let node = Cloud::start(Default::default()).await.unwrap();
-    let edits_of = |number: u8| if number == target % 9 { edits } else { &[] };
+    let edits_of = |number: u8| if number == target % 13 { edits } else { &[] };
     let admin = async |method, path: &str, body| {
         call(&node, KEY, method, &format!("/v1/{path}"), body).await
     };
@@ -67,6 +67,34 @@ async fn run(target: u8, edits: &[Edit]) {
     let picks = vec![Pick { cell: 0, positions: vec![0..1, 1..2] }];
     let resource = resealed(&seal(&Resource::Records { version: 2, picks }), edits_of(7));
     call(&node, token, "POST", &routes::fetch("r", 0), resource).await;
+
+    // A device's first request of format 2 ends those of format 1, so these come last.
+    let first = v2::WriteId { stream: StreamId([2; 12]), seq: 1 };
+    let head = v2::UploadHead {
+        questions: vec![v2::Question { stream: first.stream, home: Some("r".into()) }],
+        announced: vec![first],
+        survey: true,
+        ..Default::default()
+    };
+    let write = |payload: Option<&str>| v2::Write {
+        key: "k".into(),
+        time: 9,
+        payload: payload.map(Into::into),
+    };
+    let vectors = PackedVectors::pack_tightly(&vector(5), Dtype::F32);
+    let add = v2::Frame { first, scope: v2::Scope::Home, writes: vec![write(Some("1"))], vectors };
+    let delete = v2::Frame {
+        first: v2::WriteId { stream: StreamId([3; 12]), seq: 1 },
+        scope: v2::Scope::WriteRegions,
+        writes: vec![write(None)],
+        vectors: PackedVectors::default(),
+    };
+    let upload = [(9, v2::seal(&head)), (10, v2::seal(&add)), (11, v2::seal(&delete))];
+    let upload = upload.map(|(number, message)| resealed(&message, edits_of(number))).concat();
+    let reply = call(&node, token, "POST", &routes::upload("r"), upload).await;
+    let witnesses = v2::open::<v2::UploadReply>(&reply).map(|reply| reply.standing.witnesses);
+    let poll = v2::Poll { witnesses: witnesses.unwrap_or_default(), ..Default::default() };
+    call(&node, token, "POST", &routes::poll("r"), resealed(&v2::seal(&poll), edits_of(12))).await;
 
     let page: Value =
         serde_json::from_slice(&admin("GET", "regions/r/captures", Vec::new()).await).unwrap();

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod progress;
+mod refusals;
 mod threads;
 mod turns;
 mod visits;

@@ -1,0 +1,115 @@
+//! What a failure that lasts costs a tablet, and what its status says meanwhile.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::link::{Delivery, carries_writes, reply};
+use crate::site::*;
+
+/// What a new connection costs at most, which the link doesn't count.
+const HANDSHAKE_BYTES: u64 = 4000;
+
+/// The bytes that a tablet moves in the next day, if each request needs a handshake.
+async fn cost_of_a_day(tablet: &Tablet) -> u64 {
+    let cost = || {
+        tablet.link.wire_bytes.load(Relaxed)
+            + HANDSHAKE_BYTES * tablet.link.requests.lock().len() as u64
+    };
+    let before = cost();
+    sleep(DAY).await;
+    cost() - before
+}
+
+async fn with_a_backlog(site: &Site) -> Tablet {
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add(100..400);
+    tablet
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_tablet_uses_under_ten_megabytes_a_day() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = with_a_backlog(&site).await;
+    site.call("DELETE", "devices/t", Value::Null).await;
+    tablet.run_in_background();
+    let bytes = cost_of_a_day(&tablet).await;
+    assert!(bytes < 10_000_000 && tablet.engine.status().revoked, "{bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_refuses_for_a_day_costs_under_ten_megabytes_and_holds_up_nothing_after() {
+    for (status, only_writes) in [(403, false), (503, false), (200, false), (413, true), (503, true)] {
+        let site = Site::with_dim("hold", 384).await;
+        let tablet = with_a_backlog(&site).await;
+        tablet.link.intercept(move |request| match only_writes && !carries_writes(request) {
+            true => Delivery::Passes,
+            false => Delivery::Answered(reply(status, &[], "<html>No</html>")),
+        });
+        tablet.run_in_background();
+        let bytes = cost_of_a_day(&tablet).await;
+        assert!(bytes < 10_000_000, "{status}: {bytes} bytes");
+        tablet.link.heal();
+        sleep(8 * MINUTE).await;
+        let status = tablet.engine.status();
+        assert_eq!((status.pending, status.last_error), (0, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_retry_after_from_one_url_stops_no_other() {
+    for closed in ["a", "b"] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await.restart(|_, it| it.cloud.push("https://b".into()));
+        tablet.link.intercept(move |request| match request.uri().host() == Some(closed) {
+            true => Delivery::Answered(reply(503, &[("retry-after", "3600")], "Back in an hour")),
+            false => Delivery::Passes,
+        });
+        tablet.add(100..103);
+        tablet.try_sync(15 * SECOND).await.unwrap();
+        assert_eq!(site.feed("r").await, [100, 101, 102]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_error_of_an_upload_stays_until_writes_get_through() {
+    let site = Site::new("hold").await;
+    let tablet = with_a_backlog(&site).await;
+    tablet.link.intercept(|request| match carries_writes(request) {
+        true => Delivery::Answered(reply(503, &[("retry-after", "1")], "")),
+        false => Delivery::Passes,
+    });
+    tablet.run_in_background();
+    sleep(SECOND).await;
+    for _ in 0..3000 {
+        sleep(SECOND / 100).await;
+        assert!(tablet.engine.status().last_error.is_some_and(|error| error.contains("503")));
+    }
+    tablet.link.heal();
+    assert_eq!(tablet.sync().await.last_error, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_with_a_snapshot_from_before_a_move_soon_ends_with_the_fork() {
+    let mut site = Site::new("hold").await;
+    site.insert("s", 200..210).await;
+    let tablet = site.tablet_of(&["r", "s"]).await;
+    tablet.sync().await;
+    let snapshot = site.store.fork();
+    for regions in [["s", "r"], ["r", "s"]] {
+        site.call("PUT", "devices/t", serde_json::json!({"regions": regions})).await;
+        site.insert(regions[0], [300 + regions[0].as_bytes()[0] as u64]).await;
+        tablet.sync().await;
+    }
+    tablet.add([100]);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+
+    site.go_back_to(snapshot).await;
+    let before = tablet.link.requests.lock().len();
+    let error = tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(matches!(error, cellsync::Error::Forked(_)), "{error}");
+    assert!(tablet.link.requests.lock().len() - before < 20);
+}

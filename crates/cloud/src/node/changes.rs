@@ -15,7 +15,6 @@ use crate::control::Control;
 use crate::log::ATTEMPTS;
 use crate::publisher::Goal;
 use crate::region::{Batch, Ticket, Write, fault};
-use crate::store::Format;
 use crate::{Error, Result};
 
 /// How long a write waits for its turn before it is refused. Proxies give up after a minute.
@@ -56,6 +55,7 @@ impl Cloud {
     ) -> Result<u64> {
         // The collection's mode has to be logged before anything makes the region again.
         batch.may_revive &= control.default_captures.is_none();
+        batch.times = self.highest_times(control, batch.times.keys(), Some(region)).await?;
         for _ in 0..ATTEMPTS {
             if let Some(version) = self.try_change(control, region, draft, ticket, &batch).await? {
                 return Ok(version);
@@ -80,7 +80,6 @@ impl Cloud {
         // Before anything is prepared, as a refusal must not fix the collection.
         if !batch.patched.is_empty() {
             self.check_patched(control, region, batch).await?;
-            self.require_format(Format::Second).await?;
         }
         let control = match draft {
             Some(_) => &self.prepare(control, region, draft).await?,

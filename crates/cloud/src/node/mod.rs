@@ -6,6 +6,7 @@ mod cache;
 mod changes;
 mod clock;
 mod cloud;
+mod device_writes;
 pub(crate) mod health;
 mod import;
 mod jobs;
@@ -33,6 +34,7 @@ use crate::{Error, Peers, Result, Tuning};
 pub(crate) use backup::{back_up, check_not_unfinished, with_retries};
 pub(crate) use cache::work_dir;
 pub(crate) use cloud::Cloud;
+pub(crate) use device_writes::RegionReport;
 pub(crate) use jobs::Command;
 pub(crate) use served::Served;
 pub(crate) use upkeep::CLOUD_WIDE;
@@ -79,9 +81,8 @@ impl Node {
         cloud.read_clock().await?;
         cloud.count_outage(store_now_ms).await?;
         cloud.save_clock().await?;
-        cloud.control.refresh().await?;
+        cloud.prepare_format().await?;
         cloud.cluster.beat().await?;
-        cloud.start_new_store_in_current_format().await?;
         cloud.begin_audit().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })
     }

@@ -1,16 +1,18 @@
 //! The back office's upserts, patches and deletes: how they are checked, and how the log stores them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::Space;
-use cellsync_protocol::{RecordError, check_id, check_payload};
+use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::{RecordError, check_id, check_payload, split_capture_id};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
+use super::{DeviceTimes, RegionState, Timestamps};
 use crate::api::{Changes, Patch};
 use crate::region::history::{Change, RawRecord};
-use crate::store::stored::appended;
+use crate::store::stored::from_postcard;
 use crate::{Error, Result};
 
 /// Checked [`Changes`], encoded.
@@ -24,6 +26,11 @@ pub(crate) struct Batch {
     pub count: usize,
     /// The ids that it patches, in order.
     pub patched: Vec<String>,
+    /// The start of each id that it upserts or deletes, with the highest time of the device of that
+    /// name as read before the commit.
+    pub times: DeviceTimes,
+    /// If it has these, the commit makes none.
+    kept: Option<Timestamps>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,8 +38,8 @@ struct Stored {
     /// Id, payload and vector.
     upserts: Vec<(String, String, Vec<f32>)>,
     deletes: Vec<String>,
-    /// Id and payload. They need the current store format.
-    #[serde(default, deserialize_with = "appended", skip_serializing_if = "Vec::is_empty")]
+    /// Id and payload.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     patches: Vec<(String, String)>,
 }
 
@@ -41,7 +48,11 @@ impl From<Stored> for Batch {
         // A buffer that grew would take up to twice as much.
         let size = postcard::serialize_with_flavor(&stored, Size::default());
         let bytes = size.and_then(|size| postcard::to_extend(&stored, Vec::with_capacity(size)));
+        let ids = stored.upserts.iter().map(|(id, ..)| id).chain(&stored.deletes);
+        let devices = BTreeSet::from_iter(ids.filter_map(|id| Some(split_capture_id(id)?.0)));
         Batch {
+            times: devices.into_iter().map(|device| (device.into(), 0)).collect(),
+            kept: None,
             bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
             may_revive: !stored.upserts.is_empty(),
@@ -88,6 +99,22 @@ impl Batch {
         Stored { upserts, ..Stored::default() }.into()
     }
 
+    /// Deletes of ids that were checked when they were first logged.
+    #[allow(dead_code)]
+    pub fn of_deletes(ids: impl IntoIterator<Item = String>) -> Batch {
+        Stored { deletes: Vec::from_iter(ids), ..Stored::default() }.into()
+    }
+
+    /// Gives its writes the timestamps that they had before, in place of new ones.
+    #[allow(dead_code)]
+    pub fn keeping(self, timestamps: impl IntoIterator<Item = (String, Timestamp)>) -> Batch {
+        Batch { kept: Some(Timestamps::kept(timestamps.into_iter())), ..self }
+    }
+
+    pub(super) fn timestamps_after(&self, state: &RegionState) -> Timestamps {
+        self.kept.clone().unwrap_or_else(|| Timestamps::new(&self.times, state))
+    }
+
     /// The same for the back office's changes. Upserts come before patches, and those before deletes.
     pub(super) fn of_changes(changes: impl Iterator<Item = Change>) -> Batch {
         let mut stored = Stored::default();
@@ -104,7 +131,7 @@ impl Batch {
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
-        let Stored { upserts, deletes, patches } = postcard::from_bytes(bytes)
+        let Stored { upserts, deletes, patches } = from_postcard(bytes)
             .map_err(|_| Error::Damaged("a logged change doesn't parse".into()))?;
         let upsert = |(id, payload, vector)| Change::Upsert(RawRecord { id, payload, vector });
         let patches = patches.into_iter().map(|(id, payload)| Change::Patch { id, payload });

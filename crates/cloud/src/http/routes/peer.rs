@@ -5,17 +5,19 @@ use axum::routing::{get, post};
 
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{defer, operate, regions, relay, sync, upload};
+use crate::http::{defer, features, operate, regions, relay, release_0_2, upload};
 use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let upload = serve
         .naming_writer(post(upload::upload))
-        .route_layer(from_fn(sync::name_features))
+        .route_layer(from_fn(features::name_features))
         .route_layer(from_fn_with_state(serve.0.clone(), defer::defer));
     vec![
         ("/sync/v1/regions/{region}/upload", upload),
-        ("/peer/v1/regions/{region}/upload", post(upload::log_reference)),
+        ("/peer/v1/regions/{region}/upload", post(release_0_2::log_reference)),
+        ("/peer/v2/regions/{region}/upload", post(upload::serve_writer_call)),
+        ("/peer/v2/regions/{region}/streams", post(upload::serve_writer_call)),
         (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cellsync_protocol::{Frame, Refusal, UploadHead, UploadReply, open, seal, sealed_len};
 use tokio::time::{Instant, sleep};
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -58,40 +57,6 @@ async fn a_connection_to_a_node_that_has_lost_its_store_is_not_used_again() {
         });
         tablet.try_sync(SECOND).await.unwrap();
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_payload_that_an_earlier_release_refuses_stays_pending_until_a_node_takes_it() {
-    let site = Site::new("hold").await;
-    let tablet = site.tablet().await;
-    let payload = r#"{"$serde_json::private::RawValue":100}"#;
-    tablet.engine.add(&[cellsync::Capture::new(&vector(100, site.dim)).payload(payload)]).unwrap();
-    tablet.link.intercept(|request| {
-        if !carries_writes(request) {
-            return Delivery::Passes;
-        }
-        let (head, frame) = request.body().split_at(sealed_len(request.body()).unwrap());
-        let UploadHead { nonce, streams, generation } = open(head).unwrap();
-        let reason = "the payload is not usable JSON: invalid type: integer `100`".into();
-        let refused = Some(Refusal { position: open::<Frame>(frame).unwrap().first, reason });
-        let body = seal(&UploadReply {
-            nonce,
-            marks: vec![0; streams.len()],
-            refused,
-            generation,
-            briefing: None,
-        });
-        let head = reply(200, &[("content-type", cellsync_protocol::routes::CONTENT_TYPE)], "");
-        Delivery::Answered(
-            head.map(|_| Box::pin(futures::stream::iter([Ok(body.into())])) as cellsync::Body),
-        )
-    });
-    let error = tablet.try_sync(MINUTE).await.unwrap_err().to_string();
-    assert!(error.contains("upgrade the nodes"), "{error}");
-    tablet.link.heal();
-    assert_eq!(tablet.sync().await.pending, 0);
-    let feed = site.fetch("GET", "regions/r/captures", serde_json::Value::Null).await;
-    assert!(str::from_utf8(&feed).unwrap().contains(payload));
 }
 
 #[tokio::test(start_paused = true)]

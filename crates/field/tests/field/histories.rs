@@ -5,7 +5,8 @@ use std::path::Path;
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
 use cellsync_host::Disk;
-use cellsync_protocol::{Action, Frame, Receipts, open, seal, sealed_len};
+use cellsync_protocol::v2::{Frame, open, seal};
+use cellsync_protocol::{Receipts, sealed_len};
 use serde_json::json;
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -147,9 +148,7 @@ async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
                 while let Ok(len) = sealed_len(&rest) {
                     let mut frame: Frame = open(&rest.split_to(len)).unwrap();
                     for write in frame.writes.iter_mut().filter(|write| write.key == "103") {
-                        if let Action::Add { payload } = &mut write.action {
-                            *payload = "{".into();
-                        }
+                        write.payload.iter_mut().for_each(|payload| *payload = "{".into());
                     }
                     body.extend(seal(&frame));
                 }

@@ -77,28 +77,6 @@ impl Model {
         self.may_be_doubled.extend(self.tags_of(id).into_iter().filter(|&tag| is_at_risk(tag)));
     }
 
-    /// A disk has gone back to before uploads stepped over its writes to `id`, and the cloud kept no
-    /// note of that. So the tablet may take those that the cloud lacks for confirmed.
-    pub fn forgot_stepping_over(&mut self, tablet: &str, id: &str) {
-        for (batch, _) in self.writes.get(id).into_iter().flatten() {
-            let outcome = &mut self.outcomes[batch.0];
-            let is_in_doubt = outcome.is_on_disk() && !outcome.is_settled();
-            if let Some(own) = outcome.author.as_mut().filter(|it| is_in_doubt && it.0 == tablet) {
-                own.1 = Saved::Maybe;
-            }
-        }
-    }
-
-    /// The cloud has told a tablet that `id` was deleted or overwritten, before the version that says so.
-    /// A known issue then lets its earlier captures go that are `at_risk`.
-    pub fn may_take_for_deleted(&mut self, id: &str, at_risk: &BTreeSet<Tag>) {
-        let earlier = self.writes.get(id).and_then(|writes| writes.split_last());
-        let is_at_risk = |write: &&Write| write.1.is_some_and(|tag| at_risk.contains(&tag));
-        for (batch, _) in earlier.iter().flat_map(|it| it.1).filter(is_at_risk) {
-            self.outcomes[batch.0].release();
-        }
-    }
-
     /// Damage may have destroyed these captures. No damage excuses the loss of a delete.
     pub fn damaged(&mut self, captures: &BTreeSet<Tag>) {
         let is_hit = |write: &&Write| write.1.is_some_and(|tag| captures.contains(&tag));

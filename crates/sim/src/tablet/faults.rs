@@ -113,12 +113,6 @@ impl Tablet {
                 for id in &backup.stepped_over {
                     // It may have been sent under another name.
                     world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
-                    let tags = world.model(region).tags_of(id).into_iter();
-                    let passed = tags.filter(|&tag| self.may_have_missed(tag));
-                    self.observer.passed_before_going_back.lock().extend(passed);
-                    if *self.observer.last_unfenced.lock() >= Some(backup.time) {
-                        world.model(region).forgot_stepping_over(&self.name, id);
-                    }
                 }
             }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
@@ -171,7 +165,7 @@ impl Tablet {
         if fault == Fault::LogBitFlipped {
             self.release_damaged_captures();
         } else {
-            self.begin_missing_log();
+            self.may_miss_log = true;
             self.missed.extend(self.captures_near_log_damage());
         }
         Ok(())

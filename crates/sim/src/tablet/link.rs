@@ -85,7 +85,7 @@ impl TabletLink {
     async fn deliver(&self, node: &str, request: Request<Bytes>) -> io::Result<Response<Chunks>> {
         let (world, path) = (&self.world, request.uri().path().to_owned());
         let is_held = !hold_of(&request).is_zero();
-        let check = self.observer.reply_check(&path, request.body());
+        let check = self.observer.reply_check(&path);
         let request =
             request.map(|body| Body::from_stream(carry(&world.sim, body, Fault::RequestCut)));
         let (head, chunks) = world.network.open(node, request).await?.into_parts();

@@ -54,8 +54,6 @@ pub(crate) struct Tablet {
     may_miss_log: bool,
     /// That outage was under way when it opened, so it may not know the keys that it lacks.
     has_opened_in_outage: bool,
-    /// The last time before that at which the cloud had shown that it keeps generations.
-    fenced_before_outage: Option<Duration>,
     /// The captures that have been out of reach.
     missed: BTreeSet<Tag>,
     /// The ids whose writes uploads may have stepped over, and may still owe.
@@ -128,7 +126,6 @@ impl Tablet {
             outage: None,
             may_miss_log: false,
             has_opened_in_outage: false,
-            fenced_before_outage: None,
             missed: BTreeSet::new(),
             stepped_over: BTreeSet::new(),
             token,

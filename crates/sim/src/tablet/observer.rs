@@ -1,15 +1,14 @@
 //! What a tablet does between two checks of its view, as far as an app could see it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::Engine;
-use cellsync_protocol::{
-    Deferred, Facts, Inquiry, Next, PollReply, Route, Step, UploadReply, capture_id, open, routes,
-};
+use cellsync_protocol::v2::{PollReply, open};
+use cellsync_protocol::{Next, Route, Step, routes};
 use parking_lot::Mutex;
 
 use crate::faults::Fault;
@@ -28,12 +27,6 @@ pub(crate) struct LinkObserver {
     pub may_be_wiped: AtomicBool,
     /// The bytes of the largest step that the cloud has named. One that compares cells has no bound.
     pub largest_step: AtomicU64,
-    /// When the cloud last answered an upload without a generation, as a store in an old format does.
-    pub last_unfenced: Mutex<Option<Duration>>,
-    /// When it last answered with one.
-    pub last_fenced: Mutex<Option<Duration>>,
-    /// The captures that uploads may have stepped over in a history that its disk has gone back from.
-    pub passed_before_going_back: Mutex<BTreeSet<Tag>>,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -44,19 +37,9 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads, may_be_wiped, largest_step, last_unfenced, last_fenced) =
-            Default::default();
-        Arc::new(LinkObserver {
-            world: world.clone(),
-            name: name.into(),
-            engine,
-            uploads,
-            may_be_wiped,
-            largest_step,
-            last_unfenced,
-            last_fenced,
-            passed_before_going_back: Mutex::default(),
-        })
+        let (engine, uploads, may_be_wiped, largest_step) = Default::default();
+        let (world, name) = (world.clone(), name.into());
+        Arc::new(LinkObserver { world, name, engine, uploads, may_be_wiped, largest_step })
     }
 
     /// The tablet is sending `body`.
@@ -84,33 +67,13 @@ impl LinkObserver {
         }
     }
 
-    /// The cloud is answering an upload, which may be an `inquiry` about adds.
-    fn answers_upload(&self, reply: &UploadReply, inquiry: Option<&Inquiry>) {
-        let (world, now) = (&self.world, self.world.sim.elapsed());
-        let last = if reply.generation.is_some() { &self.last_fenced } else { &self.last_unfenced };
-        *last.lock() = Some(now);
-        for ((_, key, _), &answer) in inquiry.iter().flat_map(|it| &it.adds).zip(&reply.marks) {
-            let is_ended = |facts: Facts| facts.is_touched || facts.is_replaced || facts.is_logged;
-            if Facts::from_answer(answer).is_some_and(is_ended) {
-                let (id, passed) =
-                    (capture_id(&self.name, key), self.passed_before_going_back.lock());
-                REGIONS.iter().for_each(|it| world.model(it).may_take_for_deleted(&id, &passed));
-            }
-        }
-    }
-
-    /// Checks the reply to a `body` that is being sent to `path`. If it is a poll, the head that
+    /// Checks the reply to a request that is being sent to `path`. If it is a poll, the head that
     /// the reply names must cover every write confirmed by now, whatever the node has cached.
-    pub fn reply_check(self: &Arc<Self>, path: &str, body: &[u8]) -> impl Fn(&[u8]) + use<> {
+    pub fn reply_check(self: &Arc<Self>, path: &str) -> impl Fn(&[u8]) + use<> {
         let (observer, world) = (self.clone(), self.world.clone());
         let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
         let polled = polled.map(|region| (region, world.model(region).sent()));
-        let inquiry = open::<Inquiry>(body).ok();
         move |chunk| {
-            let deferred = open::<Deferred>(chunk).ok();
-            if let Ok(reply) = open(deferred.as_ref().map_or(chunk, |it| &it.body)) {
-                observer.answers_upload(&reply, inquiry.as_ref());
-            }
             let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {
                 return;
             };

@@ -42,7 +42,7 @@ impl Tablet {
             self.disk.fail_reads(1 << sim.range(0..7));
             self.outage = Some(Outage::LooseContact);
             self.may_have_index_damage = true;
-            self.begin_missing_log();
+            self.may_miss_log = true;
         }
         Ok(())
     }
@@ -66,7 +66,7 @@ impl Tablet {
         };
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);
-        self.begin_missing_log();
+        self.may_miss_log = true;
         self.missed.extend(Payload::tags_in(&self.bytes_of(&path)));
         self.outage = Some(if is_away {
             self.rename(&path, &away(&path))?;
@@ -99,30 +99,15 @@ impl Tablet {
         Ok(())
     }
 
-    pub(super) fn begin_missing_log(&mut self) {
-        (self.may_miss_log, self.fenced_before_outage) = (true, *self.observer.last_fenced.lock());
-    }
-
-    /// Whether the store may have been in an old format, to the tablet, since this outage began.
-    fn may_lack_fence(&self) -> bool {
-        self.world.sim.has_injected(Fault::StoreInOldFormat)
-            && *self.observer.last_unfenced.lock() >= self.fenced_before_outage
-    }
-
-    /// Tells the model of the writes that uploads may be stepping over, where that has a price.
+    /// Notes the writes that uploads may be going on without.
     pub(super) fn note_stepped_over(&mut self) {
         let world = self.world.clone();
         if !self.has_unreadable_log() {
             return;
         }
         for region in REGIONS {
-            let mut model = world.model(region);
+            let model = world.model(region);
             let ids = Vec::from_iter(model.ids().filter(|id| self.may_be_unreadable(id)).cloned());
-            if self.may_lack_fence() {
-                // Such a store can't void an earlier request that is still on its way.
-                ids.iter()
-                    .for_each(|id| model.may_send_again(id, |it| self.first_sent(it).is_some()));
-            }
             self.backup.iter_mut().for_each(|backup| backup.stepped_over.extend(ids.clone()));
             self.stepped_over.extend(ids);
         }

@@ -91,6 +91,12 @@ pub struct Status {
     pub refused: Vec<Refused>,
     /// Damage that was found lately in the capture log.
     pub damage: Vec<String>,
+    /// How many of its writes have ever had no effect, because they lost to a write that it didn't know of.
+    /// Such an add still reaches the feed.
+    pub overruled_writes: u64,
+    /// How far the clock that orders its writes is ahead of its calendar, in milliseconds. More than a
+    /// few seconds means that the calendar is behind, or was once ahead.
+    pub clock_ahead_ms: u64,
     /// The share of the true top ten that searches find, as the device last measured it.
     pub estimated_recall: Option<f32>,
     /// When every region was last seen to be in step, in milliseconds since 1970 by the device's clock.

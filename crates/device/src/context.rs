@@ -7,14 +7,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use arc_swap::ArcSwapOption;
 use cellsync_codec::Space;
 use cellsync_host::Host;
+use cellsync_index::ReserveHandle;
 use cellsync_protocol::Collection;
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tokio::sync::Notify;
 
-use crate::Tuning;
+use crate::journal::Journal;
 use crate::pools::{WidePool, run_on};
 use crate::reserve::DiskReserve;
+use crate::table::{Entry, Table};
 use crate::view::ViewHandle;
+use crate::{Result, Tuning};
 
 #[derive(Debug)]
 pub struct Context {
@@ -28,6 +32,10 @@ pub struct Context {
     pub is_plain: bool,
     /// Whether a sync of a file reaches the medium.
     pub can_flush: bool,
+    /// Held through each save. Lock it before the table.
+    pub journal: Mutex<Journal>,
+    /// Never held through work on the disk.
+    pub table: Mutex<Table>,
     pub view: ViewHandle,
     pub reserve: DiskReserve,
     /// Where heavy computation runs, if not on `wide_pool`.
@@ -40,6 +48,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// Makes the table durable, together with `further` entries. On a full disk it borrows from
+    /// `lender`, a replica's reserve.
+    pub fn save_journal(&self, lender: &ReserveHandle, further: &[Entry]) -> Result<()> {
+        self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, further))
+    }
+
     /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
     pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         self.compute_on(self.pool.load_full(), work)
@@ -70,7 +84,7 @@ impl Context {
 pub struct Folder(pub PathBuf);
 
 impl Folder {
-    /// What can't be replaced: a log and a ledger for each region.
+    /// What can't be replaced: the journal, and a log for each region.
     pub fn logs(&self) -> PathBuf {
         self.0.join("captures")
     }

@@ -11,7 +11,6 @@ use cellsync_host::{Disk, File, is_unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::sealed::Format;
 use crate::{Error, Result, files, sealed};
 
 const COPIES: usize = 4;
@@ -119,22 +118,11 @@ impl DoubleWriteFile {
         Ok(self.disk.sync_dir(&self.dir)?)
     }
 
-    /// Durably makes the file that is written first, which stays empty until then.
-    pub fn create(&self) -> Result<()> {
-        files::open_or_create(&*self.disk, &self.paths[0])?;
-        Ok(self.disk.sync_dir(&self.dir)?)
-    }
-
     /// Makes `value` durable.
     pub fn save(&mut self, value: &impl Serialize) -> Result<()> {
-        self.save_as(Format::Original, value)
-    }
-
-    /// The same in a given format.
-    pub fn save_as(&mut self, format: Format, value: &impl Serialize) -> Result<()> {
         self.serial += 1;
         self.agree = false;
-        let copy = sealed::seal_as(format, &(self.serial, value));
+        let copy = sealed::seal(&(self.serial, value));
         let padding = vec![0; copy.len().next_multiple_of(PAGE_BYTES) - copy.len()];
         let (apart, adjacent) = ([&copy[..], &padding, &copy].concat(), copy.repeat(2));
         for _ in 0..2 {

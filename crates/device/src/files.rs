@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use cellsync_host::files::{if_found, insist, is_no_folder, open_or_create, read};
+pub use cellsync_host::files::{if_found, insist, is_no_folder, open_or_create};
 use cellsync_host::{Disk, File, is_unreadable};
 
 /// Whether a write failed for want of room.

@@ -13,8 +13,9 @@
 //! ```
 //!
 //! Start with [`Device`]. It is a thin driver around an [`Engine`], which has no threads and can be
-//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *write table* of
-//! what has become of them, and two indexes. Searches read one immutable *view* of them all.
+//! run by a simulator. Inside, each region has a *log* of the device's adds and two indexes. One *table*
+//! says what has become of each add and delete, and the *journal* saves that table. Searches read one
+//! immutable *view* of the indexes.
 
 mod answers;
 mod context;
@@ -25,6 +26,7 @@ mod error;
 mod files;
 mod identity;
 mod index_folders;
+mod journal;
 mod log;
 mod options;
 mod payload;

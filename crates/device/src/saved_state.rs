@@ -1,6 +1,6 @@
 //! What a device remembers across restarts, beside its identity and its regions' data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,20 +28,8 @@ pub struct SavedState {
     pub access: Access,
     pub scrub: ScrubCursor,
     /// How long the device has been open since the last daily check, which no calendar can undo.
-    #[serde(deserialize_with = "crate::sealed::appended")]
+    #[serde(deserialize_with = "cellsync_protocol::appended")]
     pub unchecked_ms: u64,
-    #[serde(deserialize_with = "crate::sealed::appended")]
-    pub first_region: FirstRegion,
-}
-
-/// The region that has been handed the device's deletes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FirstRegion {
-    /// Empty if that is not known.
-    pub name: String,
-    /// The regions that have been the first since the folder was made, and those of its own that
-    /// were before. The cloud takes the device's writes there too.
-    pub earlier: BTreeSet<String>,
 }
 
 /// What the cloud last said of the token.
@@ -117,7 +105,6 @@ impl StateFile {
                     .is_some_and(|then| then.abs_diff(*now) < MAX_SYNC_LAG_MS)
             };
             (saved.access, saved.scrub) == (current.access, current.scrub)
-                && saved.first_region == current.first_region
                 && saved.unchecked_ms.abs_diff(current.unchecked_ms) < MAX_UNCHECKED_LAG_MS
                 && current.in_step_ms.iter().all(is_near)
         };

@@ -5,7 +5,7 @@ use cellsync_codec::{Key, Space};
 use cellsync_index::Original;
 use cellsync_protocol::capture_id;
 
-use crate::log::{Line, Log, Segment};
+use crate::log::{Log, Place, Segment};
 use crate::region::READ_WRITES;
 use crate::{Error, Result};
 
@@ -14,12 +14,12 @@ use crate::{Error, Result};
 pub struct Unloaded {
     pub log: Log,
     pub space: Space,
-    pub segments: Vec<(Segment, Vec<Line>)>,
+    pub segments: Vec<(Segment, Vec<(Key, Place)>)>,
 }
 
 impl Unloaded {
     pub fn count(&self) -> usize {
-        self.segments.iter().map(|(_, lines)| lines.len()).sum()
+        self.segments.iter().map(|(_, captures)| captures.len()).sum()
     }
 
     /// [`Unloaded::visit`] for an answer that has no way to say that it is incomplete.
@@ -36,10 +36,10 @@ impl Unloaded {
     /// compaction may have moved some.
     pub fn visit(&self, is_wanted: impl Fn(Key) -> bool, mut visit: impl FnMut(&Original)) -> bool {
         let (mut point, mut has_all) = (vec![0.0; self.space.width()], true);
-        for (segment, lines) in &self.segments {
-            let lines = Vec::from_iter(lines.iter().copied().filter(|line| is_wanted(line.key)));
-            for lines in lines.chunks(READ_WRITES) {
-                let read = self.log.read(segment, lines).unwrap_or_default();
+        for (segment, captures) in &self.segments {
+            let wanted = captures.iter().filter(|(key, _)| is_wanted(*key));
+            for places in Vec::from_iter(wanted.map(|(_, place)| *place)).chunks(READ_WRITES) {
+                let read = self.log.read(*segment, places, true).unwrap_or_default();
                 let mut passed = 0;
                 for read in read.into_iter().flatten() {
                     if self.space.project(&read.vector, &mut point).is_ok() {
@@ -49,7 +49,7 @@ impl Unloaded {
                         (point, passed) = (original.point, passed + 1);
                     }
                 }
-                has_all &= passed == lines.len();
+                has_all &= passed == places.len();
             }
         }
         has_all

@@ -4,17 +4,21 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use cellsync_host::{Host, Lock};
-use cellsync_protocol::{capture_id, check_name, exported_payload};
+use cellsync_index::Index;
+use cellsync_protocol::{capture_id, exported_payload};
+use cellsync_replica::Replica;
 use serde::Serialize;
 
-use super::open::{IDENTITY, lock, logged_regions, space_of};
-use crate::context::Folder;
+use super::open::{IDENTITY, lock, space_of};
+use super::recall::{Recalled, recall};
+use crate::context::{Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
-use crate::log::Original;
-use crate::region::Region;
+use crate::log::{Log, Original, Place};
+use crate::region::{READ_WRITES, log_of};
 use crate::saved_state::{Access, StateFile};
+use crate::table::{Table, WriteState};
 use crate::{Error, Exported, Result, region};
 
 /// Locks a folder, and reads its identity. With none, the faults say why.
@@ -28,20 +32,31 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
     }
 }
 
-/// The regions that have a log. One that the device has used and that lacks it is an error, since the
-/// folder was copied without it, or its card is out.
-fn regions_of(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
-    for name in host.disk.list(&folder.all_indexes()).unwrap_or_default() {
-        if check_name(&name).is_ok() && Region::lacks_log(host, folder, &identity.device, &name) {
-            let (log, index) = (folder.logs().join(&name), folder.indexes(&name));
+/// Reads the journal and all the logs, and describes their faults. A region that the device has used
+/// and that lacks its log is an error, since the folder was copied without it, or its card is out.
+fn read_table(
+    host: &Host,
+    folder: &Folder,
+    identity: &Identity,
+) -> Result<(Table, Vec<Log>, Vec<String>)> {
+    let Recalled { mut table, regions, is_new, mut damage, .. } =
+        recall(host, folder, identity, true)?;
+    let mut logs = Vec::new();
+    for name in &regions {
+        let log = log_of(host, folder, &identity.device, name);
+        let had_files = is_new || !table.home(name).segments().is_empty();
+        if had_files && log.list()?.is_empty() && host.disk.list(&folder.indexes(name)).is_ok() {
             return Err(Error::Damaged(format!(
                 "{} is missing or empty. If its log is gone for good, remove {}",
-                log.display(),
-                index.display()
+                log.dir.display(),
+                folder.indexes(name).display()
             )));
         }
+        damage.extend(region::load_log(&log, &mut table, true, 0)?.damage);
+        logs.push(log);
     }
-    logged_regions(host, folder, identity)
+    damage.extend(table.outages());
+    Ok((table, logs, damage))
 }
 
 /// Reads everything, and describes each fault.
@@ -50,8 +65,17 @@ pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
     let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
-    for name in regions_of(host, &folder, &identity)? {
-        faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
+    let (_, logs, damage) = read_table(host, &folder, &identity)?;
+    faults.extend(damage);
+    for Log { region, .. } in logs {
+        for name in if_found(host.disk.list(&folder.indexes(&region)))?.unwrap_or_default() {
+            let (disk, dir) = (host.disk.clone(), folder.indexes(&region).join(&name));
+            let found = match &*name {
+                REPLICA => Replica::verify(disk, &dir, space.clone())?,
+                _ => Index::verify(disk, &dir, space.clone())?,
+            };
+            faults.extend(found.iter().map(|fault| format!("index/{region}/{name}: {fault}")));
+        }
     }
     Ok(faults)
 }
@@ -70,19 +94,41 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     let host = &host.read_only();
     let (_lock, identity, faults) = identify(host, dir)?;
     let identity = identity.ok_or(Error::Damaged(faults.join("; ")))?;
-    let Identity { device, regions: assigned, .. } = &identity;
     let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
-    let folder = Folder(dir.to_owned());
-    let mut regions = regions_of(host, &folder, &identity)?;
-    regions.sort_by_key(|name| assigned.first() != Some(name));
+    let (mut table, logs, mut damage) = read_table(host, &Folder(dir.to_owned()), &identity)?;
     let mut captures = 0;
-    let mut write = |Original { key, payload, vector, .. }| {
-        let id = capture_id(device, &key);
-        let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
-        serde_json::to_writer(&mut *out, &Line { id, vector, payload }).map_err(io::Error::from)?;
-        captures += 1;
-        Ok(out.write_all(b"\n")?)
-    };
-    let damage = region::read_captures(host, &folder, device, &regions, is_wiping, &mut write)?;
+    for log in &logs {
+        // The cloud has made these deletes, whether or not their version was installed.
+        table.apply_staged(&log.region);
+        let home = table.home(&log.region);
+        let is_wanted = |(number, location): &Place| {
+            let state = home.adds.slot(*number).map(|slot| slot.state);
+            !matches!(state, Some(WriteState::EndedByCloud | WriteState::Replaced))
+                // The scan has described these, unless compaction has left them out.
+                && (home.adds.fault(*number).is_none() || location.bytes() == 0)
+                && !(is_wiping && home.adds.is_confirmed(*number))
+        };
+        for &segment in home.segments().keys() {
+            let places = Vec::from_iter(home.places_in(segment).filter(is_wanted));
+            for places in places.chunks(READ_WRITES) {
+                for original in log.read(segment, places, true)? {
+                    let Ok(original) = original else {
+                        let region = &log.region;
+                        damage.push(format!("a capture in the log of region {region} is damaged"));
+                        continue;
+                    };
+                    write_line(&identity.device, original, out)?;
+                    captures += 1;
+                }
+            }
+        }
+    }
     Ok(Exported { captures, damage })
+}
+
+fn write_line(device: &str, original: Original, out: &mut dyn Write) -> io::Result<()> {
+    let Original { key, payload, vector } = original;
+    let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
+    serde_json::to_writer(&mut *out, &Line { id: capture_id(device, &key), vector, payload })?;
+    out.write_all(b"\n")
 }

@@ -1,20 +1,25 @@
 //! All that an open device holds, and how a sync reaches it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
 use cellsync_host::Lock;
-use cellsync_protocol::{Briefing, Health};
-use cellsync_sync::{Contact, LocalError, Progress, Regions, Tablet};
+use cellsync_index::ReserveHandle;
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v2::{Frame, Health, Refusal, Standing, Witness};
+use cellsync_sync::{Contact, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::{handover, repeats, status, upkeep, wipe};
+use super::upkeep::{self, TableUpkeep};
+use super::{status, uploads, wipe};
+use crate::Status;
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::identity::Identity;
+use crate::log::Stream;
 use crate::region::Region;
 use crate::saved_state::{Access, StateFile};
 use crate::stopwatch::Stopwatch;
@@ -25,18 +30,20 @@ pub struct Core {
     pub regions: ArcSwap<Regions<Region>>,
     pub identity: Mutex<(DoubleWriteFile, Identity)>,
     pub saved: StateFile,
-    /// Held to read from choosing a write's regions until it is logged, and to write in a handover.
+    /// Held to read from an add's choice of its region until it is in the table. Held to write by
+    /// whatever no add may be under way for: a delete, a lift, or a change of the first region.
     pub writing: RwLock<()>,
-    /// Held while records are hidden for such a handover.
-    pub hiding: Mutex<()>,
-    /// How often deletes have been repeated in another region since the open.
-    pub repeats: AtomicU64,
+    /// The stream of this open's deletes.
+    pub delete_stream: Stream,
+    pub table_upkeep: Mutex<TableUpkeep>,
+    /// Held from taking a confirmation until it has been saved.
+    pub confirming: Mutex<()>,
+    /// How many awaited writes a sync's caller has been told of.
+    pub told_awaited: Mutex<u64>,
     /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
     pub seed_error: Mutex<Option<String>>,
-    /// What is going wrong with each region's upkeep.
+    /// What is going wrong with each region's upkeep, and under the empty name with the journal's.
     pub upkeep_errors: Mutex<BTreeMap<Arc<str>, String>>,
-    /// The region in which an add last failed, and may yet turn up after a restart.
-    pub failed_add: Mutex<Option<Arc<Region>>>,
     /// Why a folder that was given up can't be erased.
     pub wipe_error: Mutex<Option<String>>,
     /// Held during a wipe. Says whether one has finished since the open.
@@ -66,9 +73,34 @@ impl Core {
         }
     }
 
+    /// Stops searching the regions that are no longer the device's.
+    fn leave_former(&self) -> crate::Result<()> {
+        let regions = self.regions.load_full();
+        regions.former().iter().filter(|it| !it.has_left()).try_for_each(|region| region.leave())
+    }
+
+    /// The largest of the spaces that the replicas hold back.
+    pub fn replica_reserve(&self) -> ReserveHandle {
+        let regions = self.regions.load();
+        let reserves = regions.all.iter().map(|region| region.replica_reserve());
+        reserves.max_by_key(ReserveHandle::size).unwrap_or_default()
+    }
+
+    /// Makes the table durable, if it has changed.
+    pub fn save_journal(&self) -> crate::Result<()> {
+        self.context.save_journal(&self.replica_reserve(), &[])
+    }
+
+    /// Shows searches what has changed in the table.
+    pub fn show_news(&self) {
+        self.regions.load().all.iter().for_each(|region| drop(region.shown_state()));
+    }
+
     /// Saves what a crash may lose harmlessly.
     pub fn flush(&self) -> crate::Result<()> {
         self.regions.load().all.iter().try_for_each(|region| region.prepare_to_close())?;
+        self.context.table.lock().heard.hurry();
+        self.save_journal()?;
         self.saved.save(&self.context.reserve)
     }
 }
@@ -84,16 +116,52 @@ impl Tablet for Core {
         &self.context.upload_is_due
     }
 
-    fn health(&self) -> Result<Health, LocalError> {
-        Ok(Health {
-            pending: status::pending(self),
-            free_bytes: self.context.reserve.free_bytes()?,
-            build: env!("CARGO_PKG_VERSION").into(),
-            last_error: status::status(self).last_error,
-        })
+    fn streams(&self) -> Vec<cellsync_sync::Stream> {
+        self.context.table.lock().streams()
     }
 
-    fn assign(&self, names: &[String]) -> Result<(), LocalError> {
+    fn finalize(&self) -> Result<(), LocalError> {
+        uploads::finalize(self);
+        Ok(())
+    }
+
+    fn read_frame(
+        &self,
+        stream: StreamId,
+        seqs: Range<u64>,
+        bytes: usize,
+    ) -> Result<Option<Frame>, LocalError> {
+        Ok(uploads::read_frame(self, stream, seqs, bytes)?)
+    }
+
+    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
+        uploads::take_survey(self, standing, statuses);
+        Ok(())
+    }
+
+    fn take_confirmations(
+        &self,
+        statuses: &Statuses,
+        refused: Option<Refusal>,
+    ) -> Result<(), LocalError> {
+        Ok(uploads::take_confirmations(self, statuses, refused)?)
+    }
+
+    fn take_standing(&self, standing: &Standing) {
+        self.context.table.lock().take_standing(standing);
+    }
+
+    fn witnesses(&self) -> Vec<Witness> {
+        self.context.table.lock().heard.witnesses.clone()
+    }
+
+    fn health(&self) -> Result<Health, LocalError> {
+        let Status { pending, last_error, .. } = status::status(self);
+        let (free_bytes, build) = (self.context.reserve.free_bytes()?, env!("CARGO_PKG_VERSION"));
+        Ok(Health { pending, free_bytes, build: build.into(), last_error, download: None })
+    }
+
+    fn assign(&self, names: &[String], drop_first: bool) -> Result<(), LocalError> {
         let Core { context, regions, identity, .. } = self;
         let (file, identity) = &mut *identity.lock();
         // Once they are saved, no open succeeds without their folders.
@@ -102,6 +170,7 @@ impl Tablet for Core {
         assigned.regions = names.to_vec();
         context.reserve.retry_if_full(|| file.save(&assigned))?;
         *identity = assigned;
+        context.table.lock().add_write_region(&names[0]);
         let mut all = regions.load().all.clone();
         let joined = names.iter().try_for_each(|name| {
             match all.iter().find(|region| *region.name == **name) {
@@ -116,43 +185,17 @@ impl Tablet for Core {
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
-        let old = regions.swap(Arc::new(Regions::new(all, names.len())));
-        if *old.all[0].name != *names[0] {
-            // As a former region it has repeated only its corrections.
-            regions.load().all[0].forget_write_regions();
-        }
+        regions.store(Arc::new(Regions::new(all, names.len())));
+        self.show_news();
         drop(writes);
-        self.hand_on_deletes(&old.all[0])
-    }
-
-    fn hands_on_deletes(&self, region: &str) -> bool {
-        *self.regions.load().all[0].name == *region || self.saved.lock().first_region.name == region
-    }
-
-    fn hand_on_deletes(&self, region: &Region) -> Result<(), LocalError> {
-        let between = handover::hand_on_between(self, region);
-        Ok(handover::hand_over(self).and(between)?)
-    }
-
-    fn take_write_regions(&self, names: &[String]) {
-        handover::take_write_regions(self, names);
-    }
-
-    fn repeat_deletes(&self, region: &Region) -> Option<String> {
-        // Upkeep tries again, and reports any failure.
-        _ = repeats::repeat_due(self, region);
-        Some(Briefing::tag(&region.write_regions()))
+        context.upkeep_is_due.notify_one();
+        if drop_first { Ok(self.leave_former()?) } else { Ok(()) }
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {
-        handover::hand_over(self)?;
         let (regions, versions) = (self.regions(), self.context.view.load().versions.clone());
         if regions.assigned().iter().all(|region| versions.contains_key(&*region.name)) {
-            regions
-                .former()
-                .iter()
-                .filter(|region| region.has_remains())
-                .try_for_each(|region| handover::leave(self, region))?;
+            self.leave_former()?;
         }
         Ok(())
     }
@@ -167,11 +210,6 @@ impl Tablet for Core {
     }
 
     fn note(&self, contact: Contact<'_>) {
-        let first = self.regions.load().all[0].clone();
-        if contact == Contact::InStep(&first.name) {
-            // The cloud has just named it as the first.
-            first.note_handed();
-        }
         let saved = &mut *self.saved.lock();
         match (contact, saved.access) {
             (Contact::InStep(region), _) => {

@@ -6,15 +6,15 @@ use cellsync_codec::Key;
 use cellsync_protocol::split_capture_id;
 
 use super::Core;
+use crate::log::Fault;
 use crate::region::Region;
 use crate::{Error, Record, Result};
 
 pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
     let regions = core.regions.load();
     let is_own = split_capture_id(id).is_some_and(|(owner, _)| owner == core.context.device);
-    let may_lack = |region: &Arc<Region>| region.state().table.may_lack_capture(Key::of(id));
     // Asked first, since the capture may come back meanwhile.
-    let is_in_doubt = is_own && regions.all.iter().any(may_lack);
+    let is_in_doubt = is_own && core.context.table.lock().may_lack_capture(Key::of(id));
     match regions.all.iter().find_map(|region| get_in(core, region, id).transpose()) {
         None if is_in_doubt => Err(Error::Damaged(format!(
             "the disk doesn't give some captures for now, and {id:?} may be one of them"
@@ -26,8 +26,8 @@ pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
 fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
     loop {
         // A view is published under this lock, so the two are of one moment.
-        let state = region.state();
-        let (view, slot) = (core.context.view.load(), state.table.capture(Key::of(id)).copied());
+        let state = region.shown_state();
+        let (view, slot) = (core.context.view.load(), state.home().capture(Key::of(id)).copied());
         drop(state);
         let Some(shown) = view.region(&region.name) else { return Ok(None) };
         let found = match shown.try_get(id) {
@@ -41,14 +41,14 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
             return Ok(Some(found));
         };
         let vector = region.read_one(slot.number)?.map(|original| original.vector);
-        let table = &region.state().table;
-        if vector.is_none() && table.is_unreadable(slot.number) {
+        let state = region.state();
+        if vector.is_none() && state.adds().fault(slot.number) == Some(Fault::Unreadable) {
             return Err(Error::Damaged(format!(
                 "the disk doesn't give the vector of {id:?} for now"
             )));
         }
-        // Otherwise it has been deleted and forgotten meanwhile.
-        if vector.is_some() || table.slot(slot.number).is_some() {
+        // Otherwise it has been deleted and has expired meanwhile.
+        if vector.is_some() || state.adds().slot(slot.number).is_some_and(|it| !it.is_expired) {
             return Ok(Some(Record { vector, ..found }));
         }
     }

@@ -55,6 +55,12 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
+    // An empty page says that the list is whole.
+    if records.is_empty() && view.regions_in(scope)?.iter().any(|region| region.lacks_captures) {
+        return Err(Error::Damaged(
+            "the list can't end, as the disk doesn't give some captures for now".into(),
+        ));
+    }
     let next =
         records.last().map_or(after.to_owned(), |last| format!("{}/{}", last.region, last.id));
     Ok(Page { records, next })
@@ -69,7 +75,7 @@ fn list_pending(
     limit: usize,
 ) -> Result<Vec<Record>> {
     let state = region.state();
-    let pending = state.table.pending_captures().filter(|_| !core.context.is_plain);
+    let pending = state.table.pending_captures(&region.name);
     let mut pending: Vec<_> = pending.map(|slot| (slot.key, slot.number)).collect();
     drop(state);
     let last = after.map(Key::of);
@@ -102,9 +108,9 @@ fn list_pending(
 
 /// The key of a capture that is searched, though the disk refuses its original.
 fn key_if_only_unreadable(region: &Region, number: u64) -> Option<Key> {
-    let table = &region.state().table;
-    let is_unreadable = table.fault(number) == Some(Fault::Unreadable);
-    table.slot(number).filter(|slot| slot.is_live() && is_unreadable).map(|slot| slot.key)
+    let state = region.state();
+    let is_unreadable = state.adds().fault(number) == Some(Fault::Unreadable);
+    state.adds().slot(number).filter(|slot| slot.is_live() && is_unreadable).map(|slot| slot.key)
 }
 
 /// The captures with these keys, which lie after `after`, as searches have them.

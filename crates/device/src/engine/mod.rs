@@ -3,14 +3,14 @@
 mod closed;
 mod core;
 mod get;
-mod handover;
 mod list;
 mod open;
-mod repeats;
+mod recall;
 mod seed;
 mod status;
 mod syncing;
 mod upkeep;
+mod uploads;
 mod wipe;
 mod writes;
 

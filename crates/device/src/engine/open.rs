@@ -7,18 +7,21 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use cellsync_codec::Space;
 use cellsync_host::{Host, Lock};
-use cellsync_protocol::{Collection, Token, check_name};
+use cellsync_protocol::{Collection, StreamId, Token};
 use cellsync_sync::Regions;
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
-use super::{Core, handover, wipe};
+use super::recall::{Recalled, recall};
+use super::upkeep::TableUpkeep;
+use super::{Core, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
-use crate::files::{if_found, is_no_folder};
+use crate::files::if_found;
 use crate::identity::Identity;
 use crate::index_folders::ReplacingDisk;
-use crate::log::Log;
+use crate::journal::Journal;
+use crate::log::Stream;
 use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
@@ -39,41 +42,26 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
     collection.space().map_err(|error| Error::Invalid(error.to_string()))
 }
 
-/// The regions that have a log.
-pub fn logged_regions(host: &Host, folder: &Folder, identity: &Identity) -> Result<Vec<String>> {
-    let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
-    let is_stray = |name: &str| match host.disk.list(&folder.logs().join(name)) {
-        // A link that leads nowhere may be a log on a card that is out.
-        Err(error) if error.kind() == ErrorKind::NotFound => !was_opened(host, folder, name),
-        Err(error) => is_no_folder(&error),
-        Ok(_) => is_copy(host, folder, identity, name),
+/// Durably makes the folder of the journal, and its first file. The app may have made the device's
+/// folder, and a kill may have come between making any other and syncing it.
+fn make_captures_folder(
+    host: &Host,
+    folder: &Folder,
+    reserve: &DiskReserve,
+    journal: &Journal,
+) -> Result<()> {
+    let make = || {
+        host.disk.create_dir_all(&folder.logs())?;
+        host.disk.sync_dir(&folder.0)?;
+        // This one isn't the device's, and a sandbox may hide it.
+        _ = host.disk.sync_dir(&folder.0.join(".."));
+        journal.create()
     };
-    Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_stray(name)).collect())
-}
-
-/// Whether this is someone's copy of another region's log. In doubt it is not, as it may have unsent writes.
-fn is_copy(host: &Host, folder: &Folder, identity: &Identity, name: &str) -> bool {
-    let (disk, dir) = (host.disk.clone(), folder.logs().join(name));
-    let log = Log { disk, dir, device: identity.device.clone(), region: name.into() };
-    let is_copy = identity.regions.iter().all(|assigned| assigned != name)
-        && log.is_copy().unwrap_or(false)
-        && !was_first(host, folder, name);
-    if is_copy {
-        tracing::warn!("{} is a copy of another region's log, and is not used", log.dir.display());
+    match reserve.retry_if_full(make) {
+        // Searches can't wait for room, and no add is taken without it.
+        Err(Error::DiskFull) => Ok(()),
+        outcome => outcome,
     }
-    is_copy
-}
-
-/// Whether the folder shows, apart from a log, that it has had this region.
-fn was_opened(host: &Host, folder: &Folder, name: &str) -> bool {
-    host.disk.list(&folder.indexes(name)).is_ok() || was_first(host, folder, name)
-}
-
-fn was_first(host: &Host, folder: &Folder, name: &str) -> bool {
-    StateFile::open(&host.read_only(), &folder.0).is_ok_and(|saved| {
-        let first = &saved.lock().first_region;
-        first.name == name || first.earlier.contains(name)
-    })
 }
 
 /// Opens a device's folder, or creates it.
@@ -101,11 +89,6 @@ pub fn open(
     let (space, identity) = resolve(stored.clone())?;
     let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
     let saved = StateFile::open(&host, dir)?;
-    if saved.lock().first_region.name.is_empty() {
-        saved.lock().first_region.name = stored.as_ref().unwrap_or(&identity).regions[0].clone();
-        // Upkeep tries again.
-        _ = saved.save_if_due();
-    }
     let has_new_token = stored.as_ref().is_some_and(|stored| stored.token != identity.token);
     if has_new_token {
         saved.note_new_token(&reserve)?;
@@ -119,9 +102,17 @@ pub fn open(
         }
     }
 
-    let mut names = logged_regions(&host, &folder, &identity)?;
-    names.retain(|name| !identity.regions.contains(name));
-    names.splice(0..0, identity.regions.iter().cloned());
+    let Recalled { journal, mut table, regions: names, is_new, is_rebuilt, .. } =
+        recall(&host, &folder, &identity, false)?;
+    if is_new {
+        make_captures_folder(&host, &folder, &reserve, &journal)?;
+    }
+    table.age_closed(host.clock.unix_ms(), options.tuning.retention);
+    // A new token may name another first region.
+    for known in stored.iter().chain([&identity]) {
+        table.add_write_region(&known.regions[0]);
+    }
+    let delete_stream = Stream { id: StreamId(host.random()), base: table.last_delete() };
     let can_flush = host.disk.can_flush(dir);
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
@@ -136,6 +127,8 @@ pub fn open(
         space,
         device: identity.device.clone(),
         is_plain: identity.is_plain(),
+        journal: journal.into(),
+        table: table.into(),
         view: Default::default(),
         reserve,
         pool: pool.map(Arc::new).into(),
@@ -151,24 +144,25 @@ pub fn open(
     let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
     let core = Core {
         stopwatch: Mutex::new(Stopwatch::start(&context.host)),
+        table_upkeep: Mutex::new(TableUpkeep::new(&context.host)),
         context,
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),
         identity: Mutex::new((file, identity)),
         saved,
         writing: RwLock::default(),
-        hiding: Mutex::default(),
-        repeats: Default::default(),
+        delete_stream,
+        confirming: Mutex::default(),
+        told_awaited: Mutex::default(),
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
-        failed_add: Mutex::default(),
         wipe_error: Mutex::default(),
         has_wiped: Mutex::default(),
         _lock,
     };
+    core.context.table.lock().finish_open(is_rebuilt);
+    core.show_news();
+    core.regions.load().all[0].save_journal_if_room()?;
     wipe::erase_discarded(&core);
-    if let Err(error) = handover::hand_over(&core) {
-        tracing::warn!(%error, "recent deletes can't be made in the new region until a sync");
-    }
     match wipe::resume(&core) {
         // Searches already find nothing that it erases, and upkeep tries again.
         Err(error) => tracing::warn!(%error, "the wipe can't be finished yet"),

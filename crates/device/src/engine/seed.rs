@@ -2,7 +2,6 @@
 
 use std::error::Error as _;
 use std::path::Path;
-use std::sync::Arc;
 
 use cellsync_host::{Advice, Disk};
 use cellsync_replica::{Bundle, BundleHead, Provenance};
@@ -11,7 +10,7 @@ use pollster::block_on;
 use super::{Core, Engine, status};
 use crate::region::Region;
 use crate::saved_state::Access;
-use crate::table::Ledger;
+use crate::table::{HomeFacts, Reread};
 use crate::view::RegionView;
 use crate::{Error, Result, Watcher};
 
@@ -69,9 +68,8 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     };
     let version = bundle.step().target.version;
     let held = region.cursor()?.manifest.map(|manifest| manifest.held());
-    let Ledger { seeded, receipts_through, installed, .. } = *region.state().table.ledger();
-    // The replica may have been lost since a newer bundle, whose deletes were acknowledged.
-    if held.is_some_and(|held| held.version >= version) || seeded > Some(version) {
+    let HomeFacts { receipts_through, installed, .. } = *region.state().home().facts;
+    if held.is_some_and(|held| held.version >= version) {
         return Ok(());
     }
     // Its records couldn't be searched, and those of a download under way can.
@@ -80,8 +78,7 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     if version < receipts_through && shows_records {
         return Ok(());
     }
-    let shown =
-        region.state().table.ledger().acknowledged().max(held.map_or(0, |held| held.version));
+    let shown = receipts_through.max(held.map_or(0, |held| held.version));
     // A restore may have been a drill on a copy. Only the device's own cloud can tell.
     let known = [held, installed.filter(|installed| installed.version == shown)];
     let is_foreign = |past: &Provenance| {
@@ -104,21 +101,27 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         region.cursor()?;
         install_bundle(core, region, bundle, has_receipts, watcher).await??;
     }
-    // An earlier release noted a bundle's version apart from the receipts, which now stand for it.
-    if has_receipts && seeded.is_some() {
-        region.set_seeded_version(None)?;
+    if has_receipts && receipts_through < version && cloud_has_receipts(core, bundle) == Some(true)
+    {
+        // They tell a retry from a conflict, for the records that an earlier image of the tablet made.
+        region.state().home_mut().reread(Reread::Due);
     }
-    // Only the ledger can tell later that the replica has gone back.
-    region.save_ledger_if_room()
+    // Only the journal can tell later that the replica has gone back.
+    region.save_journal_if_room()
+}
+
+/// Whether the cloud had any receipts for the device by the bundle's version, if the bundle says.
+fn cloud_has_receipts(core: &Core, bundle: &Bundle) -> Option<bool> {
+    bundle.provenance().map(|past| past.has_receipts_for(&core.context.device))
 }
 
 /// Whether any of the region's local writes may have reached the cloud. The device can't vouch that
 /// none has, as its disk may be from a backup or have refused the note. So the bundle must.
 fn needs_receipts(core: &Core, region: &Region, bundle: &Bundle) -> bool {
-    let table = &region.state().table;
-    let has_uploaded = table.ledger().offered || table.ledger().confirmed > 0;
-    let is_known = |past: &Provenance| past.has_receipts_for(&core.context.device);
-    table.expects_receipts() && (has_uploaded || bundle.provenance().is_none_or(is_known))
+    let table = core.context.table.lock();
+    table.expects_receipts(&region.name)
+        && (table.may_have_uploaded(&region.name)
+            || cloud_has_receipts(core, bundle) != Some(false))
 }
 
 /// Lets a failure to seed stop only the open of a folder that has never been used. An app may name
@@ -137,11 +140,9 @@ pub fn tolerate(core: &Core, outcome: Result<()>) -> Result<()> {
 /// Whether the folder has ever had a write, a record, a version or an answer from the cloud.
 fn has_been_used(core: &Core) -> bool {
     let (regions, saved) = (core.regions.load(), core.saved.lock().clone());
-    let has_past = |region: &Arc<Region>| {
-        let table = &region.state().table;
-        table.last() > 0 || table.ledger().acknowledged() > 0
-    };
-    regions.all.iter().any(has_past)
+    let table = core.context.table.lock();
+    table.has_written()
+        || table.homes().any(|(_, home)| home.facts.receipts_through > 0)
         || !regions.former().is_empty()
         || core.context.view.load().count() > 0
         || !saved.in_step_ms.is_empty()

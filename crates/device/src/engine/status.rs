@@ -4,20 +4,18 @@ use cellsync_sync::Progress;
 
 use super::Core;
 use crate::saved_state::Access;
+use crate::table::Refusal;
 use crate::{Error, Refused, Status};
 
 /// The status, apart from what only the sync knows.
 pub fn status(core: &Core) -> Status {
     let (context, regions) = (&core.context, core.regions.load());
-    let (mut refused, mut damage) = (Vec::new(), Vec::new());
-    for region in &regions.all {
-        let table = &region.state().table;
-        let refusals = table.refusals();
-        refused.extend(
-            refusals.map(|(_, id, reason)| Refused { id: id.into(), reason: reason.into() }),
-        );
-        damage.extend(table.ledger().damage.iter().map(|(_, damage)| damage.clone()));
-    }
+    let table = context.table.lock();
+    let refused = Vec::from_iter(table.refusals().map(Refused::from));
+    let (pending, damage) = (table.pending(), table.damage());
+    let overruled_writes = table.heard.overruled_writes;
+    let clock_ahead_ms = table.clock.ahead_ms(context.host.clock.unix_ms());
+    drop(table);
     let saved = core.saved.lock().clone();
     let wipe_error = core.wipe_error.lock().clone().filter(|_| saved.access == Access::Wiped);
     let wiped = saved.access == Access::Wiped && wipe_error.is_none();
@@ -27,7 +25,7 @@ pub fn status(core: &Core) -> Status {
         .or_else(|| refused.last().map(|refused| Error::from(refused.clone()).to_string()))
         .or_else(|| damage.last().cloned());
     let in_step_ms = regions.assigned().iter().map(|region| saved.in_step_ms.get(&*region.name));
-    let (pending, busy) = (pending(core), regions.all.iter().any(|region| region.is_busy()));
+    let busy = regions.all.iter().any(|region| region.is_busy());
     let view = context.view.load();
     let epochs = view.regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.1)));
     Status {
@@ -42,6 +40,8 @@ pub fn status(core: &Core) -> Status {
         regions: regions.assigned().iter().map(|region| region.name.to_string()).collect(),
         refused,
         damage,
+        overruled_writes,
+        clock_ahead_ms,
         estimated_recall: view.estimated_recall(),
         last_sync_ms: in_step_ms.min().flatten().copied(),
         revoked: saved.access != Access::Granted,
@@ -51,17 +51,16 @@ pub fn status(core: &Core) -> Status {
     }
 }
 
-/// How many local writes the cloud has yet to confirm.
-pub fn pending(core: &Core) -> u64 {
-    let regions = core.regions.load();
-    let synced = regions.all.iter().filter(|_| !core.context.is_plain);
-    synced.map(|region| region.state().table.pending()).sum()
+impl From<&Refusal> for Refused {
+    fn from(Refusal { id, reason }: &Refusal) -> Refused {
+        Refused { id: id.clone(), reason: reason.clone() }
+    }
 }
 
 /// The counts for the watcher of a sync or a seed.
 pub fn progress(core: &Core) -> Progress {
     let regions = core.regions.load();
-    let target_count = regions.assigned().iter().filter_map(|r| r.state().target_count).sum();
-    let (pending, count) = (pending(core), core.context.view.load().count());
+    let target_count = regions.assigned().iter().filter_map(|r| r.target_count()).sum();
+    let (pending, count) = (core.context.table.lock().pending(), core.context.view.load().count());
     Progress { pending, count, target_count, ..Progress::default() }
 }

@@ -7,6 +7,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::index_folders::remove_discarded;
 use crate::saved_state::Access;
+use crate::table::Urgency;
 
 /// The order is made durable first, and an open that finds it goes on with it. So a crash at any
 /// point leaves a device that either has done nothing, or finishes before it answers a search.
@@ -28,13 +29,16 @@ pub fn wipe(core: &Core) -> Result<()> {
     let noted = note_order();
     let regions = core.regions.load_full();
     // Searches lose every region before the slow work on any one's files begins.
-    let emptied = regions.assigned().iter().map(|region| region.empty());
-    let left: Vec<_> =
-        emptied.chain(regions.former().iter().map(|region| region.leave())).collect();
+    let assigned = regions.assigned().iter().map(|region| region.empty(true));
+    let left = Vec::from_iter(assigned.chain(regions.former().iter().map(|it| it.empty(false))));
     left.into_iter().collect::<Result<()>>()?;
     remove_stray_indexes(core)?;
     noted.or_else(|_| note_order())?;
-    regions.all.iter().try_for_each(|region| region.erase_confirmed())?;
+    core.context.table.lock().expire(core.context.tuning.retention, Urgency::Wipe);
+    // Its earlier batches have the keys of deletes.
+    core.context.journal.lock().schedule_rewrite();
+    core.save_journal()?;
+    regions.all.iter().try_for_each(|region| region.erase_expired())?;
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();

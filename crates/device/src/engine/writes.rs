@@ -1,17 +1,14 @@
-//! Checking adds and deletes as the cloud will, and sending them to their regions.
+//! Checking adds and deletes as the cloud will, and making them durable: adds in a log, and
+//! deletes in the journal.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
-use cellsync_sync::Tablet;
 
 use super::Core;
-use super::handover::is_writable;
-use crate::region::{Content, KeyMatch, Region, Write};
-use crate::table::WriteState;
+use crate::region::{Content, KeyMatch, NewAdd};
 use crate::{Capture, Error, Result};
 
 /// The most that one add's vectors and payloads may take. It keeps a segment under 32 GiB.
@@ -41,146 +38,125 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
         (context.collection.dtype.check(&context.space, vector))
             .and_then(|()| check_payload(payload))
             .map_err(|cause| Error::Record { index, cause })?;
-        batch.push(Write {
-            content: Some(Content { payload, vector }),
-            ..delete_of(core, index, id)?
-        });
+        let (hash, key) = key_of(core, index, id)?;
+        batch.push(NewAdd { index, hash, key, content: Content { payload, vector } });
         bytes += (size_of_val(*vector) + payload.len() + ENTRY_BYTES) as u64;
     }
     if bytes > MAX_ADD_BYTES {
         return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
-    let writing = core.writing.read();
-    let regions = core.regions.load_full();
-    let (first, others) = regions.all.split_first().expect("a device has a region");
-    let mut failed = core.failed_add.lock();
-    if let Some(former) = failed.as_ref().filter(|region| !Arc::ptr_eq(region, first)) {
-        former.cut_off_failed_adds()?;
-        *failed = None;
-    }
-    drop(failed);
-
-    let (mut fresh, mut holders) = (Vec::with_capacity(batch.len()), vec![first]);
-    'adds: for add in distinct(core, batch)? {
-        // A retry may come after the device has been given another region.
-        for region in others {
-            let found = region.match_key(&add)?;
-            if found == KeyMatch::Nothing || is_copy(core, region, &regions.all, add.hash)? {
-                continue;
-            }
-            if found == KeyMatch::Other {
-                return Err(add.conflict(&context.device));
-            }
-            if !holders.iter().any(|holder| Arc::ptr_eq(holder, region)) {
-                holders.push(region);
-            }
-            continue 'adds;
-        }
-        fresh.push(add);
-    }
-    if let Err(error) = first.write(&fresh) {
-        if matches!(error, Error::Io(_) | Error::DiskFull) {
-            *core.failed_add.lock() = Some(first.clone());
-        }
-        return Err(error);
-    }
-    drop(writing);
-    holders.iter().try_for_each(|region| region.make_adds_searchable())?;
+    save(core, &distinct(core, batch)?)?;
     Ok(ids)
 }
 
-/// Whether the record with `key` in `region` is only the back office's copy of a capture that the
-/// device has written elsewhere. It then says nothing of whether an add is a retry.
-fn is_copy(core: &Core, region: &Region, all: &[Arc<Region>], key: Key) -> Result<bool> {
-    if is_writable(core, region) {
-        return Ok(false);
-    }
-    for other in all.iter().filter(|other| other.name != region.name) {
-        let has_write = other.state().table.newest(key).is_some();
-        // A log that may have had any key, even that of no id, says nothing of this one.
-        if has_write || other.may_have_had(vec![key, Key::of("")])? == HashSet::from([key]) {
-            return Ok(true);
+/// Logs the adds that aren't retries, and returns once searches find them all.
+fn save(core: &Core, adds: &[NewAdd<'_>]) -> Result<()> {
+    let writing = core.writing.read();
+    let regions = core.regions.load_full();
+    let (first, others) = regions.all.split_first().expect("a device has a region");
+    // Its retry must not go to this region while a failed add may turn up in another.
+    others.iter().try_for_each(|region| region.cut_off_failed_adds())?;
+
+    let (mut fresh, mut holders) = (Vec::with_capacity(adds.len()), Vec::new());
+    'adds: for add in adds {
+        // A retry may come after the device has been given another region.
+        for (position, region) in others.iter().enumerate() {
+            match region.match_key(add)? {
+                KeyMatch::Nothing => continue,
+                KeyMatch::Other => return Err(add.conflict(&core.context.device)),
+                KeyMatch::Same | KeyMatch::Unread(_) => holders.push((position, *add)),
+            }
+            continue 'adds;
         }
+        fresh.push(*add);
     }
-    Ok(false)
+    first.add(&fresh, true)?;
+    holders.sort_by_key(|(position, _)| *position);
+    let holders = Vec::from_iter(holders.chunk_by(|a, b| a.0 == b.0));
+    for retries in &holders {
+        others[retries[0].0].add(&Vec::from_iter(retries.iter().map(|(_, add)| *add)), false)?;
+    }
+    // An add ends any earlier one of its key, in whichever region.
+    others.iter().for_each(|region| drop(region.shown_state()));
+    drop(writing);
+    let holders = holders.iter().map(|retries| &others[retries[0].0]);
+    holders.chain([first]).try_for_each(|region| region.make_adds_searchable())
 }
 
 pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
-    let checked = ids.iter().enumerate().map(|(index, id)| delete_of(core, index, id.as_ref()));
-    let batch = distinct(core, checked.collect::<Result<_>>()?)?;
-    let _writing = core.writing.read();
-    let (regions, view) = (core.regions.load_full(), core.context.view.load());
-    let id = |delete: &Write<'_>| ids[delete.index].as_ref();
-    let may_have = |region: &Region, delete: &Write<'_>| {
-        region
-            .state()
-            .table
-            .newest(delete.hash)
-            .is_some_and(|slot| slot.state != WriteState::Delete)
-            || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
+    let checked = ids.iter().enumerate().map(|(index, id)| key_of(core, index, id.as_ref()));
+    let mut keys = checked.collect::<Result<Vec<_>>>()?;
+    let (context, _writing) = (&core.context, core.writing.write());
+    let regions = core.regions.load_full();
+    for (index, (id, (hash, _))) in
+        ids.iter().zip(&keys).enumerate().filter(|_| regions.all.len() > 1)
+    {
+        check_reach(core, index, id.as_ref(), *hash)?;
+    }
+    // Even a delete of nothing must make sure that a failed add doesn't turn up later.
+    let lender = core.replica_reserve();
+    for region in &regions.all {
+        context.reserve.retry_borrowing(&lender, || region.cut_off_failed_adds())?;
+    }
+
+    let (mut table, mut seen) = (context.table.lock(), HashSet::new());
+    let may_be_there = |key: Key| {
+        table.homes().any(|(_, home)| home.capture(key).is_some()) || table.may_lack_capture(key)
     };
-    let (mut plan, mut read_only) = (vec![(&regions.all[0], batch.clone())], Vec::new());
-    for (place, region) in regions.all.iter().enumerate().skip(1) {
-        // An id may be of a capture that was sent here long ago, whatever other regions have.
-        let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
-        let is_writable = is_writable(core, region) || !had.is_empty();
-        // Its next download may bring the record, or a handover that is waiting takes them from there.
-        let takes_all = (is_writable && place < regions.assigned().len())
-            || core.hands_on_deletes(&region.name);
-        let is_due = |delete: &Write<'_>| {
-            // An earlier delete in its log would pass for this one when that is repeated.
-            let has_write = region.state().table.newest(delete.hash).is_some();
-            takes_all || has_write || had.contains(&delete.hash) || may_have(region, delete)
-        };
-        let mut deletes = batch.clone();
-        deletes.retain(is_due);
-        if is_writable { &mut plan } else { &mut read_only }.push((region, deletes));
+    keys.retain(|&(key, _)| seen.insert(key) && (!context.is_plain || may_be_there(key)));
+    if keys.is_empty() {
+        return Ok(());
     }
-    // The back office's copy in such a region stays. That is refused only if nothing else would go.
-    for (region, deletes) in read_only {
-        let is_known = |delete: &&Write<'_>| {
-            plan.iter().any(|(other, _)| {
-                let has_write = other.state().table.newest(delete.hash).is_some();
-                has_write || may_have(other, delete)
-            })
-        };
-        if let Some(delete) = deletes.iter().find(|delete| !is_known(delete)) {
-            return Err(Error::Invalid(format!(
-                "record {}: {:?} is in region {}, which this device doesn't write to",
-                delete.index,
-                id(delete),
-                region.name
-            )));
-        }
-    }
-    for (region, deletes) in plan {
-        core.context
-            .reserve
-            .retry_borrowing(&region.replica_reserve(), || region.write(&deletes))?;
-    }
+    let deletes = table.plan_deletes(&keys, context.host.clock.unix_ms());
+    let entries = table.entries_of_deletes(core.delete_stream, &deletes);
+    drop(table);
+    context.reserve.retry_borrowing(&lender, || {
+        // A snapshot between these two steps would leave the deletes out.
+        let mut journal = context.journal.lock();
+        journal.save(&context.table, &entries)?;
+        context.table.lock().push_deletes(core.delete_stream, &deletes);
+        Ok(())
+    })?;
+    core.show_news();
+    context.upload_is_due.notify_one();
     Ok(())
 }
 
-/// Checks that this device may write `id`.
-fn delete_of<'a>(core: &Core, index: usize, id: &'a str) -> Result<Write<'a>> {
+/// The back office's copy in a region that the device only reads stays there. That is refused if the
+/// delete would end nothing else.
+fn check_reach(core: &Core, index: usize, id: &str, key: Key) -> Result<()> {
+    let view = core.context.view.load();
+    let having = Vec::from_iter(view.regions.iter().filter(|region| region.get(id).is_some()));
+    let table = core.context.table.lock();
+    let has_effect =
+        table.has_write_to(key) || having.iter().any(|it| table.is_write_region(&it.name));
+    match having.first().filter(|_| !has_effect) {
+        None => Ok(()),
+        Some(region) => Err(Error::Invalid(format!(
+            "record {index}: {id:?} is in region {}, which this device doesn't write to",
+            region.name
+        ))),
+    }
+}
+
+/// Checks that this device may write `id`, and returns its hash and its key.
+fn key_of<'a>(core: &Core, index: usize, id: &'a str) -> Result<(Key, &'a str)> {
     let device = &core.context.device;
     check_id(id).map_err(|cause| Error::Record { index, cause })?;
     match split_capture_id(id) {
         Some((owner, "")) if owner == device => {
             Err(Error::Invalid(format!("record {index}: the key is empty")))
         }
-        Some((owner, key)) if owner == device => {
-            Ok(Write { index, hash: Key::of(id), key, content: None })
-        }
+        Some((owner, key)) if owner == device => Ok((Key::of(id), key)),
         _ => Err(Error::ForeignId { id: id.into(), device: device.clone() }),
     }
 }
 
 /// Drops repeats within one call.
-fn distinct<'a>(core: &Core, batch: Vec<Write<'a>>) -> Result<Vec<Write<'a>>> {
+fn distinct<'a>(core: &Core, batch: Vec<NewAdd<'a>>) -> Result<Vec<NewAdd<'a>>> {
     let mut first_with = HashMap::with_capacity(batch.len());
-    let mut distinct: Vec<Write<'a>> = Vec::with_capacity(batch.len());
+    let mut distinct: Vec<NewAdd<'a>> = Vec::with_capacity(batch.len());
     for write in batch {
         match first_with.entry(write.hash) {
             Entry::Vacant(entry) => {

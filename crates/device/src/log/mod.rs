@@ -1,13 +1,11 @@
-//! The capture log: one region's local writes, exactly as given. It is the only data on a device
-//! that can't be fetched or computed again.
+//! The capture log: one region's adds, exactly as given. With the journal, it is the only data on a
+//! device that can't be fetched or computed again.
 //!
-//! Writes are numbered from 1 and appended to *segments*, one sealed [`Entry`] each. A segment that
-//! has been closed gets a *summary*, so that opening reads none of its vectors. Its deletes have a
-//! second copy, since losing one would bring a record back.
+//! Adds are numbered from 1 and appended to *segments*, one sealed [`Entry`] each. The journal
+//! knows where each lies, so an open reads only the segments that have changed since.
 
 mod append;
-mod deletes;
-mod lists;
+mod entry;
 mod origin;
 mod scan;
 
@@ -17,159 +15,55 @@ use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_host::{Advice, Disk, File, is_unreadable};
-use cellsync_protocol::{Inquiry, StreamId, capture_id};
-use serde::{Deserialize, Serialize};
+use cellsync_protocol::capture_id;
+use minicbor::{Decode, Encode};
 
-pub use append::Appender;
-pub use scan::{Contents, Found, Known, UNSEEN_WRITES, Unproven};
+pub use append::{Addition, Appender};
+pub use entry::{Add, Line, Location, Original, Stream};
+pub use scan::{Gap, Scan};
 
-use self::deletes::mend_delete;
+use self::entry::{Entry, entries};
 use crate::Result;
 use crate::files::if_found;
-use crate::sealed::{self, ALIGN};
 
-const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as they lie in memory");
+const SEGMENT: &str = "log";
+const TEMPORARY: &str = "tmp";
+/// Entries reach the disk in pieces of this size, however large a call is.
+const WRITE_BYTES: usize = 1 << 20;
 
-/// An add or a delete.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Change<'a> {
-    /// The id, less the device's name.
-    key: &'a str,
-    /// JSON text, or empty for none.
-    payload: &'a str,
-    /// Little-endian float32 values. A delete has none.
-    #[serde(with = "serde_bytes")]
-    vector: &'a [u8],
-}
-
-impl<'a> Change<'a> {
-    pub fn add(key: &'a str, payload: &'a str, vector: &'a [f32]) -> Change<'a> {
-        Change { key, payload, vector: bytemuck::cast_slice(vector) }
-    }
-
-    pub fn delete(key: &'a str) -> Change<'a> {
-        Change { key, payload: "", vector: &[] }
-    }
-
-    fn is_delete(&self) -> bool {
-        self.vector.is_empty()
-    }
-
-    /// Whether its entry may have a sector of zeros, as one that a crash has torn does.
-    pub fn may_look_torn(&self) -> bool {
-        self.vector.split(|&byte| byte != 0).any(|zeros| zeros.len() >= SECTOR_BYTES)
-    }
-}
-
-/// A [`Change`] that has been read back.
-#[derive(Clone, Debug)]
-pub struct Original {
-    pub is_delete: bool,
-    pub key: String,
-    pub payload: String,
-    pub vector: Vec<f32>,
-}
-
-impl Original {
-    /// A hash of its vector and its payload.
-    pub fn digest(&self) -> u64 {
-        Inquiry::hash(&self.vector, &self.payload)
-    }
-}
-
-/// Why a write couldn't be read. Neither is final: it is tried again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Why an add couldn't be read. Neither is final: it is tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Fault {
     /// Its file is missing, or the disk refused. That says nothing of its bytes.
+    #[n(0)]
     Unreadable,
     /// The disk gave other bytes than were written.
+    #[n(1)]
     Destroyed,
 }
 
-/// The writes of one open. Its write with the sequence number `n` has the number `base + n`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stream {
-    pub id: StreamId,
-    pub base: u64,
-}
-
-/// One write on disk. It stands alone, so damage to its neighbours takes nothing from it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Entry<'a> {
-    number: u64,
-    /// The last write of its call. Without that one, a crash has cut the call short.
-    call_end: u64,
-    /// The last write that had been synced when this was written.
-    durable: u64,
-    stream: Stream,
-    region: &'a str,
-    #[serde(borrow)]
-    change: Change<'a>,
-}
-
-/// Where a write lies in its segment.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[repr(Rust, packed(2))]
-pub struct Location {
-    /// The offset, in units of [`ALIGN`].
-    word: u32,
-    len: u16,
-}
-
-impl Location {
-    fn new(offset: u64, len: usize) -> Location {
-        Location { word: (offset / ALIGN as u64) as u32, len: len as u16 }
-    }
-
-    fn offset(self) -> u64 {
-        u64::from(self.word) * ALIGN as u64
-    }
-
-    pub fn end(self) -> u64 {
-        self.offset() + self.bytes()
-    }
-
-    pub fn bytes(self) -> u64 {
-        self.len.into()
-    }
-}
-
-/// What is remembered of a write without reading it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Line {
-    pub number: u64,
-    pub key: Key,
-    pub location: Location,
-    pub is_delete: bool,
-}
-
-/// One file of the log. Its writes end where the next segment's begin: any beyond are left over
+/// Names one file of the log. Its adds end where the next segment's begin: any beyond are left over
 /// from a call that failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Segment {
-    pub serial: u32,
-    /// The number that its first write had.
+    /// The number that its first add had.
+    #[n(0)]
     pub first: u64,
-    pub size: u64,
-    pub has_summary: bool,
-    /// What reading it last met, if it has been read.
-    pub fault: Option<Fault>,
+    /// Orders the segments that begin at one number, as after a call that failed.
+    #[n(1)]
+    pub serial: u32,
 }
 
 impl Segment {
-    /// What orders segments. One that was missing for a while may share its serial with a later one.
-    pub fn name(&self) -> (u32, u64) {
-        (self.serial, self.first)
+    fn parse(name: &str) -> Option<Segment> {
+        let (serial, first) = name.strip_suffix(SEGMENT)?.strip_suffix('.')?.split_once('-')?;
+        Some(Segment { serial: serial.parse().ok()?, first: first.parse().ok()? })
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Summary {
-    /// The segment's size, which tells a summary from one of before a compaction.
-    size: u64,
-    streams: Vec<Stream>,
-    lines: Vec<Line>,
-}
+/// An add's number, and where it lies in its segment.
+pub type Place = (u64, Location);
 
 /// The folder of one region's log.
 #[derive(Clone, Debug)]
@@ -180,19 +74,8 @@ pub struct Log {
     pub region: Arc<str>,
 }
 
-/// The name of the ledger's files, beside the segments.
-pub const LEDGER: &str = "ledger";
-const SEGMENT: &str = "log";
-const SUMMARY: &str = "sum";
-const DELETES: &str = "del";
-const TEMPORARY: &str = "tmp";
-/// The unit in which a power loss drops unsynced bytes.
-const SECTOR_BYTES: usize = 512;
-/// Writes reach the disk in pieces of this size, however large a call is.
-const WRITE_BYTES: usize = 1 << 20;
-
 impl Log {
-    fn path(&self, segment: &Segment, extension: &str) -> PathBuf {
+    fn path(&self, segment: Segment, extension: &str) -> PathBuf {
         self.dir.join(format!("{:08}-{:012}.{extension}", segment.serial, segment.first))
     }
 
@@ -201,131 +84,120 @@ impl Log {
         Key::of(&capture_id(&self.device, key))
     }
 
-    fn line(&self, entry: &Entry<'_>, location: Location) -> Line {
-        let (key, is_delete) = (self.key_of(entry.change.key), entry.change.is_delete());
-        Line { number: entry.number, key, location, is_delete }
-    }
-
-    /// Reads some writes of one segment.
-    pub fn read(
-        &self,
-        segment: &Segment,
-        lines: &[Line],
-    ) -> Result<Vec<std::result::Result<Original, Fault>>> {
-        let mut originals = Vec::new();
-        self.visit(segment, lines, |entry| {
-            originals.push(entry.map(|Entry { change, .. }| Original {
-                is_delete: change.is_delete(),
-                key: change.key.to_owned(),
-                payload: change.payload.to_owned(),
-                vector: bytemuck::pod_collect_to_vec(change.vector),
-            }));
-            Ok(())
-        })?;
-        Ok(originals)
+    /// The segments that are there. A missing folder has none.
+    pub fn list(&self) -> Result<Vec<Segment>> {
+        let names = if_found(self.disk.list(&self.dir))?.unwrap_or_default();
+        let mut segments = Vec::from_iter(names.iter().filter_map(|name| Segment::parse(name)));
+        segments.sort_unstable();
+        Ok(segments)
     }
 
     /// Opens a segment, unless it is missing or the disk refuses.
-    fn open(&self, segment: &Segment) -> Result<Option<Arc<dyn File>>> {
+    fn open(&self, segment: Segment) -> Result<Option<Arc<dyn File>>> {
         match if_found(self.disk.open(&self.path(segment, SEGMENT))) {
-            // If the whole folder is away, no write is to blame.
-            Ok(None) => Ok(self.disk.list(&self.dir).map(|_| None)?),
             Err(error) if is_unreadable(&error) => Ok(None),
             outcome => Ok(outcome?),
         }
     }
 
+    /// The size of a segment that can be opened.
+    pub fn size(&self, segment: Segment) -> Result<Option<u64>> {
+        Ok(self.open(segment)?.map(|file| file.size()).transpose()?)
+    }
+
+    /// Reads some adds of one segment. Only the newest is likely to be read again, so a closed one
+    /// leaves the page cache to the indexes.
+    pub fn read(
+        &self,
+        segment: Segment,
+        places: &[Place],
+        is_closed: bool,
+    ) -> Result<Vec<std::result::Result<Original, Fault>>> {
+        let mut originals = Vec::new();
+        let file = self.visit(segment, places, |entry| {
+            originals.push(entry.map(|entry| entry.add.to_original()));
+            Ok(())
+        })?;
+        if let Some((file, (_, last))) = file.zip(places.last()).filter(|_| is_closed) {
+            file.advise(0..last.end(), Advice::Passed);
+        }
+        Ok(originals)
+    }
+
+    /// Passes each entry to `visit`, and returns the file if it has opened.
     fn visit(
         &self,
-        segment: &Segment,
-        lines: &[Line],
+        segment: Segment,
+        places: &[Place],
         mut visit: impl FnMut(std::result::Result<Entry<'_>, Fault>) -> io::Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Option<Arc<dyn File>>> {
         let file = self.open(segment)?;
         let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
-        let (mut bytes, mut copies) = (Vec::new(), None);
-        for &Line { number, location, is_delete, .. } in lines {
-            bytes.resize(location.len.into(), 0);
+        let mut bytes = Vec::new();
+        for &(number, location) in places {
+            bytes.resize(location.bytes() as usize, 0);
             let read = file.as_ref().map(|file| match location.end() <= size {
-                true => file.read_at(location.offset(), &mut bytes).map(|()| {
-                    if is_delete {
-                        mend_delete(&mut bytes, location.offset());
-                    }
-                    &bytes[..]
-                }),
+                true => file.read_at(location.offset(), &mut bytes).map(|()| &bytes[..]),
                 false => Ok(&[][..]),
             });
-            let entry = match read {
-                Some(Ok(bytes)) => sealed::unseal(bytes, location.offset())?
-                    .map(|(entry, _): (Entry<'_>, _)| entry)
+            visit(match read {
+                Some(Ok(bytes)) => Entry::unseal(bytes, location.offset())?
+                    .map(|(entry, _)| entry)
                     .filter(|entry| entry.number == number)
                     .ok_or(Fault::Destroyed),
                 Some(Err(error)) if !is_unreadable(&error) => return Err(error.into()),
                 _ => Err(Fault::Unreadable),
-            };
-            if entry.is_err() && is_delete && copies.is_none() {
-                copies = Some(self.copied_deletes(segment)?);
-            }
-            let copy = || copies.as_ref()?.entry(number, &self.region).filter(|_| is_delete);
-            visit(entry.or_else(|fault| copy().ok_or(fault)))?;
+            })?;
         }
-        // The page cache is for the indexes. Only the newest segment is likely to be read again.
-        if let Some((file, last)) = file.zip(lines.last()).filter(|_| segment.has_summary) {
-            file.advise(0..last.location.end(), Advice::Passed);
-        }
-        Ok(())
+        Ok(file)
     }
 
-    /// Writes a closed segment's summary. It isn't synced, since it can be made again. Returns false
-    /// if the segment is missing or the disk refuses it.
-    pub fn summarize(
-        &self,
-        segment: &Segment,
-        streams: Vec<Stream>,
-        lines: Vec<Line>,
-    ) -> Result<bool> {
-        let Some(file) = self.open(segment)? else { return Ok(false) };
-        let size = file.size()?;
-        let path = self.path(segment, SUMMARY);
-        // An earlier one may have a bad sector, which can't be overwritten in part.
-        if_found(self.disk.remove_file(&path))?;
-        self.disk.create(&path)?.write_at(0, &sealed::seal(&Summary { size, streams, lines }))?;
-        file.advise(0..size, Advice::Passed);
-        Ok(true)
+    /// Frees the memory that a closed segment takes in the page cache, which is for the indexes.
+    pub fn evict(&self, segment: Segment) {
+        if let Ok(Some(file)) = self.open(segment) {
+            file.advise(0..file.size().unwrap_or(0), Advice::Passed);
+        }
     }
 
-    /// Copies some writes of a closed segment to a temporary file, and returns their locations
-    /// there. A destroyed one gets a location that reads as destroyed. If one is unreadable, there
-    /// is no copy.
+    /// Copies some adds of a closed segment to a temporary file, and returns their locations there.
+    /// A destroyed add gets an empty location. If one is unreadable, there is no copy.
     pub fn write_compacted(
         &self,
-        segment: &Segment,
-        lines: &[Line],
+        segment: Segment,
+        places: &[Place],
     ) -> Result<Option<Vec<Location>>> {
         let path = self.path(segment, TEMPORARY);
         if_found(self.disk.remove_file(&path))?;
         let mut writer = Writer::new(self.disk.create(&path)?, 0);
         let (mut moved, mut is_whole) = (Vec::new(), true);
-        let copied = self.visit(segment, lines, |entry| {
+        let copied = self.visit(segment, places, |entry| {
             is_whole &= !matches!(entry, Err(Fault::Unreadable));
-            moved.push(entry.map_or(Ok(Location::new(0, 0)), |entry| writer.push(&entry))?);
+            moved.push(entry.map_or(Ok(Location::default()), |entry| writer.push(&entry))?);
             Ok(())
         });
-        let outcome = copied.and_then(|()| Ok(writer.flush().and_then(|()| writer.file.sync())?));
+        let outcome = copied.and_then(|_| Ok(writer.flush().and_then(|()| writer.file.sync())?));
         if outcome.is_err() || !is_whole {
             self.disk.remove_file(&path)?;
         }
         outcome.map(|()| is_whole.then_some(moved))
     }
 
-    /// Renames that file over its segment. After a crash either is right.
-    pub fn install_compacted(&self, segment: &Segment) -> Result<()> {
-        if_found(self.disk.remove_file(&self.path(segment, SUMMARY)))?;
+    /// Renames that file over its segment. After a crash either is right, and its size says which it is.
+    pub fn install_compacted(&self, segment: Segment) -> Result<()> {
         Ok(self.disk.rename(&self.path(segment, TEMPORARY), &self.path(segment, SEGMENT))?)
     }
 
+    /// Removes the temporary files that a crash has left.
+    pub fn remove_temporaries(&self) -> Result<()> {
+        let names = if_found(self.disk.list(&self.dir))?.unwrap_or_default();
+        for name in names.iter().filter(|name| name.ends_with(TEMPORARY)) {
+            self.disk.remove_file(&self.dir.join(name))?;
+        }
+        Ok(())
+    }
+
     /// Overwrites with zeros each entry that isn't kept, in a closed segment that can't be copied.
-    pub fn blank(&self, segment: &Segment, is_kept: impl Fn(u64) -> bool) -> Result<()> {
+    pub fn blank(&self, segment: Segment, is_kept: impl Fn(u64) -> bool) -> Result<()> {
         let Some(file) = if_found(self.disk.open(&self.path(segment, SEGMENT)))? else {
             return Ok(());
         };
@@ -333,31 +205,21 @@ impl Log {
         file.salvage_at(0, &mut bytes)?;
         for (entry, location) in entries(&bytes)? {
             if !is_kept(entry.number) {
-                file.write_at(location.offset(), &vec![0; location.len.into()])?;
+                file.write_at(location.offset(), &vec![0; location.bytes() as usize])?;
             }
         }
         Ok(file.sync()?)
     }
 
     /// Removes a closed segment.
-    pub fn remove(&self, segment: &Segment) -> Result<()> {
-        for extension in [SUMMARY, DELETES, SEGMENT] {
-            if_found(self.disk.remove_file(&self.path(segment, extension)))?;
-        }
-        Ok(())
+    pub fn remove(&self, segment: Segment) -> Result<()> {
+        Ok(if_found(self.disk.remove_file(&self.path(segment, SEGMENT))).map(drop)?)
     }
-}
 
-/// The intact entries in a file's bytes.
-fn entries(bytes: &[u8]) -> Result<Vec<(Entry<'_>, Location)>> {
-    let (mut entries, mut offset) = (Vec::new(), 0);
-    while offset < bytes.len() {
-        let found = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)?;
-        let len = found.as_ref().map_or(ALIGN, |(_, len)| *len);
-        entries.extend(found.map(|(entry, _)| (entry, Location::new(offset as u64, len))));
-        offset += len;
+    /// Makes the removals and renames of segments durable.
+    pub fn sync_folder(&self) -> Result<()> {
+        Ok(if_found(self.disk.sync_dir(&self.dir)).map(drop)?)
     }
-    Ok(entries)
 }
 
 /// Buffers entries on their way to a file.
@@ -378,9 +240,8 @@ impl Writer {
             self.flush()?;
         }
         let start = self.buffer.len();
-        // Salted with its offset, an entry can't be mistaken for one inside another's vector.
         let offset = self.offset + start as u64;
-        sealed::seal_onto(entry, offset, &mut self.buffer);
+        entry.seal_onto(offset, &mut self.buffer);
         Ok(Location::new(offset, self.buffer.len() - start))
     }
 

@@ -10,9 +10,9 @@ use cellsync_protocol::{StreamId, split_capture_id};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Region, State};
+use super::{Captures, Region, State};
 use crate::context::Context;
-use crate::table::WriteTable;
+use crate::table::Home;
 use crate::{Error, Result, sealed};
 
 /// The vectors encoded at a time, which bounds a flush's memory.
@@ -39,12 +39,9 @@ struct Note {
 }
 
 impl Note {
-    fn at(table: &WriteTable, flushed: u64) -> Note {
-        Note {
-            flushed,
-            stream: table.slot(flushed).and_then(|slot| table.name(slot)).map(|n| n.stream),
-            keys: table.live_upto(flushed),
-        }
+    fn at(home: &Home, flushed: u64) -> Note {
+        let stream = home.adds.slot(flushed).map(|slot| home.adds.write_id(slot).stream);
+        Note { flushed, stream, keys: home.live_upto(flushed) }
     }
 
     fn of(snapshot: &Snapshot) -> Result<Note> {
@@ -65,14 +62,17 @@ pub(super) enum Flusher {
 
 /// Opens the index and says how far it has got. One that isn't of this log, or has a file that the
 /// disk won't open, starts again empty.
-pub fn open_index(context: &Context, region: &str, table: &WriteTable) -> Result<(Index, u64)> {
+pub fn open_index(context: &Context, region: &str) -> Result<(Index, u64)> {
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
     match context.reserve.retry_if_full(|| context.compute(open)) {
         Ok(index) => {
             let note = Note::of(&index.snapshot())?;
-            let stream = Note::at(table, note.flushed).stream;
-            if note.flushed <= table.last() && (stream.is_none() || stream == note.stream) {
+            let table = context.table.lock();
+            let stream = Note::at(table.home(region), note.flushed).stream;
+            if note.flushed <= table.home(region).adds.last()
+                && (stream.is_none() || stream == note.stream)
+            {
                 return Ok((index, note.flushed));
             }
         }
@@ -83,14 +83,14 @@ pub fn open_index(context: &Context, region: &str, table: &WriteTable) -> Result
     Ok((open()?, 0))
 }
 
-impl State {
+impl State<'_> {
     /// Shows the index's latest commit.
     fn show_index(&mut self, index: &Index) {
-        self.drop_ended();
-        let State { table, captures, .. } = self;
+        self.take_news();
+        let (home, captures) = self.home_and_captures();
         captures.snapshot = index.snapshot().without(captures.stale.iter().copied());
         captures.is_busy = index.is_busy();
-        let expected = table.live_upto(captures.flushed).count as usize;
+        let expected = home.live_upto(captures.flushed).count as usize;
         if captures.snapshot.count() + captures.missing.len() != expected {
             self.compare_index(index.snapshot());
         }
@@ -99,14 +99,16 @@ impl State {
     /// Shows an index that has just been opened. Usually only later writes have made any of it
     /// stale, and then its note adds up without a look at its keys.
     fn recover_index(&mut self, whole: Snapshot) -> Result<()> {
-        let State { table, captures, .. } = self;
+        // All that the open has changed in the table is found here.
+        self.take_news();
+        let (home, captures) = self.home_and_captures();
+        (captures.missing, captures.is_behind) = (Vec::new(), false);
         let mut keys = Note::of(&whole)?.keys;
         let is_whole = whole.count() == keys.count as usize;
-        let later: BTreeSet<_> =
-            table.after(captures.flushed).iter().map(|slot| slot.key).collect();
+        let later = BTreeSet::from_iter(home.adds.after(captures.flushed).iter().map(|it| it.key));
         captures.stale = later.into_iter().filter(|&key| whole.contains(key)).collect();
         captures.stale.iter().for_each(|key| keys.remove(key.0));
-        if is_whole && keys == table.live_upto(captures.flushed) {
+        if is_whole && keys == home.live_upto(captures.flushed) {
             captures.snapshot = whole.without(captures.stale.iter().copied());
         } else {
             self.compare_index(whole);
@@ -116,12 +118,12 @@ impl State {
 
     /// Works out what the index lacks, and what it has too much.
     pub(super) fn compare_index(&mut self, whole: Snapshot) {
-        let State { table, captures, .. } = self;
-        let slots = table.within(0..captures.flushed + 1);
+        let (Home { adds, .. }, captures) = self.home_and_captures();
+        let slots = adds.within(0..captures.flushed + 1);
         let mut is_indexed = vec![false; slots.len()];
         captures.stale.clear();
         for key in whole.members().map(|member| member.key) {
-            match table.newest_position(key) {
+            match adds.newest_position(key) {
                 Some(at) if slots.get(at).is_some_and(|slot| slot.is_live()) => {
                     is_indexed[at] = true
                 }
@@ -132,8 +134,9 @@ impl State {
             slots.iter().zip(is_indexed).filter(|(slot, is_indexed)| slot.is_live() && !is_indexed);
         captures.missing = missing.map(|(slot, _)| slot.number).collect();
         // One that had ended and is live again may still be in the index.
-        let missing = BTreeSet::from_iter(&captures.missing);
-        captures.memtable.retain(|it| it.number > captures.flushed || missing.contains(&it.number));
+        let Captures { memtable, missing, flushed, .. } = captures;
+        let missing = BTreeSet::from_iter(missing.iter());
+        memtable.retain(|it| it.number > *flushed || missing.contains(&it.number));
         captures.snapshot = whole.without(captures.stale.iter().copied());
     }
 
@@ -150,12 +153,12 @@ impl State {
     pub(super) fn has_backlog(&self) -> bool {
         let captures = &self.captures;
         !captures.missing.is_empty()
-            || self.table.live_after(captures.flushed).nth(captures.memtable.len()).is_some()
+            || self.adds().live_after(captures.flushed).nth(captures.memtable.len()).is_some()
     }
 }
 
 impl Region {
-    pub(super) fn flush_is_due(&self, state: &State) -> bool {
+    pub(super) fn flush_is_due(&self, state: &State<'_>) -> bool {
         let captures = &state.captures;
         captures.memtable.len().max(captures.stale.len()) >= self.context.tuning.tail_records.max(1)
             || captures.is_behind
@@ -188,10 +191,10 @@ impl Region {
         let Context { host, folder, space, .. } = &*self.context;
         let (mut index, dir) = (self.index.lock(), folder.captures_index(&self.name));
         // Searches find the live captures in the memtable until the new index has them.
-        let live = self.state().table.live_after(0).collect();
+        let live = self.state().adds().live_after(0).collect();
         let originals = self.read_for_memtable(live)?;
         let mut state = self.state();
-        state.drop_ended();
+        state.take_news();
         state.captures.flushed = 0;
         state.compare_index(index.snapshot());
         state.extend_memtable(originals);
@@ -277,7 +280,7 @@ impl Region {
     ) -> Result<T> {
         let outcome =
             self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(index))?));
-        let state = &mut *self.state();
+        let state = &mut self.state();
         state.show_index(index);
         self.publish(state);
         outcome
@@ -300,22 +303,22 @@ impl Region {
     /// Makes one commit towards that, and says whether it was the last.
     fn flush_some(&self, index: &mut Index) -> Result<bool> {
         let mut state = self.state();
-        state.drop_ended();
-        let State { table, captures, .. } = &*state;
+        state.take_news();
+        let (home, adds, captures) = (state.home(), state.adds(), &state.captures);
         let most = (self.size_factor() * COMMIT_MEMTABLES)
             .saturating_mul(self.context.tuning.max_tail_records.max(1));
         let (stale, missing) = (captures.stale.clone(), captures.missing.len().min(most));
         let mut numbers: Vec<_> =
-            captures.missing[..missing].iter().copied().filter(|&n| table.is_live(n)).collect();
+            captures.missing[..missing].iter().copied().filter(|&n| adds.is_live(n)).collect();
         numbers.sort_unstable();
         numbers.dedup();
-        let mut newer = table.live_after(captures.flushed);
+        let mut newer = adds.live_after(captures.flushed);
         numbers.extend(newer.by_ref().take(most - missing));
         let left_out = newer.next();
         drop(newer);
         let is_last = left_out.is_none() && missing == captures.missing.len();
-        let old_note = Note::at(table, captures.flushed);
-        let note = Note::at(table, left_out.map_or(table.last(), |number| number - 1));
+        let old_note = Note::at(home, captures.flushed);
+        let note = Note::at(home, left_out.map_or(adds.last(), |number| number - 1));
         let can_wait = !numbers.is_empty() && !state.has_backlog();
         drop(state);
 
@@ -325,8 +328,8 @@ impl Region {
         // Removing needs no room, and is what frees some.
         let has_removed = outcome.is_ok()
             || (!stale.is_empty() && self.commit(index, &stale, &[], &old_note).is_ok());
-        let state = &mut *self.state();
-        let captures = &mut state.captures;
+        let state = &mut self.state();
+        let captures = &mut *state.captures;
         if has_removed {
             captures.stale.drain(..stale.len());
         }
@@ -370,7 +373,7 @@ impl Region {
     /// The point of a capture that is in the index.
     fn point_of(&self, id: &str, flushed: u64) -> Option<Vec<f32>> {
         let (_, key) = split_capture_id(id)?;
-        let slot = self.state().table.newest(Key::of(id)).copied();
+        let slot = self.state().adds().newest(Key::of(id)).copied();
         let slot = slot.filter(|slot| slot.is_live() && slot.number <= flushed)?;
         let read = self.read_one(slot.number).ok()??;
         self.project(key, "", &read.vector).ok().map(|Original { point, .. }| point)

@@ -17,12 +17,12 @@ const MAX_MEMTABLE_BYTES: u64 = 32 << 20;
 /// About what a capture takes there beyond the size of its entry in the log.
 const OVERHEAD_BYTES: u64 = 128;
 
-impl State {
+impl State<'_> {
     /// How many of these captures, from the first on, the memtable can hold.
     fn count_fitting(&self, numbers: impl Iterator<Item = u64>) -> usize {
         let mut bytes = 0;
         let fitting = numbers.take_while(|&number| {
-            bytes += self.table.slot(number).map_or(0, |it| it.location.bytes() + OVERHEAD_BYTES);
+            bytes += self.adds().slot(number).map_or(0, |it| it.location.bytes() + OVERHEAD_BYTES);
             bytes <= MAX_MEMTABLE_BYTES
         });
         fitting.count()
@@ -30,7 +30,7 @@ impl State {
 
     /// Whether it can hold all the captures that are newer than the index.
     pub(super) fn backlog_fits_memtable(&self) -> bool {
-        let newer = || self.table.live_after(self.captures.flushed);
+        let newer = || self.adds().live_after(self.captures.flushed);
         newer().nth(self.count_fitting(newer())).is_none()
     }
 
@@ -39,32 +39,34 @@ impl State {
         let (flushed, missing) =
             (self.captures.flushed, BTreeSet::from_iter(self.captures.missing.clone()));
         let live = originals.into_iter().filter(|Unindexed { number, .. }| {
-            self.table.is_live(*number) && (*number > flushed || missing.contains(number))
+            self.adds().is_live(*number) && (*number > flushed || missing.contains(number))
         });
-        self.captures.memtable.extend(live.map(Arc::new));
+        let live = Vec::from_iter(live.map(Arc::new));
+        self.captures.memtable.extend(live);
         self.captures.memtable.sort_by_key(|capture| capture.number);
         self.captures.memtable.dedup_by_key(|capture| capture.number);
         let kept = self.count_fitting(self.captures.memtable.iter().rev().map(|it| it.number));
-        self.captures.memtable.drain(..self.captures.memtable.len() - kept);
+        let excess = self.captures.memtable.len() - kept;
+        self.captures.memtable.drain(..excess);
         self.captures.is_behind = self.has_backlog();
     }
 }
 
 impl Region {
     /// The captures that searches have to read from the log.
-    pub(super) fn unloaded(&self, state: &State) -> Option<Unloaded> {
-        let State { table, captures, records, .. } = state;
-        let hidden = records.as_ref().map(|it| &it.hidden).filter(|hidden| !hidden.is_empty());
+    pub(super) fn unloaded(&self, state: &State<'_>) -> Option<Unloaded> {
+        let (adds, captures) = (state.adds(), &state.captures);
+        let hidden =
+            state.records.shown.as_ref().map(|it| &it.hidden).filter(|hidden| !hidden.is_empty());
         if !captures.is_behind && captures.missing.is_empty() && hidden.is_none() {
             return None;
         }
         // A large add isn't searched until it is indexed, but it can't leave a gap where it hides a record.
         let hides = |number| {
-            hidden.zip(table.slot(number)).is_some_and(|(hidden, slot)| hidden.contains(&slot.key))
+            hidden.zip(adds.slot(number)).is_some_and(|(hidden, slot)| hidden.contains(&slot.key))
         };
-        let newer = table
-            .live_after(captures.flushed)
-            .filter(|&number| captures.is_behind || hides(number));
+        let newer =
+            adds.live_after(captures.flushed).filter(|&number| captures.is_behind || hides(number));
         let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
         numbers.sort_unstable();
         numbers.dedup();
@@ -72,13 +74,13 @@ impl Region {
             captures.memtable.binary_search_by_key(number, |it| it.number).is_err()
         });
         let mut segments: Vec<(Segment, Vec<_>)> = Vec::new();
-        for slot in
-            numbers.iter().filter_map(|&number| table.slot(number)).filter(|it| it.is_live())
+        for slot in numbers.iter().filter_map(|&number| adds.slot(number)).filter(|it| it.is_live())
         {
-            let Some(segment) = state.segment_of(slot.number) else { continue };
+            let Some(segment) = state.home().segment_of(slot.number) else { continue };
+            let capture = (slot.key, (slot.number, slot.location));
             match segments.last_mut() {
-                Some((last, lines)) if last == segment => lines.push(slot.line()),
-                _ => segments.push((*segment, vec![slot.line()])),
+                Some((last, captures)) if *last == segment => captures.push(capture),
+                _ => segments.push((segment, vec![capture])),
             }
         }
         let unloaded = |segments| Unloaded {
@@ -93,12 +95,12 @@ impl Region {
     /// the flush is left to `flusher`.
     pub(super) fn fill_memtable(&self, flusher: Flusher) -> Result<()> {
         let state = self.state();
-        let State { table, captures, .. } = &*state;
+        let (adds, captures) = (state.adds(), &state.captures);
         let waiting =
-            captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
+            captures.missing.iter().copied().chain(adds.live_after(captures.flushed)).collect();
         drop(state);
         let originals = self.read_for_memtable(waiting)?;
-        let state = &mut *self.state();
+        let state = &mut self.state();
         state.extend_memtable(originals);
         let is_long = state.captures.memtable.len() > self.context.tuning.max_tail_records;
         state.captures.flusher = if is_long { flusher } else { Flusher::Add };
@@ -133,7 +135,11 @@ impl Region {
         for (&number, original) in numbers.iter().zip(read) {
             match original {
                 Some(original) => originals.push(Unindexed { number, original }),
-                None => self.state().table.set_aside(number),
+                None => {
+                    let mut state = self.state();
+                    let age_ms = state.table.clock.now.age_ms;
+                    state.home_mut().set_aside(number, age_ms);
+                }
             }
         }
         originals

@@ -3,13 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use cellsync_protocol::{Gap, Route, Step, UploadReply};
+use cellsync_protocol::{Route, Step, v2};
 use cellsync_replica::{Download, Part, Source};
-use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
+use cellsync_sync::{Cursor, LocalError};
 
-use super::{Region, State};
+use super::Region;
 use crate::Error;
-use crate::table::WriteState;
 
 /// A pack lies on the disk while it is staged, and again as records and leaves.
 const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
@@ -28,12 +27,19 @@ pub(super) struct Admission {
     uses_reserve: bool,
     /// The head for which a step was last turned down. It isn't downloaded again.
     refused_head: Option<u64>,
+    /// How many records the latest download leads to.
+    pub target_count: Option<u64>,
 }
 
 impl Region {
     /// Whether a step under way needs the space that the reserve has given up.
     pub fn is_using_reserve(&self) -> bool {
-        self.state().admission.uses_reserve
+        self.admission.lock().uses_reserve
+    }
+
+    /// How many records the latest download leads to.
+    pub fn target_count(&self) -> Option<u64> {
+        self.admission.lock().target_count
     }
 
     fn make_room(&self, step: &Step) -> crate::Result<()> {
@@ -46,23 +52,23 @@ impl Region {
         let fits_reserve = matches!(admitted, Err(Error::DiskFull))
             && step.route != Route::Compare
             && reserve.could_hold(bytes, &lender)?;
-        let mut state = self.state();
-        let Admission { head, uses_reserve, refused_head } = &mut state.admission;
+        let mut admission = self.admission.lock();
+        let Admission { head, uses_reserve, refused_head, .. } = &mut *admission;
         *uses_reserve = fits_reserve && *refused_head != Some(*head);
         if !*uses_reserve {
             return admitted;
         }
-        drop(state);
+        drop(admission);
         reserve.release_for(pack_bytes + STAGING_BYTES)?;
         Ok(lender.release_for(pack_bytes + LEAST_STAGING_BYTES)?)
     }
 
     /// Gives the reserves to a step that deserves it, and turns down any other.
     fn spend_reserve_on(&self, step: &Step, part: &mut Part) -> crate::Result<()> {
-        let head = self.state().admission.head;
+        let head = self.admission.lock().head;
         let held = self.cursor()?.manifest.map_or(0, |manifest| manifest.count);
         if step.target.count > held && step.target.version >= head && !part.removes_records() {
-            self.state().admission.refused_head = Some(head);
+            self.admission.lock().refused_head = Some(head);
             // The next poll may name a step that has deletes too.
             self.abandon();
             return Err(Error::DiskFull);
@@ -81,43 +87,15 @@ impl cellsync_sync::Region for Region {
         &self.name
     }
 
-    fn has_only_deletes(&self) -> bool {
-        let table = &self.state().table;
-        !table.has_absent(&(0..u64::MAX))
-            && table.after(0).iter().all(|slot| slot.state == WriteState::Delete)
+    fn is_searched(&self) -> bool {
+        self.records.lock().shown.is_some()
     }
 
-    fn backlog(&self) -> Backlog {
-        let table = &self.state().table;
-        Backlog {
-            last: table.last(),
-            confirmed: table.ledger().confirmed,
-            has_confirmed: table.last_confirmed().is_some(),
-            first_unsent: table.unsent().next().map(|slot| slot.number),
-        }
-    }
-
-    fn last_unsent_delete(&self) -> Option<u64> {
-        let table = &self.state().table;
-        let unsent = table.sendable_after(table.ledger().confirmed);
-        unsent.filter(|slot| slot.state == WriteState::Delete).last().map(|slot| slot.number)
-    }
-
-    fn last_delete_before(&self, other: &Region) -> Option<u64> {
-        Region::last_delete_before(self, other)
-    }
-
-    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {
-        Ok(self.read_batch(plan)?)
-    }
-
-    fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
-        Ok(self.take_reply(batch, reply)?)
-    }
-
-    fn take_gaps(&self, gaps: &[Gap]) {
-        self.state().table.take_gaps(gaps);
-        self.context.upload_is_due.notify_one();
+    fn first_download(&self) -> Option<v2::Download> {
+        let of_records = self.target_count()?;
+        let records = self.records.lock();
+        let view = records.shown.as_ref().map(|it| &it.view).filter(|it| it.manifest.is_none())?;
+        Some(v2::Download { records: view.snapshot.count() as u64, of_records })
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {
@@ -131,14 +109,14 @@ impl cellsync_sync::Region for Region {
     }
 
     fn needs_settling(&self) -> bool {
-        let State { table, keep_captures, .. } = &*self.state();
+        let state = self.state();
         // A tablet at its limit would otherwise poll after every capture.
-        let most = table.limit(*keep_captures).saturating_add(keep_captures / 100);
-        table.live() as u64 > most && table.evictable(u64::MAX) as u64 > most
+        let most = state.home().facts.keep_captures.map(|keep| keep.saturating_add(keep / 100));
+        most.is_some_and(|most| state.home().holds_more_than(most))
     }
 
     fn note_head(&self, head: u64) {
-        self.state().admission.head = head;
+        self.admission.lock().head = head;
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
@@ -158,7 +136,7 @@ impl cellsync_sync::Region for Region {
     }
 
     fn admit(&self, bytes: u64) -> Result<(), LocalError> {
-        if self.state().admission.uses_reserve {
+        if self.admission.lock().uses_reserve {
             Ok(())
         } else {
             Ok(self.context.reserve.admit(bytes)?)
@@ -170,15 +148,15 @@ impl cellsync_sync::Region for Region {
         step: &Step,
         mut part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
-        let (uses_reserve, is_last) = (self.state().admission.uses_reserve, part.is_last());
+        let (uses_reserve, is_last) = (self.admission.lock().uses_reserve, part.is_last());
         let admitted = if uses_reserve { self.spend_reserve_on(step, &mut part) } else { Ok(()) };
         let outcome = admitted.and_then(|()| Region::install(self, step, part, true));
-        self.state().admission.uses_reserve &= !is_last && matches!(outcome, Ok(Ok(())));
+        self.admission.lock().uses_reserve &= !is_last && matches!(outcome, Ok(Ok(())));
         Ok(outcome?.map(|()| is_last))
     }
 
     fn abandon(&self) {
-        self.state().admission.uses_reserve = false;
+        self.admission.lock().uses_reserve = false;
         Region::abandon(self);
     }
 

@@ -1,4 +1,4 @@
-//! Adds and deletes: one append and one sync each, which concurrent calls share.
+//! Adds: one append and one sync each, which concurrent calls share.
 
 use std::collections::{HashSet, VecDeque};
 use std::io;
@@ -9,23 +9,22 @@ use cellsync_index::Original;
 use cellsync_protocol::capture_id;
 use parking_lot::MutexGuard;
 
+use super::keys::Restored;
+use super::recover::Unproven;
 use super::{KeyMatch, Region};
-use crate::log::{Appender, Change, Line, Segment, Unproven};
+use crate::files::if_found;
+use crate::log::{Add, Addition, Appender, Line};
 use crate::view::Unindexed;
 use crate::{Error, Result, payload};
 
-/// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
-const MAX_LOOKUPS_AT_OPEN: u64 = 64;
-
-/// A checked add or delete.
+/// A checked add.
 #[derive(Clone, Copy, Debug)]
-pub struct Write<'a> {
+pub struct NewAdd<'a> {
     /// Its position in the caller's list.
     pub index: usize,
     pub hash: Key,
     pub key: &'a str,
-    /// A delete has none.
-    pub content: Option<Content<'a>>,
+    pub content: Content<'a>,
 }
 
 /// What an add saves. Two are equal however their payloads' JSON is spelled.
@@ -48,12 +47,13 @@ impl PartialEq for Content<'_> {
     }
 }
 
-impl<'a> Write<'a> {
-    fn change(&self) -> Change<'a> {
-        match self.content {
-            Some(Content { payload, vector }) => Change::add(self.key, payload, vector),
-            None => Change::delete(self.key),
-        }
+impl<'a> NewAdd<'a> {
+    fn to_log(self) -> Add<'a> {
+        Add::new(self.key, self.content.payload, self.content.vector)
+    }
+
+    pub(super) fn content_hash(&self) -> u64 {
+        self.to_log().content_hash()
     }
 
     /// The error for adding this over other content.
@@ -64,20 +64,13 @@ impl<'a> Write<'a> {
 
 /// The end of the log, and the calls that are waiting there for a sync.
 #[derive(Debug)]
-pub(super) struct Writes {
+pub(super) struct LogEnd {
     appender: Appender,
     unsynced: VecDeque<Call>,
     unsynced_keys: HashSet<Key>,
     is_syncing: bool,
     /// What the open had no room to make durable. No call returns before it is.
-    unproven: Option<Vec<Unproven>>,
-}
-
-/// Who makes a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
-    App,
-    Recovery,
+    unproven: Vec<Unproven>,
 }
 
 #[derive(Debug)]
@@ -85,127 +78,97 @@ struct Call {
     lines: Vec<Line>,
     /// Its adds, unless they are too many for the memtable.
     originals: Vec<Original>,
-    origin: Origin,
     outcome: Arc<OnceLock<std::result::Result<(), Arc<io::Error>>>>,
 }
 
-impl Writes {
-    pub fn new(appender: Appender, unproven: Option<Vec<Unproven>>) -> Writes {
-        Writes {
-            appender,
-            unsynced: VecDeque::new(),
-            unsynced_keys: HashSet::new(),
-            is_syncing: false,
-            unproven,
-        }
+impl LogEnd {
+    pub fn new(appender: Appender, unproven: Vec<Unproven>) -> LogEnd {
+        let (unsynced, unsynced_keys) = Default::default();
+        LogEnd { appender, unsynced, unsynced_keys, is_syncing: false, unproven }
     }
 }
 
 impl Region {
-    /// Makes writes with distinct keys durable: all of them, or none. Many adds at once are
-    /// searchable only after [`Region::make_adds_searchable`].
-    pub fn write(&self, batch: &[Write<'_>]) -> Result<()> {
-        self.write_chosen(batch, Origin::App, || self.without_repeats(batch))
-    }
-
-    /// Writes those of `batch` that `choose` gives, once no other call can write to their keys.
-    pub(super) fn write_chosen<'a>(
-        &self,
-        batch: &[Write<'a>],
-        origin: Origin,
-        choose: impl FnOnce() -> Result<Vec<Write<'a>>>,
-    ) -> Result<()> {
+    /// Makes adds with distinct keys durable: all of them, or none. It leaves out retries, and unless
+    /// it `takes_new` all but those that restore a capture. Many adds at once are searchable only
+    /// after [`Region::make_adds_searchable`].
+    pub fn add(&self, adds: &[NewAdd<'_>], takes_new: bool) -> Result<()> {
         let tuning = &self.context.tuning;
-        let mut writes = self.writes.lock();
-        if let Some(unproven) = &writes.unproven {
+        let mut end = self.end.lock();
+        if !end.unproven.is_empty() {
             let _files = self.files.read();
-            self.log.prove(unproven)?;
-            writes.unproven = None;
+            end.unproven.iter().try_for_each(|(segment, bytes)| self.log.prove(*segment, bytes))?;
+            end.unproven.clear();
         }
-        writes.appender.check_segment();
+        end.appender.check_segment();
         // Whether a key is free isn't known until the calls that use it have been synced.
-        while batch.iter().any(|write| writes.unsynced_keys.contains(&write.hash))
-            || (!writes.unsynced.is_empty() && !writes.appender.has_room(tuning.segment_bytes))
+        while adds.iter().any(|add| end.unsynced_keys.contains(&add.hash))
+            || (!end.unsynced.is_empty() && !end.appender.has_room(tuning.segment_bytes))
         {
-            self.sync_log(&mut writes);
+            self.sync_log(&mut end);
         }
-        if writes.appender.is_in_doubt() && batch.iter().any(|write| write.content.is_none()) {
-            // Even a delete of nothing must make sure that a failed add doesn't turn up later.
-            self.start_segment(&mut writes)?;
-        }
-        let batch = choose()?;
-        if batch.is_empty() {
+        let adds = self.without_retries(adds, takes_new)?;
+        if adds.is_empty() {
             return Ok(());
         }
-        let adds = batch.iter().filter_map(|write| Some((write.key, write.content?)));
-        let bytes: usize =
-            adds.clone().map(|(_, add)| size_of_val(add.vector) + add.payload.len()).sum();
-        if bytes > 0 {
-            // Half as much again, for the log's framing and the index.
-            self.context.reserve.admit((bytes + bytes / 2) as u64)?;
-        }
-        let fresh = adds.filter(|_| batch.len() <= tuning.max_tail_records);
+        let contents = adds.iter().map(|(add, _)| add.content);
+        let bytes: usize = contents.map(|it| size_of_val(it.vector) + it.payload.len()).sum();
+        // Half as much again, for the log's framing and the index.
+        self.context.reserve.admit((bytes + bytes / 2) as u64)?;
+        let fresh = adds.iter().filter(|_| adds.len() <= tuning.max_tail_records);
         let originals = fresh
-            .map(|(key, add)| self.project(key, add.payload, add.vector))
+            .map(|(add, _)| self.project(add.key, add.content.payload, add.content.vector))
             .collect::<Result<_>>()?;
-        if !writes.appender.has_room(tuning.segment_bytes) {
-            self.start_segment(&mut writes)?;
+        if !end.appender.has_room(tuning.segment_bytes) {
+            self.start_segment(&mut end)?;
         }
-        let changes: Vec<_> = batch.iter().map(Write::change).collect();
-        let lines = writes.appender.append(&self.log, &changes)?;
+        let additions = self.give_times(&adds);
+        let lines = end.appender.append(&self.log, &additions)?;
         let outcome = Arc::new(OnceLock::new());
-        writes.unsynced_keys.extend(lines.iter().map(|line| line.key));
-        writes.unsynced.push_back(Call { lines, originals, origin, outcome: outcome.clone() });
+        end.unsynced_keys.extend(lines.iter().map(|line| line.key));
+        end.unsynced.push_back(Call { lines, originals, outcome: outcome.clone() });
         loop {
             match outcome.get() {
-                None => self.sync_log(&mut writes),
+                None => self.sync_log(&mut end),
                 Some(Ok(())) => break,
                 Some(Err(error)) => return Err(io::Error::new(error.kind(), error.clone()).into()),
             }
         }
-        drop(writes);
-        // Only the ledger can tell damage to such a call from a crash during it, and that an add has
-        // been logged again in a segment that goes missing.
-        let has_deletes = batch.iter().any(|write| write.content.is_none());
-        let keys = batch.iter().map(|write| write.hash);
-        if changes.iter().any(Change::may_look_torn)
-            || origin == Origin::Recovery
-            || self.state().table.must_see_call(has_deletes)
-            || (!self.context.is_plain && self.state().table.must_see_correction(keys))
-        {
-            self.state().table.limit_lag(0);
-            _ = self.save_ledger();
+        drop(end);
+        // Only the journal can tell damage to such a call from a crash during it.
+        if additions.iter().any(|addition| addition.add.may_look_torn()) {
+            _ = self.save_journal();
         }
         Ok(())
     }
 
-    /// Leaves out retried adds, and deletes that a plain index can tell are of nothing.
-    fn without_repeats<'a>(&self, batch: &[Write<'a>]) -> Result<Vec<Write<'a>>> {
-        let mut needed = Vec::with_capacity(batch.len());
-        for write in batch {
-            let is_needed = if write.content.is_none() {
-                !self.context.is_plain || self.may_have_capture(write.hash)
-            } else {
-                match self.match_key(write)? {
-                    KeyMatch::Other => return Err(write.conflict(&self.context.device)),
-                    found => found == KeyMatch::Nothing,
-                }
-            };
-            // A held add would overtake that delete, and leave the record for good.
-            if is_needed
-                && write.content.is_some()
-                && self.state().table.may_lack_delete_of(write.hash)
-            {
-                needed.push(Write { content: None, ..*write });
+    /// The adds to log, each with the write that it restores, if any.
+    fn without_retries<'a>(
+        &self,
+        adds: &[NewAdd<'a>],
+        takes_new: bool,
+    ) -> Result<Vec<(NewAdd<'a>, Option<Restored>)>> {
+        let mut needed = Vec::with_capacity(adds.len());
+        for add in adds {
+            match self.match_key(add)? {
+                KeyMatch::Nothing if takes_new => needed.push((*add, None)),
+                KeyMatch::Unread(restored) => needed.push((*add, Some(restored))),
+                KeyMatch::Other if takes_new => return Err(add.conflict(&self.context.device)),
+                KeyMatch::Nothing | KeyMatch::Same | KeyMatch::Other => {}
             }
-            needed.extend(is_needed.then_some(*write));
         }
         Ok(needed)
     }
 
-    fn may_have_capture(&self, key: Key) -> bool {
-        let table = &self.state().table;
-        table.capture(key).is_some() || table.has_absent(&(0..u64::MAX))
+    fn give_times<'a>(&self, adds: &[(NewAdd<'a>, Option<Restored>)]) -> Vec<Addition<'a>> {
+        let calendar_ms = self.context.host.clock.unix_ms();
+        let mut table = self.context.table.lock();
+        let timed = adds.iter().map(|(add, restored)| Addition {
+            add: add.to_log(),
+            time: restored.map_or_else(|| table.tick(calendar_ms), |restored| restored.time),
+            restores: restored.map(|restored| restored.id),
+        });
+        timed.collect()
     }
 
     pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {
@@ -215,19 +178,17 @@ impl Region {
     }
 
     /// Syncs every call appended so far, or waits for the sync that is under way.
-    fn sync_log(&self, writes: &mut MutexGuard<'_, Writes>) {
-        if writes.is_syncing {
-            return self.synced.wait(writes);
+    fn sync_log(&self, end: &mut MutexGuard<'_, LogEnd>) {
+        if end.is_syncing {
+            return self.synced.wait(end);
         }
-        let (covered, (files, end)) = (writes.unsynced.len(), writes.appender.begin_sync());
-        writes.is_syncing = true;
-        let outcome = MutexGuard::unlocked(writes, || {
-            files.iter().try_for_each(|file| file.sync()).map_err(Arc::new)
-        });
-        writes.is_syncing = false;
-        writes.appender.end_sync(outcome.is_ok().then_some(end));
+        let (covered, (file, reach)) = (end.unsynced.len(), end.appender.begin_sync());
+        end.is_syncing = true;
+        let outcome = MutexGuard::unlocked(end, || file.sync().map_err(Arc::new));
+        end.is_syncing = false;
+        end.appender.end_sync(outcome.is_ok().then_some(reach));
 
-        let Writes { appender, unsynced, unsynced_keys, .. } = &mut **writes;
+        let LogEnd { unsynced, unsynced_keys, .. } = &mut **end;
         let decided = if outcome.is_ok() { covered } else { unsynced.len() };
         let mut calls: Vec<_> = unsynced.drain(..decided).collect();
         for line in calls.iter().flat_map(|call| &call.lines) {
@@ -235,68 +196,55 @@ impl Region {
         }
         unsynced_keys.shrink_to(self.context.tuning.max_tail_records);
         if outcome.is_ok() {
-            self.publish_calls(appender, &mut calls);
+            self.publish_calls(&mut calls);
         }
         calls.iter().for_each(|call| _ = call.outcome.set(outcome.clone()));
         self.synced.notify_all();
     }
 
     /// Shows calls that have become durable to searches and uploads.
-    fn publish_calls(&self, appender: &Appender, calls: &mut [Call]) {
-        let state = &mut *self.state();
-        for Call { lines, originals, origin, .. } in calls {
-            if *origin == Origin::Recovery {
-                state.table.note_logged_again(lines);
-            } else {
-                state.table.note_call(lines);
-            }
-            lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
-            if *origin == Origin::Recovery {
-                // A sync that ends now must see that these are still to be sent.
-                state.logged_again = state.table.last();
-            }
-            let adds = lines.iter().filter(|line| !line.is_delete).zip(originals.drain(..));
+    fn publish_calls(&self, calls: &mut [Call]) {
+        let state = &mut self.state();
+        for Call { lines, originals, .. } in calls {
+            lines.iter().for_each(|line| state.table.push_add(&self.name, line));
+            let (home, captures) = state.home_and_captures();
+            let adds = lines.iter().zip(originals.drain(..));
             let fresh = adds.map(|(line, original)| Unindexed { number: line.number, original });
-            state.captures.memtable.extend(fresh.map(Arc::new));
-            if let Some(records) = &mut state.records {
-                records.hide(&self.context.device, lines.iter().map(|line| line.key));
+            captures.memtable.extend(fresh.filter(|it| home.adds.is_live(it.number)).map(Arc::new));
+            if let Some(((newest, _), last)) = home.newest_segment().zip(lines.last()) {
+                state.home_mut().set_segment(newest, Some(last.location.end()));
             }
-            if let (Some(segment), Some(line)) = (state.segments.last_mut(), lines.last()) {
-                segment.size = line.location.end();
-            }
-        }
-        if state
-            .records
-            .as_ref()
-            .is_some_and(|r| r.view.snapshot.may_have_ids_of(&self.context.device))
-        {
-            state.table.limit_lag(MAX_LOOKUPS_AT_OPEN);
         }
         self.publish(state);
         self.context.upload_is_due.notify_one();
     }
 
-    fn start_segment(&self, writes: &mut Writes) -> Result<()> {
-        let state = self.state();
-        let newest = state.segments.last().map(Segment::name);
-        let newest = newest.max(state.table.ledger().segments.last().copied());
-        drop(state);
-        let serial = newest.map_or(1, |(serial, _)| serial + 1);
-        let segment = writes.appender.start_segment(&self.log, serial)?;
-        let mut state = self.state();
-        state.segments.push(segment);
-        // Only the ledger can tell that a segment has gone missing. Upkeep tries again if this fails.
-        state.table.edit_ledger();
-        drop(state);
-        _ = self.save_ledger();
+    fn start_segment(&self, end: &mut LogEnd) -> Result<()> {
+        let serials = self.state().home().segments().keys().map(|segment| segment.serial).max();
+        if if_found(self.log.disk.list(&self.log.dir))?.is_none() {
+            // A former region's folder may be away. The device's own must not be made again.
+            self.log.disk.list(&self.context.folder.logs())?;
+            Region::make_folder(&self.context, &self.name)?;
+        }
+        let segment = end.appender.start_segment(&self.log, serials.map_or(1, |last| last + 1))?;
+        self.state().home_mut().set_segment(segment, Some(0));
+        // Only the journal can tell that a segment has gone missing. Upkeep tries again if this fails.
+        _ = self.save_journal();
         self.context.upkeep_is_due.notify_one();
         Ok(())
     }
 
-    /// Closes the newest segment, so that it can be summarized or compacted.
+    /// Closes the newest segment, so that no open has to read it and it can be compacted.
     pub(super) fn close_segment(&self) -> Result<()> {
-        let mut writes = self.writes.lock();
+        let mut end = self.end.lock();
         // Calls that are in flight close it themselves once it is full.
-        if writes.unsynced.is_empty() { self.start_segment(&mut writes) } else { Ok(()) }
+        if end.unsynced.is_empty() { self.start_segment(&mut end) } else { Ok(()) }
+    }
+
+    /// Makes sure that no add which has failed turns up after a restart, so that its key stays free.
+    pub fn cut_off_failed_adds(&self) -> Result<()> {
+        let mut end = self.end.lock();
+        let is_due = end.appender.is_in_doubt() && end.unsynced.is_empty();
+        if is_due { self.start_segment(&mut end) } else { Ok(()) }
     }
 }

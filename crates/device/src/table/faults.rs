@@ -1,237 +1,179 @@
-//! Kept writes that couldn't be read. That holds up no other write, and is never final.
-//!
-//! Uploads step over such a write, and then the cloud takes nothing under its name. So once it can
-//! be read, it is *owed*. It is logged again as a new write, unless it has been [overtaken](super::overtaken).
+//! Adds that couldn't be read. Such an add is simply unsent: it holds up no other write, and it is
+//! sent once the disk gives it.
 
 use std::time::Duration;
 
 use cellsync_codec::Key;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
-use super::{Skip, Slot, WriteState, WriteTable};
+use super::clock::millis;
+use super::writes::only;
+use super::{Failure, Home, Slot, Table, WriteState};
 use crate::log::Fault;
 
-/// How long a write that the disk doesn't give is *awaited*: it is tried often, and a sync fails for
+/// How long an add that the disk doesn't give is *awaited*: it is tried often, and a sync fails for
 /// it. After that it is tried at each open and each daily check. Nothing else changes.
-pub(super) const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
+const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How long the status lists a loss.
+const LOSS_LISTED: Duration = Duration::from_secs(8 * 24 * 3600);
+/// The most losses that are listed.
+const MAX_REPORTS: usize = 16;
 
-/// Why a write couldn't be read, and the age of the table when that began.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Noted {
-    pub(super) fault: Fault,
-    pub(super) since_ms: u64,
+/// Describes a loss.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Report {
+    /// The device's age when it was found.
+    #[n(0)]
+    pub age_ms: u64,
+    #[n(1)]
+    pub description: String,
 }
 
-/// Which of the writes that couldn't be read to try again.
+/// Which of the adds that couldn't be read to try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retry {
     Awaited,
     All,
 }
 
-impl WriteTable {
-    pub(super) fn is_awaited(&self, noted: &Noted) -> bool {
-        let waited = Duration::from_millis(self.ledger.ages.now_ms - noted.since_ms);
-        noted.fault == Fault::Unreadable && waited <= PATIENCE
+impl Failure {
+    pub(super) fn is_awaited(&self, age_ms: u64) -> bool {
+        self.fault == Fault::Unreadable && age_ms.saturating_sub(self.since_ms) <= millis(PATIENCE)
     }
+}
 
-    /// Why the last read of a write failed, if it did.
-    pub fn fault(&self, number: u64) -> Option<Fault> {
-        self.ledger.faults.get(&number).map(|noted| noted.fault)
-    }
-
-    /// Whether the disk refused the last read of a write, however long ago that began.
-    pub fn is_unreadable(&self, number: u64) -> bool {
-        self.fault(number) == Some(Fault::Unreadable)
-    }
-
-    pub(super) fn is_destroyed(&self, number: u64) -> bool {
-        self.fault(number) == Some(Fault::Destroyed)
-    }
-
-    fn is_overdue(&self, number: u64) -> bool {
-        self.ledger.faults.get(&number).is_some_and(|noted| !self.is_awaited(noted))
-    }
-
-    /// Notes a failed read, and says whether that is news.
-    pub fn note_fault(&mut self, number: u64, fault: Fault) -> bool {
-        let is_news = self.fault(number) != Some(fault) && self.slot(number).is_some();
+impl Home {
+    /// Notes a failed read, and says whether that is news. A file that has gone says nothing new of
+    /// an add that was destroyed in it.
+    pub(super) fn note_fault(&mut self, number: u64, fault: Fault, age_ms: u64) -> bool {
+        let Some(&slot) = self.adds.slot(number).filter(|slot| !slot.is_expired) else {
+            return false;
+        };
+        let is_news =
+            self.adds.fault(number).is_none_or(|it| it != fault && it != Fault::Destroyed);
         if is_news {
-            let ledger = self.edit_ledger();
-            ledger.faults.insert(number, Noted { fault, since_ms: ledger.ages.now_ms });
-            if number <= ledger.confirmed {
-                ledger.skipped.entry(number).or_insert(Skip::DamagedAfterConfirmation);
-            }
+            self.adds.failures.insert(number, Failure { fault, since_ms: age_ms });
+            self.adds.unsaved.insert(only(number));
+            self.news.touched.push(slot.key);
         }
         is_news
     }
 
-    /// Notes that a write with a fault has been read. Returns whether it is to be searched again.
-    pub fn note_readable(&mut self, number: u64) -> bool {
-        let ledger = self.edit_ledger();
-        ledger.faults.remove(&number);
-        let subject = format!("write {number} ");
-        ledger.damage.retain(|(_, description)| !description.starts_with(&subject));
-        if let Some(Skip::DamagedAfterConfirmation) = ledger.skipped.get(&number) {
-            ledger.skipped.remove(&number);
-        }
-        let is_unreadable = |&at: &usize| self.slots[at].state == WriteState::Unreadable;
-        let position = self.position(number).filter(is_unreadable);
-        position.inspect(|&at| self.set_state(at, WriteState::Live)).is_some()
-    }
-
-    /// Stops searching a capture that can be neither read nor found in the index, until it can.
-    pub fn set_aside(&mut self, number: u64) {
-        if let Some(position) = self.position(number).filter(|&at| self.slots[at].is_live()) {
-            self.set_state(position, WriteState::Unreadable);
-        }
-    }
-
-    /// Has uploads go on without a write that can't be read. Call it only once the marks have shown
-    /// that the cloud lacks it.
-    pub fn step_over(&mut self, number: u64) {
-        let may_return = number <= self.ledger.suspects.once_confirmed && self.may_send_overtaken();
-        let skip = if may_return { Skip::Passed } else { Skip::Damaged };
-        self.edit_ledger().skipped.entry(number).or_insert(skip);
-    }
-
-    /// Has the writes tried again that an older release gave up.
-    pub(super) fn retry_skipped(&mut self) {
-        let (ledger, fault) = (&mut self.ledger, Fault::Unreadable);
-        for (&number, skip) in &ledger.skipped {
-            if matches!(skip, Skip::Damaged | Skip::DamagedAfterConfirmation) {
-                ledger.faults.insert(number, Noted { fault, since_ms: ledger.ages.now_ms });
+    /// Notes that an add has been read.
+    pub fn note_readable(&mut self, number: u64) {
+        if self.adds.failures.remove(&number).is_some() {
+            self.adds.unsaved.insert(only(number));
+            let is_set_aside = |&at: &usize| self.adds.slots[at].state == WriteState::Unreadable;
+            if let Some(at) = self.adds.position(number).filter(is_set_aside) {
+                self.set_state(at, WriteState::Live);
             }
         }
     }
 
-    /// The writes to read again.
-    pub fn to_retry(&self, retry: Retry) -> Vec<u64> {
-        let faults = self.ledger.faults.iter();
-        let due = faults.filter(|(_, noted)| retry == Retry::All || self.is_awaited(noted));
-        due.map(|(&number, _)| number).collect()
-    }
-
-    /// Whether uploads have gone past this write, which the cloud may lack. The feed is owed every
-    /// add, but a delete only matters as the last write to its key.
-    pub fn is_owed(&self, slot: &Slot) -> bool {
-        let is_last = || {
-            self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
-                && !self.ledger.replaced.contains(&slot.number)
-        };
-        self.ledger.skipped.get(&slot.number).is_some_and(Skip::may_be_owed)
-            && (slot.has_ended() || is_last())
-    }
-
-    /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It
-    /// mustn't overtake that, since a held add leaves the region's record as it is. An add that has
-    /// been deleted may, since its own delete follows it.
-    pub fn follows_unsent_delete(&self, slot: &Slot) -> bool {
-        let delete = self.replaced_deletes.get(&slot.key).filter(|&&delete| delete < slot.number);
-        !matches!(slot.state, WriteState::Delete | WriteState::Deleted)
-            && delete.is_some_and(|it| {
-                matches!(self.ledger.skipped.get(it), Some(Skip::Damaged | Skip::Passed))
-            })
-    }
-
-    pub(super) fn owed(&self) -> impl Iterator<Item = &Slot> {
-        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
-        skipped.filter(|slot| self.is_owed(slot))
-    }
-
-    /// The owed writes that are to be logged again now.
-    pub fn to_log_again(&self) -> impl Iterator<Item = &Slot> {
-        self.owed().filter(|slot| self.is_due_again(slot))
-    }
-
-    /// Whether this is one of those.
-    pub fn is_due_again(&self, slot: &Slot) -> bool {
-        self.is_owed(slot)
-            && self.is_ready(slot)
-            && (!slot.has_ended() || (self.fence.is_unsupported() && self.is_last_add(slot)))
-    }
-
-    /// Whether an owed write can be read, and the cloud is known to lack it.
-    pub(super) fn is_ready(&self, slot: &Slot) -> bool {
-        self.fault(slot.number).is_none() && !self.is_in_doubt(slot)
-    }
-
-    /// The owed deletes of which only the hash of the key is left.
-    pub fn destroyed_deletes(&self) -> impl Iterator<Item = &Slot> {
-        self.owed().filter(|slot| {
-            slot.state == WriteState::Delete && self.fault(slot.number) == Some(Fault::Destroyed)
-        })
-    }
-
-    /// Whether the cloud lacks a delete that the disk may soon give, or that is yet to be logged again.
-    pub fn awaits_unsent_delete(&self) -> bool {
-        let awaited = self.ledger.faults.iter().filter(|(_, noted)| self.is_awaited(noted));
-        let mut slots =
-            awaited.filter_map(|(&number, _)| self.slot(number)).chain(self.to_log_again());
-        slots.any(|slot| slot.state == WriteState::Delete && !self.is_confirmed(slot.number))
-    }
-
-    /// Whether there is anything to read again, to look for or to log again.
-    pub fn has_any_to_recover(&self, retry: Retry) -> bool {
-        !self.to_retry(retry).is_empty()
-            || !self.to_seek(retry).is_empty()
-            || self.to_log_again().chain(self.destroyed_deletes()).next().is_some()
-    }
-
-    /// How many pending writes are waiting for the disk to give them.
-    pub fn awaited(&self) -> u64 {
-        let awaited = self.owed().filter(|slot| !self.is_overdue(slot.number));
-        awaited.count() as u64 + self.absent_and_awaited()
-    }
-
-    /// How many pending writes uploads have to go on without. Deleting a capture that never comes
-    /// back is how a person ends that.
-    pub(super) fn left_behind(&self) -> u64 {
-        let owed = self.owed().filter(|slot| self.is_left_behind(slot));
-        owed.count() as u64 + self.absent_and_pending()
-    }
-
-    /// Whether the ledger must see a new call before it returns, in case that goes missing. Its deletes
-    /// must go on hiding, and no earlier write that is yet to be sent again may undo it. An add
-    /// overtakes one only if the app reuses a key that it can't see, so it must be known that one is.
-    pub fn must_see_call(&self, has_deletes: bool) -> bool {
-        let may_overtake = || self.has_unconfirmed_absent() || self.owed().next().is_some();
-        self.absent_and_pending() > 0 || (has_deletes && (self.is_ledger_small() || may_overtake()))
-    }
-
-    /// The same for a call that writes these keys. A ledger that had seen only a correction's delete
-    /// would take its retry for a new capture.
-    pub fn must_see_correction(&self, mut keys: impl Iterator<Item = Key>) -> bool {
-        self.is_ledger_small() && keys.any(|key| self.unsent_delete(key).is_some())
-    }
-
-    /// Whether an owed write is one of those.
-    pub(super) fn is_left_behind(&self, slot: &Slot) -> bool {
-        match slot.has_ended() {
-            true => !self.is_overdue(slot.number),
-            false => !self.is_destroyed(slot.number),
+    /// Stops searching a capture that can be neither read nor found in the index, until it can.
+    pub fn set_aside(&mut self, number: u64, age_ms: u64) {
+        if let Some(at) = self.adds.position(number).filter(|&at| self.adds.slots[at].is_live()) {
+            // Only an add with a fault is tried again.
+            self.note_fault(number, Fault::Unreadable, age_ms);
+            self.set_state(at, WriteState::Unreadable);
         }
+    }
+
+    /// The adds that the disk refuses, or whose file is missing.
+    pub(super) fn unreadable(&self) -> impl Iterator<Item = (&Slot, &Failure)> {
+        let failures = self.adds.failures.iter().filter(|(_, it)| it.fault == Fault::Unreadable);
+        failures.filter_map(|(&number, failure)| Some((self.adds.slot(number)?, failure)))
+    }
+
+    fn has_unseen_adds(&self) -> bool {
+        self.facts.unseen.iter().any(|unseen| unseen.may_return())
     }
 
     /// Whether searches lack captures that may well be intact.
     pub fn lacks_captures(&self) -> bool {
-        let is_lacking = |(&number, noted): (&u64, &Noted)| {
-            noted.fault == Fault::Unreadable
-                && self.slot(number).is_some_and(|slot| slot.state == WriteState::Unreadable)
+        self.has_unseen_adds()
+            || self.unreadable().any(|(it, _)| it.state == WriteState::Unreadable)
+    }
+}
+
+impl Table {
+    /// Notes a failed read of an add to `region`, and reports it if the add is destroyed.
+    pub fn note_fault(&mut self, region: &str, number: u64, fault: Fault) {
+        let (age_ms, is_plain) = (self.clock.now.age_ms, self.is_plain);
+        let home = self.home_mut(region);
+        if home.note_fault(number, fault, age_ms) && fault == Fault::Destroyed {
+            let is_in_cloud = !is_plain && home.adds.is_confirmed(number);
+            let outlook = if is_in_cloud { "the cloud has it" } else { "it had no other copy" };
+            self.report(format!(
+                "write {number} in the capture log of region {region} is damaged; {outlook}"
+            ));
+        }
+    }
+
+    /// Notes a loss for the status.
+    pub fn report(&mut self, description: String) {
+        if self.reports.iter().all(|known| known.description != description) {
+            tracing::warn!("{description}");
+            let (age_ms, reports) = (self.clock.now.age_ms, self.reports.edit());
+            reports.drain(..reports.len().saturating_sub(MAX_REPORTS - 1));
+            reports.push(Report { age_ms, description });
+        }
+    }
+
+    pub(super) fn drop_old_reports(&mut self) {
+        let now_ms = self.clock.now.age_ms;
+        let is_recent = |it: &Report| now_ms.saturating_sub(it.age_ms) <= millis(LOSS_LISTED);
+        if !self.reports.iter().all(is_recent) {
+            self.reports.edit().retain(is_recent);
+        }
+    }
+
+    /// Describes each log that can't be read whole for now.
+    pub fn outages(&self) -> impl Iterator<Item = String> {
+        self.homes.iter().filter_map(|(region, home)| {
+            let writes = match (home.unreadable().count(), home.has_unseen_adds()) {
+                (0, false) => return None,
+                (0, true) => "may have lost writes".into(),
+                (count, false) => format!("has lost {count} writes"),
+                (count, true) => format!("has lost {count} writes or more"),
+            };
+            Some(format!(
+                "the capture log of region {region} {writes} for now: a file is missing or \
+                 unreadable, and will be tried again"
+            ))
+        })
+    }
+
+    /// Describes the recent losses, and then the outages.
+    pub fn damage(&self) -> Vec<String> {
+        self.reports.iter().map(|report| report.description.clone()).chain(self.outages()).collect()
+    }
+
+    /// How many pending writes are waiting for the disk to give them.
+    pub fn awaited(&self) -> u64 {
+        let age_ms = self.clock.now.age_ms;
+        let count = |home: &Home| {
+            let known = home.unreadable().filter(|(slot, failure)| {
+                failure.is_awaited(age_ms) && !home.adds.is_confirmed(slot.number)
+            });
+            let unseen = home.facts.unseen.iter();
+            known.count()
+                + unseen.filter(|it| it.is_pending() && it.failure.is_awaited(age_ms)).count()
         };
-        self.ledger.faults.iter().any(is_lacking) || self.lacks_absent_captures()
+        self.homes.values().map(count).sum::<usize>() as u64
     }
 
-    /// Whether one of those may have this key.
+    /// Whether a capture that searches lack may have this key.
     pub fn may_lack_capture(&self, key: Key) -> bool {
-        let is_set_aside =
-            |slot: &Slot| slot.state == WriteState::Unreadable && self.is_unreadable(slot.number);
-        self.newest(key).is_some_and(is_set_aside) || self.may_lack_write_to(key)
-    }
-
-    /// Whether copying a segment's kept writes could leave some behind that are only unreadable.
-    pub fn has_unread(&self, numbers: &std::ops::Range<u64>) -> bool {
-        let mut faults = self.ledger.faults.range(numbers.clone());
-        faults.any(|(_, noted)| noted.fault == Fault::Unreadable) || self.has_absent(numbers)
+        let latest = self.logs().filter_map(|(_, writes)| Some(writes.newest(key)?.time)).max();
+        self.homes.values().any(|home| {
+            let is_set_aside = |add: &Slot| {
+                add.state == WriteState::Unreadable
+                    && home.adds.fault(add.number) == Some(Fault::Unreadable)
+            };
+            let mut unseen = home.facts.unseen.iter().filter(|unseen| unseen.may_return());
+            home.adds.newest(key).is_some_and(is_set_aside)
+                || unseen.any(|unseen| latest <= Some(unseen.latest_time))
+        })
     }
 }

@@ -1,209 +1,241 @@
-//! How local writes retire.
+//! How local writes retire: by the receipts that come with each version of a region.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Position, Receipt};
+use cellsync_protocol::Held;
+use cellsync_protocol::v2::{Receipt, Receipts, Timestamp, VectorHash};
+use minicbor::{Decode, Encode};
 
-use super::{Slot, WriteState, WriteTable};
+use super::writes::only;
+use super::{Home, LogName, Slot, Table, WriteState, Writes};
 
-impl WriteTable {
-    /// Whether the cloud may have anything to say about these writes.
-    pub fn expects_receipts(&self) -> bool {
-        !self.slots.is_empty() || self.has_absent(&(0..u64::MAX))
+/// Saved before a version is installed, so that a crash can't part it from its receipts.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Staged {
+    /// What the replica held before. If it still does, the install never happened.
+    #[n(0)]
+    pub from: Option<Held>,
+    /// The version that the receipts reach.
+    #[n(1)]
+    pub through: u64,
+    #[n(2)]
+    pub receipts: Receipts,
+    /// Whether they replace all earlier receipts.
+    #[n(3)]
+    pub restart: bool,
+}
+
+/// Why a region's receipts must be read again from the start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Reread {
+    /// The store has a new history, or a bundle has come without them. The version is still right.
+    #[n(0)]
+    Due,
+    /// Some writes have missed them, so the device names no version of the region meanwhile.
+    #[n(1)]
+    Missed,
+}
+
+/// The states that a step's receipts give to adds, by their positions.
+type Verdicts = BTreeMap<usize, WriteState>;
+
+impl Home {
+    pub fn reread(&mut self, why: Reread) {
+        if self.facts.receipts_through > 0 && self.facts.reread < Some(why) {
+            self.facts.edit().reread = Some(why);
+        }
     }
 
-    /// Applies the staged receipts, now that their version is installed. Returns the captures that
-    /// are live again, because what ended or evicted them may belong to a lost history.
-    pub fn apply_staged(&mut self) -> Vec<u64> {
-        let Some(staged) = self.edit_ledger().staged.take() else { return Vec::new() };
-        self.miss_receipts(&staged.receipts, staged.restart);
-        let mut revived = Vec::new();
-        if staged.restart {
-            (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
-            self.unconfirm_overtaken();
-            revived.extend((0..self.slots.len()).filter(|&position| {
-                let slot = &self.slots[position];
-                matches!(slot.state, WriteState::Shared | WriteState::EndedByCloud)
-                    || (slot.state == WriteState::Evicted && self.is_sendable(slot))
-            }));
-            revived.iter().for_each(|&position| self.set_state(position, WriteState::Live));
-        }
-        for receipt in staged.receipts {
-            match receipt {
-                Receipt::Logged { upto, shared } => self.cover(upto, shared),
-                Receipt::Touched(key) if key == Receipt::whole_region() => {
-                    for position in self.positions(0..self.ledger.covered + 1) {
-                        let slot = &self.slots[position];
-                        if !matches!(slot.state, WriteState::Delete | WriteState::Deleted)
-                            && !self.is_withheld(slot)
-                        {
-                            self.set_state(position, WriteState::EndedByCloud);
-                        }
-                    }
-                }
-                Receipt::Touched(key) => {
-                    let Some(position) = self.newest_position(key) else { continue };
-                    let slot = &self.slots[position];
-                    self.repeats.verdicts.remove(&slot.number);
-                    let is_add = slot.state != WriteState::Delete;
-                    if is_add && slot.number <= self.ledger.covered && !self.is_kept_back(slot) {
-                        self.set_state(position, WriteState::EndedByCloud);
-                    }
-                }
-            }
-        }
-        self.ledger.receipts_through = self.ledger.receipts_through.max(staged.through);
-        let slots = revived.into_iter().map(|position| &self.slots[position]);
-        slots.filter(|slot| slot.state == WriteState::Live).map(|slot| slot.number).collect()
-    }
-
-    /// Makes the captures live again that went with the region, and that the cloud has turned out to lack.
-    pub fn revive_unconfirmed(&mut self) -> Vec<u64> {
-        let is_let_go = |slot: &&Slot| {
-            self.ledger.has_left && matches!(slot.state, WriteState::Evicted | WriteState::Shared)
+    fn set_vector(&mut self, key: Key, vector: Option<VectorHash>) {
+        let before = match vector {
+            Some(vector) => self.vectors.insert(key, vector),
+            None => self.vectors.remove(&key),
         };
-        let unconfirmed = self.sendable_after(self.ledger.confirmed).filter(is_let_go);
-        self.revive(unconfirmed.map(|slot| slot.number).collect())
+        self.unsaved_vectors.extend((before != vector).then_some(key));
     }
 
-    /// The same for those that a lower limit than `keep` has evicted, as a backup's may have, unless
-    /// their keys are in use elsewhere.
-    pub fn revive_below(&mut self, keep: u64, is_in_use: impl Fn(Key) -> bool) -> Vec<u64> {
-        if self.ledger.evicted_under.take_if(|limit| *limit < keep).is_none() {
-            return Vec::new();
-        }
-        let evicted = self
-            .sendable_after(0)
-            .filter(|slot| slot.state == WriteState::Evicted && !self.lacks_receipts(slot));
-        self.revive(evicted.filter(|slot| !is_in_use(slot.key)).map(|slot| slot.number).collect())
-    }
-
-    fn revive(&mut self, numbers: Vec<u64>) -> Vec<u64> {
-        for position in Vec::from_iter(numbers.iter().filter_map(|&number| self.position(number))) {
-            self.set_state(position, WriteState::Live);
-        }
-        numbers
-    }
-
-    fn cover(&mut self, upto: Position, shared: bool) {
-        let Some(stream) = self.streams.iter().rposition(|s| s.id == upto.stream) else { return };
-        let end = self.number_in(stream, upto.seq);
-        self.note_passed(0..self.streams[stream].base + 1);
-        if shared {
-            let start = self.ledger.covered.max(self.streams[stream].base);
-            for position in self.positions(start + 1..end + 1) {
-                let slot = &self.slots[position];
-                if matches!(
-                    slot.state,
-                    WriteState::Live | WriteState::Evicted | WriteState::Unreadable
-                ) && !self.is_kept_back(slot)
-                    && !self.is_passed(slot)
-                {
-                    self.set_state(position, WriteState::Shared);
-                }
-            }
-        }
-        self.ledger.covered = self.ledger.covered.max(end);
-        // The upload's own reply may have been lost.
-        self.ledger.confirmed = self.ledger.confirmed.max(end);
-        // The staged receipts have been saved.
-        self.show_confirmed(end);
-    }
-
-    /// Whether these receipts show that another copy of this device has added to the region: writes
-    /// that this one lacks, or ones that are logged out of turn.
-    pub fn shows_other_copy(&self, receipts: &[Receipt]) -> bool {
-        receipts.iter().any(|receipt| match *receipt {
-            Receipt::Logged { upto, shared: true } if !upto.stream.is_overtaken() => {
-                let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
-                stream.is_none_or(|i| {
-                    let number = self.number_in(i, upto.seq);
-                    number - self.streams[i].base < upto.seq || number <= self.ledger.covered
-                })
-            }
-            _ => false,
-        })
-    }
-
-    /// Adds a `Touched` for each held capture that is older than all that another copy has shared in
-    /// these receipts, and whose key is among the `new` records. The cloud makes none for a new id.
-    pub fn add_overwrites(&self, receipts: &mut Vec<Receipt>, mut new: BTreeSet<Key>) {
-        let Some(first) = receipts.iter().position(|&it| self.shows_other_copy(&[it])) else {
-            return;
+    fn take_vectors(&mut self, Staged { receipts, restart, .. }: &Staged) {
+        let clear = |home: &mut Home| {
+            home.unsaved_vectors.extend(std::mem::take(&mut home.vectors).into_keys());
         };
-        let mut covered = self.ledger.covered;
-        let mut held = Vec::from_iter([0..=covered]);
-        for (at, receipt) in receipts.iter().enumerate() {
+        if *restart {
+            clear(self);
+        }
+        for receipt in &receipts.receipts {
             match *receipt {
-                // The record may be the back office's or a rollback's, and older than the capture.
-                Receipt::Touched(key) => _ = [key, Receipt::revived(key)].map(|it| new.remove(&it)),
-                Receipt::Logged { upto, shared } if at < first => {
-                    let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
-                    let end = stream.map_or(0, |stream| self.number_in(stream, upto.seq));
-                    held.extend((!shared).then_some(covered + 1..=end));
-                    covered = covered.max(end);
-                }
-                Receipt::Logged { .. } => {}
+                Receipt::Winner { key, vector, .. } => self.set_vector(Key(key), vector),
+                Receipt::Cleared { .. } => clear(self),
+                Receipt::Lost { .. } => {}
             }
         }
-        let is_held = |slot: &Slot| {
-            matches!(slot.state, WriteState::Live | WriteState::Evicted | WriteState::Unreadable)
-                && !self.is_withheld(slot)
-                && held.iter().any(|numbers| numbers.contains(&slot.number))
-        };
-        new.retain(|&key| self.newest(key).is_some_and(is_held));
-        receipts.splice(first..first, new.into_iter().map(Receipt::Touched));
     }
 
-    /// How many live captures up to `held` the cloud has.
-    pub fn evictable(&self, held: u64) -> usize {
-        let held = held.min(self.ledger.confirmed);
-        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
-        let skipped =
-            skipped.filter(|slot| slot.is_live() && slot.number <= held && self.is_withheld(slot));
-        self.live_upto(held).count as usize - skipped.count()
-    }
-
-    /// How many stay under a limit of `keep`. One that was logged again mustn't displace a newer one.
-    pub fn limit(&self, keep: u64) -> u64 {
-        let late = self.ledger.out_of_turn.iter().filter(|&&it| keep > 0 && self.is_live(it));
-        keep.saturating_add(late.count() as u64)
-    }
-
-    /// Keeps only the newest `keep` live captures among those up to `held`.
-    pub fn evict(&mut self, held: u64, keep: u64) {
-        let held = held.min(self.ledger.confirmed);
-        if keep == 0 {
-            self.evict_unread(held);
+    /// An add retires for good with the first winner that is at least as late.
+    fn judge_adds(&self, Staged { receipts, restart, .. }: &Staged) -> Verdicts {
+        use WriteState::{EndedByCloud, Live, Replaced, Shared};
+        let (adds, mut verdicts) = (&self.adds, Verdicts::new());
+        for (at, slot) in adds.slots.iter().enumerate().filter(|_| *restart) {
+            // What retired it may belong to a history that is lost.
+            if matches!(slot.state, Shared | EndedByCloud) {
+                verdicts.insert(at, if slot.is_expired { EndedByCloud } else { Live });
+            }
         }
-        if self.live() as u64 + u64::from(self.lacks_captures()) <= keep {
+        let mut judge = |at: usize, winner: Timestamp| {
+            let slot = &adds.slots[at];
+            let state = verdicts.get(&at).copied().unwrap_or(slot.state);
+            match winner.cmp(&adds.timestamp(slot)) {
+                _ if state == Replaced => None,
+                std::cmp::Ordering::Equal => verdicts.insert(at, Shared),
+                std::cmp::Ordering::Less if state != Shared => None,
+                _ => verdicts.insert(at, EndedByCloud),
+            };
+        };
+        for receipt in &receipts.receipts {
+            match *receipt {
+                Receipt::Winner { key, timestamp, .. } => {
+                    adds.newest_position(Key(key)).into_iter().for_each(|at| judge(at, timestamp))
+                }
+                Receipt::Cleared { timestamp } => {
+                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp))
+                }
+                Receipt::Lost { .. } => {}
+            }
+        }
+        verdicts
+    }
+}
+
+impl Writes {
+    /// A delete hides a region's record for as long as the last winner is earlier. Returns the keys
+    /// of the deletes for which that has changed, each with whether it is settled now.
+    fn settle(&mut self, region: &str, staged: &Staged) -> Vec<(Key, bool)> {
+        let everywhere = 0..self.slots.len();
+        let unsettled = everywhere.clone().filter(|_| staged.restart).map(|at| (at, false));
+        let mut verdicts = BTreeMap::from_iter(unsettled);
+        for receipt in &staged.receipts.receipts {
+            let (positions, winner) = match *receipt {
+                Receipt::Winner { key, timestamp, .. } => {
+                    (self.newest_position(Key(key)).map_or(0..0, |at| at..at + 1), timestamp)
+                }
+                Receipt::Cleared { timestamp } => (everywhere.clone(), timestamp),
+                Receipt::Lost { .. } => continue,
+            };
+            verdicts.extend(positions.map(|at| (at, winner >= self.timestamp(&self.slots[at]))));
+        }
+        let mut changed = Vec::new();
+        for (at, is_settled) in verdicts {
+            let Slot { number, key, .. } = self.slots[at];
+            let Some(regions) = self.deletions.get_mut(&number).map(|it| &mut it.settled_in) else {
+                continue;
+            };
+            if regions.iter().any(|it| it == region) != is_settled {
+                regions.retain(|it| it != region);
+                regions.extend(is_settled.then(|| region.to_owned()));
+                self.unsaved.insert(only(number));
+                self.make_final(if is_settled { only(number) } else { 0..0 });
+                changed.push((key, is_settled));
+            }
+        }
+        changed
+    }
+}
+
+impl Table {
+    /// Whether the cloud may have anything to say about the kept writes in `region`.
+    pub fn expects_receipts(&self, region: &str) -> bool {
+        let home = self.home(region);
+        let mut logs = self.deletes_for(region).chain([&home.adds]);
+        logs.any(|writes| !writes.slots.is_empty()) || !home.facts.unseen.is_empty()
+    }
+
+    /// Whether a request may have carried an add to `region`.
+    pub fn may_have_uploaded(&self, region: &str) -> bool {
+        let adds = &self.home(region).adds;
+        adds.slots.first().is_some_and(|first| !adds.provisional.contains(&first.number))
+    }
+
+    /// Applies a region's staged receipts, now that their version is installed.
+    pub fn apply_staged(&mut self, region: &str) {
+        if self.home(region).staged.is_none() {
             return;
         }
-        let keep = self.limit(keep);
-        let Some(mut excess) = (self.evictable(held) as u64).checked_sub(keep) else { return };
-        for position in 0..self.slots.len() {
-            let slot = &self.slots[position];
-            if slot.state == WriteState::Live && !self.is_withheld(slot) {
-                if excess == 0 {
-                    return self.evict_unread(held.min(slot.number));
-                }
-                self.set_state(position, WriteState::Evicted);
-                excess -= 1;
-            }
+        let Some(staged) = self.home_mut(region).staged.edit().take() else { return };
+        for receipt in &staged.receipts.receipts {
+            let (Receipt::Winner { timestamp, .. }
+            | Receipt::Lost { timestamp, .. }
+            | Receipt::Cleared { timestamp }) = receipt;
+            self.clock.edit_lazily().observe(timestamp.time);
         }
+        let overruled = self.count_overruled(region, &staged.receipts.receipts);
+        if overruled > 0 {
+            tracing::warn!(
+                region,
+                overruled,
+                "writes have lost to others that the device didn't know of"
+            );
+            self.heard.edit().overruled_writes += overruled;
+        }
+
+        let mut changed = self.log_mut(LogName::Deletes(None)).settle(region, &staged);
+        let home = self.home_mut(region);
+        changed.extend(home.deletes.settle(region, &staged));
+        if changed.iter().any(|(_, is_settled)| !is_settled) {
+            home.distrust_hidden();
+        }
+        home.news.touched.extend(changed.into_iter().map(|(key, _)| key));
+        for (at, state) in home.judge_adds(&staged) {
+            home.set_state(at, state);
+            // Lifted after this, it would win in the cloud and stay retired here.
+            home.adds.make_final(only(home.adds.slots[at].number));
+        }
+        home.take_vectors(&staged);
+        let facts = home.facts.edit();
+        if staged.restart {
+            (facts.receipts_through, facts.reread) = (0, None);
+        }
+        facts.receipts_through = facts.receipts_through.max(staged.through);
     }
 
-    /// Lets go of the captures up to `held` that aren't searched only because they can't be read.
-    fn evict_unread(&mut self, held: u64) {
-        self.evict_absent(held);
-        let faulty =
-            self.ledger.faults.range(..=held).filter_map(|(&number, _)| self.position(number));
-        for position in Vec::from_iter(faulty) {
-            let slot = &self.slots[position];
-            if slot.state == WriteState::Unreadable && !self.is_withheld(slot) {
-                self.set_state(position, WriteState::Evicted);
+    /// How many of the writes that decide what `region` shows have lost to one that the device
+    /// didn't know of when it made them.
+    fn count_overruled(&self, region: &str, receipts: &[Receipt]) -> u64 {
+        let adds = &self.home(region).adds;
+        let capture = |key| adds.newest(Key(key)).filter(|add| add.state.is_held());
+        let mut keys = BTreeSet::new();
+        for receipt in receipts {
+            match *receipt {
+                Receipt::Lost { key, timestamp } => {
+                    let is_delete = |deletes: &Writes| {
+                        let delete = deletes.newest(Key(key));
+                        let delete = delete.filter(|it| deletes.is_unsettled(it, region));
+                        delete.is_some_and(|it| deletes.timestamp(it) == timestamp)
+                            // A later add of the device's own may have got there first.
+                            && adds.newest(Key(key)).is_none_or(|add| add.time < timestamp.time)
+                    };
+                    let is_add = capture(key).is_some_and(|add| adds.timestamp(add) == timestamp);
+                    keys.extend((is_add || self.deletes_for(region).any(is_delete)).then_some(key));
+                }
+                // A held add makes no receipt of its own.
+                Receipt::Winner { key, timestamp: winner, .. } => {
+                    let Some(add) = capture(key).filter(|add| adds.timestamp(add) < winner) else {
+                        continue;
+                    };
+                    let is_unknown = match winner.is_of_cloud() {
+                        true => {
+                            winner.time == self.heard.time_floor || !adds.is_confirmed(add.number)
+                        }
+                        // A later copy of this folder may have lifted that very add.
+                        false => {
+                            winner != Timestamp::of_device(winner.time, adds.write_id(add).stream)
+                        }
+                    };
+                    keys.extend(is_unknown.then_some(key));
+                }
+                Receipt::Cleared { .. } => {}
             }
         }
+        keys.len() as u64
     }
 }

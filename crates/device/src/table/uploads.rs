@@ -1,292 +1,214 @@
-//! Which writes to send, and what the cloud's marks say about them.
+//! Which writes to send, and which of them the cloud has.
 
-use std::collections::BTreeSet;
-use std::iter::successors;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
-use cellsync_codec::Key;
-use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v2::{SeqSet, WriteId};
+use cellsync_sync::Statuses;
+use rangemap::RangeSet;
 
-use super::absent::Unsent;
-use super::{Skip, Slot, WriteState, WriteTable};
+use super::writes::{only, runs};
+use super::{LogName, Moment, Refusal, Slot, Table, WriteState, Writes};
+use crate::log::{Fault, Stream};
 
-impl WriteTable {
-    pub(super) fn is_sendable(&self, slot: &Slot) -> bool {
-        !self.ledger.skipped.contains_key(&slot.number)
+impl Stream {
+    /// The sequence numbers of the writes with these numbers.
+    pub(super) fn seqs(self, numbers: &Range<u64>) -> Range<u64> {
+        self.write_id(numbers.start).seq..self.write_id(numbers.end).seq
     }
 
-    /// Whether the cloud lacks this write, even once later ones are confirmed.
-    pub(super) fn is_withheld(&self, slot: &Slot) -> bool {
-        self.ledger.skipped.get(&slot.number).is_some_and(Skip::is_withheld)
-    }
-
-    pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {
-        matches!(
-            self.ledger.skipped.get(&slot.number),
-            Some(Skip::InDoubt | Skip::Passed | Skip::WrittenOff(_))
-        )
-    }
-
-    pub(super) fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
-        let skipped = self.ledger.skipped.iter();
-        let skipped = skipped.filter(|(_, skip)| matches!(skip, Skip::InDoubt | Skip::Unchecked));
-        skipped.filter_map(|(&number, _)| self.slot(number))
-    }
-
-    /// Whether receipts say nothing of this write, which is still to reach the cloud.
-    pub(super) fn is_kept_back(&self, slot: &Slot) -> bool {
-        self.is_withheld(slot) && !self.is_in_doubt(slot) && !self.is_destroyed(slot.number)
-    }
-
-    pub(super) fn is_refused(&self, slot: &Slot) -> bool {
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Refused { .. }))
-    }
-
-    /// The refused writes that no later one has replaced, each with its id and the reason.
-    pub fn refusals(&self) -> impl Iterator<Item = (&Slot, &str, &str)> {
-        self.ledger.skipped.iter().filter_map(|(&number, skip)| {
-            let Skip::Refused { id, reason } = skip else { return None };
-            let slot = self.newest(self.slot(number)?.key).filter(|slot| slot.number == number)?;
-            Some((slot, id.as_str(), reason.as_str()))
-        })
-    }
-
-    /// The writes to ask about, and then those to upload.
-    pub fn unsent(&self) -> impl Iterator<Item = &Slot> {
-        let earlier =
-            self.in_doubt().chain(self.to_inquire()).chain(self.passed()).chain(self.overtaken());
-        earlier.chain(self.sendable_after(self.ledger.confirmed))
-    }
-
-    /// The writes above `number` that uploads don't step over.
-    pub fn sendable_after(&self, number: u64) -> impl Iterator<Item = &Slot> {
-        self.after(number).iter().filter(|slot| self.is_sendable(slot))
-    }
-
-    /// Whether uploads leave out any write above `number`.
-    pub fn steps_over_any(&self, number: u64) -> bool {
-        self.ledger.skipped.range(number + 1..).next().is_some()
-            || self.has_absent(&(number + 1..u64::MAX))
-    }
-
-    /// Stops counting as pending the confirmed writes up to `number`.
-    pub fn show_confirmed(&mut self, number: u64) {
-        self.shown_confirmed = self.shown_confirmed.max(number).min(self.ledger.confirmed);
-    }
-
-    /// How many writes the cloud has yet to confirm.
-    pub fn pending(&self) -> u64 {
-        let confirmed = self.shown_confirmed;
-        let skipped = self.ledger.skipped.range(confirmed + 1..).map(|(&number, _)| number);
-        let faulty = self.ledger.faults.range(confirmed + 1..).map(|(&number, _)| number);
-        let destroyed = faulty.filter(|number| {
-            self.is_destroyed(*number) && !self.ledger.skipped.contains_key(number)
-        });
-        let left_out =
-            skipped.chain(destroyed).filter(|&number| self.slot(number).is_some()).count();
-        (self.after(confirmed).len() - left_out + self.refusals().count()) as u64
-            + self.left_behind()
-    }
-
-    /// Whether this is a capture that the cloud has yet to confirm, or has refused.
-    pub fn is_pending(&self, slot: &Slot) -> bool {
-        match slot.state {
-            WriteState::Delete | WriteState::Deleted => false,
-            _ if self.is_owed(slot) => self.is_left_behind(slot),
-            state => {
-                matches!(state, WriteState::Live | WriteState::Unreadable)
-                    && ((slot.number > self.shown_confirmed && self.is_sendable(slot))
-                        || self.is_refused(slot))
-            }
-        }
-    }
-
-    /// Whether the cloud is known to have a write.
-    pub fn is_confirmed(&self, number: u64) -> bool {
-        number <= self.ledger.confirmed && self.slot(number).is_none_or(|it| !self.is_withheld(it))
-    }
-
-    /// What the cloud lacks of a key, if that includes a delete which no upload has overtaken.
-    pub(super) fn unsent_delete(&self, key: Key) -> Option<Unsent> {
-        let newest = self.newest(key).filter(|slot| !self.is_confirmed(slot.number))?;
-        if newest.state == WriteState::Delete {
-            return Some(Unsent::Delete);
-        }
-        let delete = self.replaced_deletes.get(&key)?;
-        (!self.is_confirmed(*delete)).then_some(Unsent::Correction)
-    }
-
-    /// The captures that are pending.
-    pub fn pending_captures(&self) -> impl Iterator<Item = &Slot> {
-        let refused = self
-            .refusals()
-            .map(|(slot, ..)| slot)
-            .chain(self.owed())
-            .filter(|slot| slot.number <= self.shown_confirmed);
-        refused.chain(self.after(self.shown_confirmed)).filter(|slot| {
-            // The count leaves out one that was found destroyed, even if it can be read again.
-            self.is_pending(slot) && (!self.is_destroyed(slot.number) || self.is_refused(slot))
-        })
-    }
-
-    /// A write's name in the protocol.
-    pub fn name(&self, slot: &Slot) -> Option<Position> {
-        self.stream_of(slot)
-            .map(|stream| Position { stream: stream.id, seq: slot.number - stream.base })
-    }
-
-    /// The write with this name.
-    pub fn named(&self, name: Position) -> Option<&Slot> {
-        let stream = self.streams.iter().rfind(|stream| stream.id == name.stream)?;
-        self.slot(stream.base.checked_add(name.seq)?).filter(|slot| self.name(slot) == Some(name))
-    }
-
-    /// The last confirmed write that could be sent again.
-    pub fn last_confirmed(&self) -> Option<&Slot> {
-        self.last_sendable(self.ledger.confirmed)
-    }
-
-    /// The last confirmed write, whether or not it can be read.
-    fn last_logged(&self) -> Option<&Slot> {
-        self.within(0..self.ledger.confirmed + 1).iter().rfind(|slot| !self.is_withheld(slot))
-    }
-
-    fn last_sendable(&self, upto: u64) -> Option<&Slot> {
-        self.slots[..self.position_after(upto)].iter().rfind(|slot| self.is_sendable(slot))
-    }
-
-    /// The number of the last confirmed write, and the name that the next upload must follow.
-    pub fn confirmed(&self) -> (u64, Option<Position>) {
-        (self.ledger.confirmed, self.last_confirmed().and_then(|slot| self.name(slot)))
-    }
-
-    /// The streams to ask about, in order: those of the last confirmed writes, and as many as fit of
-    /// those that have writes in doubt or to send.
-    pub fn streams_to_ask(&self) -> Vec<StreamId> {
-        let stream_of = |slot: &Slot| self.stream_position(slot.number);
-        let mut asked = BTreeSet::from_iter(self.in_doubt().filter_map(stream_of));
-        asked = asked.into_iter().take(MAX_UPLOAD_STREAMS / 2).collect();
-        asked.extend(self.last_logged().and_then(stream_of));
-        if self.is_looking_back {
-            let before =
-                |&stream: &usize| stream_of(self.last_sendable(self.streams[stream].base)?);
-            let earlier = successors(self.last_confirmed().and_then(stream_of), before);
-            asked.extend(earlier.take(MAX_UPLOAD_STREAMS / 4));
-        }
-        let first =
-            self.last_confirmed().or_else(|| self.sendable_after(self.ledger.confirmed).next());
-        let next = |&stream: &usize| {
-            stream_of(self.sendable_after(self.number_in(stream, u64::MAX)).next()?)
-        };
-        let room = MAX_UPLOAD_STREAMS - asked.len();
-        asked.extend(successors(first.and_then(stream_of), next).take(room));
-        asked.into_iter().map(|stream| self.streams[stream].id).collect()
-    }
-
-    /// Takes the cloud's marks for `asked`. Each write is logged only after the one before it, so
-    /// the newest mark speaks for all. If the cloud has none of these streams, and there are
-    /// earlier writes, it returns false: they must be asked about next. So must any left in doubt.
-    pub fn take_marks(&mut self, asked: &[StreamId], marks: &[u64], confirmed_then: u64) -> bool {
-        if asked.first().is_some_and(|stream| stream.is_overtaken()) {
-            let logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
-            self.confirm_overtaken(&Vec::from_iter(logged.map(|(stream, _)| *stream)));
-            return false;
-        }
-        self.settle_doubts(asked, marks);
-        let find = |id: &StreamId| self.streams.iter().rposition(|stream| stream.id == *id);
-        let mut logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
-        let newest =
-            logged.next_back().and_then(|(id, &mark)| Some(self.number_in(find(id)?, mark)));
-        let Some(mut confirmed) = newest.or_else(|| Some(self.streams[find(asked.first()?)?].base))
-        else {
-            return asked.is_empty() && !self.needs_fence();
-        };
-        // Absent writes may have come back while the request was out, and it didn't ask about those.
-        let first_unconfirmed = self.sendable_after(self.ledger.confirmed).next();
-        if newest.is_none() && first_unconfirmed.is_some_and(|slot| slot.number <= confirmed) {
-            return false;
-        }
-        // After a restore, another copy of this folder may have sent only the writes that it still
-        // had. The next upload follows the last write that is kept here, so that one must be logged.
-        while let Some(last) = self.last_sendable(confirmed).and_then(|slot| self.name(slot))
-            && let Some((_, &mark)) = asked.iter().zip(marks).find(|(id, _)| **id == last.stream)
-            && let Some(stream) = find(&last.stream).filter(|_| mark < last.seq)
-        {
-            confirmed = self.number_in(stream, mark);
-        }
-        // A receipt that came while the request was out is newer than its reply.
-        if confirmed > self.ledger.confirmed
-            || (confirmed < self.ledger.confirmed && confirmed_then == self.ledger.confirmed)
-        {
-            if confirmed < self.ledger.confirmed {
-                self.unconfirm_overtaken();
-            }
-            for (id, &mark) in asked.iter().zip(marks) {
-                let Some(stream) = self.streams.iter().rposition(|it| it.id == *id) else {
-                    continue;
-                };
-                let end = self.number_in(stream, u64::MAX).min(confirmed);
-                self.note_passed(self.number_in(stream, mark) + 1..end + 1);
-            }
-            let ledger = self.edit_ledger();
-            ledger.confirmed = confirmed;
-            ledger.ages.unconfirm_after(confirmed);
-            for (_, skip) in ledger.skipped.range_mut(confirmed + 1..) {
-                if let Skip::DamagedAfterConfirmation = skip {
-                    *skip = Skip::Unchecked;
-                }
-            }
-            self.show_confirmed(0);
-            self.settle_doubts(asked, marks);
-        }
-        self.is_looking_back = newest.is_none() && self.last_logged().is_some();
-        let is_known = !self.is_looking_back && !self.needs_fence();
-        if is_known {
-            self.step_over_absent();
-        }
-        // A later write of its stream would hide whether the cloud has one that is in doubt.
-        is_known && self.in_doubt().next().is_none()
-    }
-
-    fn settle_doubts(&mut self, asked: &[StreamId], marks: &[u64]) {
-        if self.needs_fence() {
-            return;
-        }
-        let verdict = |slot: &Slot| {
-            let name = self.name(slot)?;
-            let (_, &mark) = asked.iter().zip(marks).find(|(id, _)| **id == name.stream)?;
-            Some((slot.number, name.seq <= mark))
-        };
-        for (number, is_logged) in Vec::from_iter(self.in_doubt().filter_map(verdict)) {
-            self.edit_ledger().skipped.remove(&number);
-            if !is_logged {
-                self.step_over(number);
-            }
-        }
+    pub(super) fn numbers(self, seqs: &Range<u64>) -> Range<u64> {
+        seqs.start.wrapping_add(self.base)..seqs.end.wrapping_add(self.base)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::log::{Line, Location, Stream};
+/// The parts of `set` that lie within `numbers`.
+pub(super) fn among(set: &RangeSet<u64>, numbers: &Range<u64>) -> Vec<Range<u64>> {
+    let cut = |part: &Range<u64>| part.start.max(numbers.start)..part.end.min(numbers.end);
+    set.overlapping(numbers).map(cut).collect()
+}
 
-    #[test]
-    fn uploads_go_back_to_a_kept_write_that_another_copy_has_stepped_over() {
-        let ids = [1, 2, 3].map(|byte| StreamId([byte; 12]));
-        let mut table = WriteTable::default();
-        // One write of each stream. The second can't be sent from this copy.
-        for (base, id) in (0..).zip(ids) {
-            let (key, location) = (Key(base), Location::default());
-            table.push(
-                Stream { id, base },
-                Line { number: base + 1, key, location, is_delete: false },
-            );
+impl Writes {
+    /// The unconfirmed writes among `numbers`, less those that the cloud has refused.
+    fn wanted(&self, numbers: &Range<u64>) -> RangeSet<u64> {
+        let mut wanted = RangeSet::from_iter(among(&self.unconfirmed, numbers));
+        self.refusals.range(numbers.clone()).for_each(|(&number, _)| wanted.remove(only(number)));
+        wanted
+    }
+
+    /// Confirms the writes that `statuses` show as logged.
+    pub(super) fn confirm(
+        &mut self,
+        statuses: &BTreeMap<StreamId, &SeqSet>,
+        moment: Moment,
+    ) -> bool {
+        let mut logged = RangeSet::new();
+        for numbers in self.unconfirmed.iter() {
+            for (run, stream) in self.streams.overlapping(numbers) {
+                let Some(seqs) = statuses.get(&stream.id) else { continue };
+                let numbers = run.start.max(numbers.start)..run.end.min(numbers.end);
+                let missing = seqs.missing(stream.seqs(&numbers));
+                logged.insert(numbers);
+                missing.iter().for_each(|seqs| logged.remove(stream.numbers(seqs)));
+            }
         }
-        table.edit_ledger().skipped.insert(2, Skip::Damaged);
+        logged.iter().for_each(|numbers| self.set_confirmed(numbers.clone(), Some(moment)));
+        !logged.is_empty()
+    }
 
-        table.take_marks(&ids, &[0, 7, 0], 0);
-        assert_eq!(table.confirmed(), (0, None));
-        table.take_marks(&ids, &[1, 7, 0], 0);
-        assert_eq!(table.confirmed(), (2, Some(Position { stream: ids[0], seq: 1 })));
+    /// Takes back the confirmation of each write that `statuses` lack, and that can be sent again.
+    pub(super) fn unconfirm(&mut self, statuses: &BTreeMap<StreamId, &SeqSet>) {
+        let mut lost = Vec::new();
+        for (numbers, stream) in self.streams.iter() {
+            let Some(logged) = statuses.get(&stream.id) else { continue };
+            for seqs in logged.missing(stream.seqs(numbers)) {
+                let slots = self.within(stream.numbers(&seqs)).iter();
+                lost.extend(runs(
+                    slots.filter(|it| !it.is_expired && self.is_confirmed(it.number)),
+                ));
+            }
+        }
+        lost.into_iter().for_each(|numbers| self.set_confirmed(numbers, None));
+    }
+
+    /// Whether a write that is in `pending` counts as such. One that can never be sent doesn't, nor does
+    /// one that waits in vain and that the app has given up.
+    pub(super) fn counts_as_pending(&self, slot: &Slot, age_ms: u64) -> bool {
+        let is_replaced = slot.state == WriteState::Replaced;
+        match self.failures.get(&slot.number) {
+            _ if self.refusals.contains_key(&slot.number) => !is_replaced,
+            Some(failure) if failure.fault == Fault::Destroyed => false,
+            Some(failure) => !is_replaced || failure.is_awaited(age_ms),
+            None => true,
+        }
+    }
+
+    fn pending_count(&self, age_ms: u64) -> u64 {
+        let is_left_out = |number: &&u64| {
+            self.pending.contains(number)
+                && self.slot(**number).is_some_and(|slot| !self.counts_as_pending(slot, age_ms))
+        };
+        let failed = self.failures.keys().filter(|it| !self.refusals.contains_key(it));
+        let left_out = failed.chain(self.refusals.keys()).filter(is_left_out).count();
+        self.pending.iter().map(|numbers| numbers.end - numbers.start).sum::<u64>()
+            - left_out as u64
+    }
+}
+
+impl Table {
+    /// Each stream that has a write which could be sent, the oldest first.
+    pub fn streams(&self) -> Vec<cellsync_sync::Stream> {
+        let mut streams = BTreeMap::new();
+        for (log, writes) in self.logs() {
+            let home = log.home().map(Arc::<str>::from);
+            for (numbers, &stream) in writes.streams.iter() {
+                let mut unexpired =
+                    writes.within(numbers.clone()).iter().filter(|it| !it.is_expired);
+                let Some(first) = unexpired.next() else { continue };
+                let last = stream.write_id(unexpired.next_back().unwrap_or(first).number).seq;
+                let new = || cellsync_sync::Stream {
+                    id: stream.id,
+                    home: home.clone(),
+                    last: 0,
+                    last_final: u64::MAX,
+                    unsent: SeqSet::default(),
+                    has_unconfirmed: false,
+                };
+                let (time, all) = streams.entry(stream.id).or_insert_with(|| (first.time, new()));
+                (*time, all.last) = (first.time.min(*time), last.max(all.last));
+                if let Some(provisional) = among(&writes.provisional, numbers).first() {
+                    all.last_final = all.last_final.min(stream.seqs(provisional).start - 1);
+                }
+                let mut wanted = writes.wanted(numbers);
+                all.has_unconfirmed |= !wanted.is_empty();
+                writes.failures.range(numbers.clone()).for_each(|(&it, _)| wanted.remove(only(it)));
+                wanted.iter().for_each(|numbers| all.unsent.insert(stream.seqs(numbers)));
+            }
+        }
+        let mut streams = Vec::from_iter(streams.into_values());
+        streams.sort_by_key(|(time, _)| *time);
+        let finish = |(_, it): (u64, cellsync_sync::Stream)| cellsync_sync::Stream {
+            last_final: it.last_final.min(it.last),
+            ..it
+        };
+        streams.into_iter().map(finish).collect()
+    }
+
+    /// The unexpired write with this id, and the writes of its log that follow it in its stream.
+    pub fn run_from(&self, id: WriteId) -> Option<(LogName<&str>, &Writes, &[Slot])> {
+        self.logs().find_map(|(log, writes)| {
+            let of_stream = writes.streams.iter().rev().filter(|(_, it)| it.id == id.stream);
+            let mut runs = of_stream.map(|(numbers, stream)| {
+                let first = id.seq.wrapping_add(stream.base);
+                let slots = writes.within(first..numbers.end);
+                let is_there = |it: &Slot| it.number == first && !it.is_expired;
+                (numbers.contains(&first) && slots.first().is_some_and(is_there)).then_some(slots)
+            });
+            Some((log, writes, runs.find_map(|slots| slots)?))
+        })
+    }
+
+    /// Makes the times of all writes so far final.
+    pub fn finalize(&mut self) {
+        self.logs_mut().for_each(|writes| writes.make_final(0..u64::MAX));
+    }
+
+    /// Takes the cloud's word that it has some writes. They stay pending until [`Table::show_confirmed`].
+    pub fn confirm(&mut self, statuses: &Statuses, retention: Duration) {
+        let logged = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, &it.logged)));
+        let moment = self.confirmation_moment(retention);
+        self.deletes.confirm(&logged, moment);
+        for home in self.homes.values_mut() {
+            home.deletes.confirm(&logged, moment);
+            if home.adds.confirm(&logged, moment) && home.facts.has_left {
+                home.review_held();
+            }
+        }
+    }
+
+    /// Stops counting the confirmed writes as pending. It follows a save, so that no crash makes a
+    /// write pending again.
+    pub fn show_confirmed(&mut self) {
+        self.logs_mut().for_each(|writes| writes.pending = writes.unconfirmed.clone());
+    }
+
+    /// Notes that the cloud will never take a write.
+    pub fn refuse(&mut self, id: WriteId, refusal: Refusal) {
+        let Some((log, _, [slot, ..])) = self.run_from(id) else { return };
+        let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
+        let writes = self.log_mut(log.map(String::as_str));
+        writes.refusals.insert(number, refusal);
+        writes.unsaved.insert(only(number));
+    }
+
+    /// The refused writes that no later one has replaced.
+    pub fn refusals(&self) -> impl Iterator<Item = &Refusal> {
+        self.logs().flat_map(|(_, writes)| {
+            writes.refusals.iter().filter_map(|(&number, refusal)| {
+                writes.slot(number).filter(|it| it.state != WriteState::Replaced).map(|_| refusal)
+            })
+        })
+    }
+
+    /// How many writes the cloud has yet to confirm. Adds of which the journal never heard count as one.
+    pub fn pending(&self) -> u64 {
+        let known = self.logs().map(|(_, writes)| writes.pending_count(self.clock.now.age_ms));
+        let unseen = self.homes.values().flat_map(|home| &home.facts.unseen);
+        let unseen = unseen.filter(|unseen| unseen.is_pending()).count() as u64;
+        if self.is_plain { 0 } else { known.sum::<u64>() + unseen }
+    }
+
+    /// The captures of `region` that are pending.
+    pub fn pending_captures(&self, region: &str) -> impl Iterator<Item = &Slot> {
+        let adds = &self.home(region).adds;
+        let pending = adds.pending.iter().flat_map(|numbers| adds.within(numbers.clone()));
+        pending.filter(move |slot| {
+            !self.is_plain
+                && slot.state.is_held()
+                && adds.counts_as_pending(slot, self.clock.now.age_ms)
+        })
     }
 }

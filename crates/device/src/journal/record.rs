@@ -1,0 +1,125 @@
+//! How a batch lies in a file: as sealed *records* of a few entries each, so that damage to one copy
+//! is made up for from the other, record by record.
+
+use cellsync_host::Host;
+use minicbor::{Decode, Decoder, Encode};
+
+use crate::sealed::{self, FORMAT};
+use crate::table::Entry;
+use crate::{Error, Result};
+
+/// A record is closed once its entries take this much.
+const RECORD_BYTES: usize = 2 << 10;
+
+/// Names a snapshot and the batches that follow it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(super) struct Generation {
+    #[n(0)]
+    serial: u64,
+    /// Tells this journal from one that was begun while its files were away.
+    #[n(1)]
+    random: u32,
+}
+
+impl Generation {
+    pub fn next(self, host: &Host) -> Generation {
+        Generation { serial: self.serial + 1, random: u32::from_le_bytes(host.random()) }
+    }
+}
+
+/// What each record says of itself, before its entries.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(super) struct Header {
+    #[n(0)]
+    pub generation: Generation,
+    /// The offset of its batch. All before that was durable when this was written.
+    #[n(1)]
+    pub batch_start: u64,
+    #[n(2)]
+    pub ends_batch: bool,
+    #[n(3)]
+    entries: u32,
+}
+
+/// Encoded entries that have yet to be given their place in a file.
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    encoded: Vec<u8>,
+    /// Where each entry ends.
+    ends: Vec<usize>,
+}
+
+impl Batch {
+    pub fn push(&mut self, entry: &Entry) {
+        minicbor::encode(entry, &mut self.encoded).expect("writing to memory can't fail");
+        self.ends.push(self.encoded.len());
+    }
+
+    /// How many entries it has.
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.encoded.len() as u64
+    }
+
+    /// Keeps only the first `len` entries.
+    pub fn truncate(&mut self, len: usize) {
+        self.ends.truncate(len);
+        self.encoded.truncate(self.ends.last().copied().unwrap_or(0));
+    }
+
+    /// Its records, for the offset `batch_start` of a file.
+    pub fn seal(&self, generation: Generation, batch_start: u64) -> Vec<u8> {
+        let mut out = Vec::with_capacity(self.encoded.len() + self.encoded.len() / 16);
+        let (mut start, mut entries) = (0, 0);
+        for &end in &self.ends {
+            entries += 1;
+            let ends_batch = end == self.encoded.len();
+            if ends_batch || end - start >= RECORD_BYTES {
+                let header = Header { generation, batch_start, ends_batch, entries };
+                sealed::seal_body_onto(FORMAT, batch_start + out.len() as u64, &mut out, |out| {
+                    minicbor::encode(header, &mut *out).expect("writing to memory can't fail");
+                    out.extend_from_slice(&self.encoded[start..end]);
+                });
+                (start, entries) = (end, 0);
+            }
+        }
+        out
+    }
+}
+
+/// An intact record.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record<'a> {
+    pub header: Header,
+    pub start: usize,
+    pub end: usize,
+    encoded: &'a [u8],
+}
+
+fn undecodable(error: minicbor::decode::Error) -> Error {
+    Error::Damaged(format!("a record of the journal is intact, but makes no sense: {error}"))
+}
+
+impl<'a> Record<'a> {
+    /// The record at the offset `start` of a file's bytes, if there is an intact one.
+    pub fn at(file: &'a [u8], start: usize) -> Result<Option<Record<'a>>> {
+        let rest = file.get(start..).unwrap_or_default();
+        let Some(intact) = sealed::check(rest, start as u64)? else { return Ok(None) };
+        let mut decoder = Decoder::new(intact.body);
+        let header = decoder.decode().map_err(undecodable)?;
+        let encoded = &intact.body[decoder.position()..];
+        Ok(Some(Record { header, start, end: start + intact.len, encoded }))
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry>> + 'a {
+        let mut decoder = Decoder::new(self.encoded);
+        (0..self.header.entries).map(move |_| decoder.decode().map_err(undecodable))
+    }
+}

@@ -1,0 +1,160 @@
+//! All that the table has of one region.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_codec::{CellSum, Key};
+use cellsync_protocol::v2::VectorHash;
+use cellsync_protocol::{Digest, Held};
+use minicbor::{Decode, Encode};
+
+use super::{Reread, Slot, Staged, Tracked, Unseen, WriteState, Writes};
+use crate::log::Segment;
+
+/// A region's adds, and what its receipts have said.
+#[derive(Debug, Default)]
+pub struct Home {
+    pub adds: Writes,
+    /// The deletes that an earlier release made in this region alone. They share the adds' numbers.
+    pub deletes: Writes,
+    pub facts: Tracked<HomeFacts>,
+    /// Receipts whose version is being installed.
+    pub staged: Tracked<Option<Staged>>,
+    /// The records that were hidden at some point, so that an open needn't look up every write.
+    pub hidden: Tracked<Option<HiddenKeys>>,
+    /// The size of each segment of the log, as of the last add or scan.
+    pub(super) segments: BTreeMap<Segment, u64>,
+    pub(super) unsaved_segments: BTreeSet<Segment>,
+    /// The vectors of the region's records under this device's name.
+    pub(super) vectors: BTreeMap<Key, VectorHash>,
+    pub(super) unsaved_vectors: BTreeSet<Key>,
+    /// The count and sum of the live captures' keys.
+    pub(super) live: CellSum,
+    /// How many adds are [held](WriteState::is_held).
+    pub(super) held: usize,
+    /// What searches have yet to be shown.
+    pub news: News,
+    /// Bytes of the log that may have become free since the last expiry.
+    pub(super) garbage_bytes: u64,
+    /// Whether an expiry may have left segments worth compacting.
+    pub may_compact: bool,
+}
+
+/// The few values of a [`Home`] that are saved whole.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct HomeFacts {
+    /// The version up to which receipts have been applied.
+    #[n(0)]
+    pub receipts_through: u64,
+    /// The last manifest that was to be installed with its receipts. It outlives the replica.
+    #[n(1)]
+    pub installed: Option<Held>,
+    /// Why all receipts must be read again, if they must.
+    #[n(2)]
+    pub reread: Option<Reread>,
+    /// Whether the device has stopped searching the region, whatever is left of its replica.
+    #[n(3)]
+    pub has_left: bool,
+    /// How many held captures to search, as the last poll said.
+    #[n(4)]
+    pub keep_captures: Option<u64>,
+    /// The stretches of the log that may have adds with no entry in the journal.
+    #[n(5)]
+    pub unseen: Vec<Unseen>,
+    /// The writes up to this number were made by an earlier release. Their times are their numbers
+    /// until they are lifted, so they don't compare with another region's.
+    #[n(6)]
+    pub converted_through: u64,
+}
+
+/// The records that local writes hid in one version of a region.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct HiddenKeys {
+    /// The version's content digest.
+    #[n(0)]
+    pub content: Digest,
+    /// Only writes with later times may hide other records of that version.
+    #[n(1)]
+    pub time: u64,
+    #[n(2)]
+    pub keys: Vec<u64>,
+}
+
+/// What has changed in a region since its view was last made.
+#[derive(Debug, Default)]
+pub struct News {
+    /// The keys of captures that have stopped being live.
+    pub ended: Vec<Key>,
+    /// The numbers of captures that have become live, and aren't new.
+    pub revived: Vec<u64>,
+    /// The keys whose records may have to be hidden or shown.
+    pub touched: Vec<Key>,
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.ended.is_empty() && self.revived.is_empty() && self.touched.is_empty()
+    }
+}
+
+impl Home {
+    /// Changes the state of the add at a position.
+    pub(super) fn set_state(&mut self, position: usize, state: WriteState) {
+        let before = self.adds.slots[position];
+        if before.state == state {
+            return;
+        }
+        self.adds.edit(position).state = state;
+        self.held -= usize::from(before.state.is_held());
+        if before.is_live() {
+            self.live.remove(before.key.0);
+            self.news.ended.push(before.key);
+        }
+        self.garbage_bytes += before.location.bytes();
+        self.count_in(Slot { state, ..before }, false);
+    }
+
+    /// Counts an add in the state that it has just been given.
+    pub(super) fn count_in(&mut self, slot: Slot, is_new: bool) {
+        self.held += usize::from(slot.state.is_held());
+        self.news.touched.push(slot.key);
+        if slot.is_live() {
+            self.live.add(slot.key.0);
+            if !is_new {
+                self.news.revived.push(slot.number);
+                self.distrust_hidden();
+            }
+        }
+    }
+
+    /// Notes that an earlier write may have begun to hide a record.
+    pub(super) fn distrust_hidden(&mut self) {
+        if self.hidden.is_some() {
+            *self.hidden.edit() = None;
+        }
+    }
+
+    /// Whether an earlier release made this write.
+    pub(super) fn is_converted(&self, slot: &Slot) -> bool {
+        slot.number <= self.facts.converted_through
+    }
+
+    /// The count and sum of the keys of the live captures up to `number`.
+    pub fn live_upto(&self, number: u64) -> CellSum {
+        let mut live = self.live;
+        let later = self.adds.after(number).iter().filter(|slot| slot.is_live());
+        later.for_each(|slot| live.remove(slot.key.0));
+        live
+    }
+
+    /// The capture that the device holds under a key, as its own or as a record of the region.
+    pub fn capture(&self, key: Key) -> Option<&Slot> {
+        use WriteState::{Live, Shared, Unreadable};
+        let newest = self.adds.newest(key).filter(|slot| !slot.is_expired);
+        newest.filter(|slot| matches!(slot.state, Live | Shared | Unreadable))
+    }
+
+    /// The hash of the vector of the region's record, if the receipts have given it.
+    pub fn vector_of_record(&self, key: Key) -> Option<VectorHash> {
+        self.vectors.get(&key).copied()
+    }
+}

@@ -1,0 +1,330 @@
+//! The kept writes of one log, by number and by key.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cellsync_codec::Key;
+use cellsync_protocol::v2::{Timestamp, WriteId};
+use hashbrown::HashTable;
+use minicbor::{Decode, Encode};
+use rangemap::{RangeMap, RangeSet};
+
+use super::Moment;
+use crate::log::{Fault, Location, Stream};
+
+/// Where a write stands on the device. Whether the cloud has it is another matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum WriteState {
+    /// An add that is searched as a local capture.
+    #[n(0)]
+    Live,
+    /// An add that would be live, but can be neither read nor found in the index.
+    #[n(1)]
+    Unreadable,
+    /// A confirmed add whose region the device has left. It is live again if the device comes back.
+    #[n(2)]
+    Away,
+    /// A held add that is no longer among the newest `keep_captures`.
+    #[n(3)]
+    Evicted,
+    /// An add that is now a record of the region.
+    #[n(4)]
+    Shared,
+    /// An add whose id was then deleted or overwritten in the cloud.
+    #[n(5)]
+    EndedByCloud,
+    /// An add or a delete whose place a later write of this device has taken.
+    #[n(6)]
+    Replaced,
+    /// The last delete of its key.
+    #[n(7)]
+    Delete,
+    /// A write that is about to leave the table.
+    #[n(8)]
+    Forgotten,
+}
+
+impl WriteState {
+    /// Whether this is the state of a capture that only the device can search.
+    pub fn is_held(self) -> bool {
+        matches!(self, WriteState::Live | WriteState::Unreadable | WriteState::Away)
+    }
+}
+
+/// One write. With its share of the key table it takes about 48 bytes of heap.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    /// Its place in its log, from 1.
+    pub number: u64,
+    /// The hash of its id.
+    pub key: Key,
+    pub time: u64,
+    /// An add's [content hash](crate::log::Add::content_hash).
+    pub content_hash: u64,
+    /// Where an add lies in its segment.
+    pub location: Location,
+    pub state: WriteState,
+    /// Whether an add's original or a delete's key is given up, so that it is never sent again.
+    pub is_expired: bool,
+}
+
+impl Slot {
+    pub fn is_live(&self) -> bool {
+        self.state == WriteState::Live
+    }
+
+    /// What orders the writes to one key. An add that restores another has the same time.
+    fn rank(&self) -> (u64, bool, u64) {
+        (self.time, !self.is_expired, self.number)
+    }
+}
+
+/// Why an add couldn't be read, and the device's age when that began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Failure {
+    #[n(0)]
+    pub fault: Fault,
+    #[n(1)]
+    pub since_ms: u64,
+}
+
+/// The cloud's word that it will never take a write.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Refusal {
+    #[n(0)]
+    pub id: String,
+    #[n(1)]
+    pub reason: String,
+}
+
+/// What a delete has beside its slot.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Deletion {
+    /// The id, less the device's name. It is empty once the delete has expired.
+    #[n(0)]
+    pub key: String,
+    /// The regions whose installed version has this delete or a later write to its id.
+    #[n(1)]
+    pub settled_in: Vec<String>,
+}
+
+/// The writes of one log. Everything here is found by a write's number.
+#[derive(Debug, Default)]
+pub struct Writes {
+    /// By rising number.
+    pub(super) slots: Vec<Slot>,
+    /// The position in `slots` of each key's newest write.
+    newest: HashTable<u32>,
+    /// The highest number that was ever given out or left free.
+    pub(super) last: u64,
+    /// What `last` was when the device was opened.
+    pub(super) last_at_open: u64,
+    pub(super) streams: RangeMap<u64, Stream>,
+    /// The writes whose times aren't final, and may still be lifted.
+    pub(super) provisional: RangeSet<u64>,
+    /// Exactly the unexpired writes that the cloud isn't known to have.
+    pub(super) unconfirmed: RangeSet<u64>,
+    /// Those, and the writes whose confirmation has yet to be saved.
+    pub(super) pending: RangeSet<u64>,
+    /// When each of the other writes was confirmed.
+    pub(super) confirmed_at: RangeMap<u64, Moment>,
+    pub(super) failures: BTreeMap<u64, Failure>,
+    pub(super) refusals: BTreeMap<u64, Refusal>,
+    pub(super) deletions: BTreeMap<u64, Deletion>,
+    /// The numbers of which the journal's word is out of date.
+    pub(super) unsaved: RangeSet<u64>,
+    /// Whether its word on `last` or `provisional` is.
+    pub(super) is_end_unsaved: bool,
+}
+
+/// The range that has only `number`.
+pub(super) fn only(number: u64) -> Range<u64> {
+    number..number + 1
+}
+
+/// The runs of consecutive numbers among these slots.
+pub(super) fn runs<'a>(slots: impl IntoIterator<Item = &'a Slot>) -> Vec<Range<u64>> {
+    let mut runs: Vec<Range<u64>> = Vec::new();
+    for &Slot { number, .. } in slots {
+        match runs.last_mut() {
+            Some(run) if run.end == number => run.end += 1,
+            _ => runs.push(only(number)),
+        }
+    }
+    runs
+}
+
+impl Writes {
+    /// The highest number that was ever given out or left free.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn all(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// The writes above `number`.
+    pub fn after(&self, number: u64) -> &[Slot] {
+        &self.slots[self.slots.partition_point(|slot| slot.number <= number)..]
+    }
+
+    pub(super) fn positions(&self, numbers: Range<u64>) -> Range<usize> {
+        let [start, end] =
+            [numbers.start, numbers.end].map(|n| self.slots.partition_point(|s| s.number < n));
+        start..end.max(start)
+    }
+
+    /// The writes with these numbers.
+    pub fn within(&self, numbers: Range<u64>) -> &[Slot] {
+        &self.slots[self.positions(numbers)]
+    }
+
+    pub(super) fn position(&self, number: u64) -> Option<usize> {
+        self.slots.binary_search_by_key(&number, |slot| slot.number).ok()
+    }
+
+    pub fn slot(&self, number: u64) -> Option<&Slot> {
+        self.position(number).map(|position| &self.slots[position])
+    }
+
+    pub fn is_live(&self, number: u64) -> bool {
+        self.slot(number).is_some_and(Slot::is_live)
+    }
+
+    /// The numbers of the live captures above `number`.
+    pub fn live_after(&self, number: u64) -> impl Iterator<Item = u64> {
+        self.after(number).iter().filter(|slot| slot.is_live()).map(|slot| slot.number)
+    }
+
+    /// The position among all the writes of the last one to a key.
+    pub fn newest_position(&self, key: Key) -> Option<usize> {
+        self.newest.find(key.0, |&at| self.slots[at as usize].key == key).map(|&at| at as usize)
+    }
+
+    /// The last write to a key.
+    pub fn newest(&self, key: Key) -> Option<&Slot> {
+        self.newest_position(key).map(|position| &self.slots[position])
+    }
+
+    pub fn write_id(&self, slot: &Slot) -> WriteId {
+        self.streams.get(&slot.number).expect("each write has a stream").write_id(slot.number)
+    }
+
+    pub fn timestamp(&self, slot: &Slot) -> Timestamp {
+        Timestamp::of_device(slot.time, self.write_id(slot).stream)
+    }
+
+    /// Why the last read of an add failed, if it did.
+    pub fn fault(&self, number: u64) -> Option<Fault> {
+        self.failures.get(&number).map(|failure| failure.fault)
+    }
+
+    /// Whether the cloud is known to have a write that is kept.
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        !self.unconfirmed.contains(&number)
+    }
+
+    /// The key of an unexpired delete.
+    pub fn deleted_key(&self, number: u64) -> Option<&str> {
+        self.deletions.get(&number).map(|it| it.key.as_str()).filter(|key| !key.is_empty())
+    }
+
+    /// Whether this is a delete that the installed version of `region` has yet to show.
+    pub(super) fn is_unsettled(&self, slot: &Slot, region: &str) -> bool {
+        let is_open = |deletion: &Deletion| deletion.settled_in.iter().all(|it| it != region);
+        slot.state == WriteState::Delete && self.deletions.get(&slot.number).is_some_and(is_open)
+    }
+
+    /// A write to change, of which the journal will hear.
+    pub(super) fn edit(&mut self, position: usize) -> &mut Slot {
+        self.unsaved.insert(only(self.slots[position].number));
+        &mut self.slots[position]
+    }
+
+    /// Takes in a write. If its number isn't the highest, [`Writes::restore_order`] must follow before
+    /// any write is looked up by its number.
+    pub(super) fn push(&mut self, slot: Slot, stream: Stream) {
+        if self.slots.len() == self.slots.capacity() {
+            // Doubling would waste megabytes of a tablet's heap.
+            self.slots.reserve_exact(16 + self.slots.len() / 8);
+        }
+        self.slots.push(slot);
+        self.streams.insert(only(slot.number), stream);
+        self.unsaved.insert(only(slot.number));
+        self.last = self.last.max(slot.number);
+        self.index(self.slots.len() - 1);
+    }
+
+    pub(super) fn restore_order(&mut self) {
+        if !self.slots.is_sorted_by_key(|slot| slot.number) {
+            self.slots.sort_by_key(|slot| slot.number);
+            self.index_all();
+        }
+    }
+
+    fn index(&mut self, position: usize) {
+        let (slots, key) = (&self.slots, self.slots[position].key);
+        let key_at = |position: &u32| slots[*position as usize].key;
+        let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
+        let newest = entry.or_insert(position as u32).into_mut();
+        if slots[*newest as usize].rank() < slots[position].rank() {
+            *newest = position as u32;
+        }
+    }
+
+    pub(super) fn index_all(&mut self) {
+        self.newest = HashTable::with_capacity(self.slots.len());
+        (0..self.slots.len()).for_each(|position| self.index(position));
+    }
+
+    /// Notes that the cloud has these writes since a moment, or else that it lacks them.
+    pub(super) fn set_confirmed(&mut self, numbers: Range<u64>, since: Option<Moment>) {
+        self.unsaved.insert(numbers.clone());
+        if let Some(moment) = since {
+            self.unconfirmed.remove(numbers.clone());
+            self.confirmed_at.insert(numbers, moment);
+        } else {
+            self.confirmed_at.remove(numbers.clone());
+            self.pending.insert(numbers.clone());
+            self.unconfirmed.insert(numbers);
+        }
+    }
+
+    /// Gives up a write's content.
+    pub(super) fn expire(&mut self, position: usize) {
+        let slot = self.edit(position);
+        (slot.is_expired, slot.location) = (true, Location::default());
+        let number = slot.number;
+        self.drop_notes(only(number));
+        self.deletions.entry(number).and_modify(|deletion| deletion.key = String::new());
+    }
+
+    /// Drops what only matters while these writes may still be sent.
+    pub(super) fn drop_notes(&mut self, numbers: Range<u64>) {
+        self.unconfirmed.remove(numbers.clone());
+        self.pending.remove(numbers.clone());
+        self.failures.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+        self.refusals.extract_if(numbers, |_, _| true).for_each(drop);
+    }
+
+    /// Removes the writes that are [`WriteState::Forgotten`], and indexes the others.
+    pub(super) fn sweep(&mut self) {
+        let deletions = &mut self.deletions;
+        self.slots.retain(|slot| {
+            let is_kept = slot.state != WriteState::Forgotten;
+            _ = is_kept || deletions.remove(&slot.number).is_some();
+            is_kept
+        });
+        self.slots.shrink_to_fit();
+        let is_used = |numbers: &Range<u64>| !self.within(numbers.clone()).is_empty();
+        let streams = self.streams.iter().filter(|(numbers, _)| is_used(numbers));
+        let moments = self.confirmed_at.iter().filter(|(numbers, _)| is_used(numbers));
+        (self.streams, self.confirmed_at) = (
+            streams.map(|(numbers, stream)| (numbers.clone(), *stream)).collect(),
+            moments.map(|(numbers, moment)| (numbers.clone(), *moment)).collect(),
+        );
+        self.index_all();
+    }
+}

@@ -97,11 +97,6 @@ impl DoubleWriteFile {
         )))
     }
 
-    /// Has all copies written again at the next chance, in case one has rotted.
-    pub fn schedule_rewrite(&mut self) {
-        self.agree = false;
-    }
-
     /// Describes damage that the open found.
     pub fn damage(&self) -> Option<String> {
         let name = self.paths[0].with_extension("");

@@ -41,6 +41,7 @@ mod spare_names;
 mod stopwatch;
 mod table;
 mod unloaded;
+mod upgrade;
 mod view;
 
 pub use answers::{Exported, Found, Hit, Page, Record, Refused, Status};

@@ -39,12 +39,12 @@ fn read_table(
     folder: &Folder,
     identity: &Identity,
 ) -> Result<(Table, Vec<Log>, Vec<String>)> {
-    let Recalled { mut table, regions, is_new, mut damage, .. } =
+    let Recalled { mut table, regions, is_new, is_converted, mut damage, .. } =
         recall(host, folder, identity, true)?;
     let mut logs = Vec::new();
     for name in &regions {
         let log = log_of(host, folder, &identity.device, name);
-        let had_files = is_new || !table.home(name).segments().is_empty();
+        let had_files = (is_new && !is_converted) || !table.home(name).segments().is_empty();
         if had_files && log.list()?.is_empty() && host.disk.list(&folder.indexes(name)).is_ok() {
             return Err(Error::Damaged(format!(
                 "{} is missing or empty. If its log is gone for good, remove {}",

@@ -23,11 +23,11 @@ use crate::index_folders::ReplacingDisk;
 use crate::journal::Journal;
 use crate::log::Stream;
 use crate::postponed::PostponingDisk;
-use crate::region::Region;
+use crate::region::{Region, log_of};
 use crate::reserve::DiskReserve;
 use crate::saved_state::StateFile;
 use crate::stopwatch::Stopwatch;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, upgrade};
 
 pub const IDENTITY: &str = "identity";
 
@@ -93,7 +93,10 @@ pub fn open(
     if has_new_token {
         saved.note_new_token(&reserve)?;
     }
-    if stored.as_ref() != Some(&identity) || !file.copies_agree() {
+    let Recalled { journal, mut table, regions: names, is_new, is_rebuilt, is_converted, .. } =
+        recall(&host, &folder, &identity, false)?;
+    // An earlier release refuses the identity as this one saves it, and so leaves the journal alone.
+    if stored.as_ref() != Some(&identity) || !file.copies_agree() || is_converted {
         match reserve.retry_if_full(|| file.save(&identity)) {
             // A second copy or a new token's regions can wait for room, and searches can't.
             // But the copy that was read may be all that a failed open left, and never synced.
@@ -102,8 +105,6 @@ pub fn open(
         }
     }
 
-    let Recalled { journal, mut table, regions: names, is_new, is_rebuilt, .. } =
-        recall(&host, &folder, &identity, false)?;
     if is_new {
         make_captures_folder(&host, &folder, &reserve, &journal)?;
     }
@@ -162,6 +163,13 @@ pub fn open(
     core.context.table.lock().finish_open(is_rebuilt);
     core.show_news();
     core.regions.load().all[0].save_journal_if_room()?;
+    if core.context.journal.lock().is_on_disk() {
+        for name in &names {
+            let Context { host, folder, device, .. } = &*core.context;
+            // What won't go only takes space.
+            _ = upgrade::remove_old_files(&log_of(host, folder, device, name));
+        }
+    }
     wipe::erase_discarded(&core);
     match wipe::resume(&core) {
         // Searches already find nothing that it erases, and upkeep tries again.

@@ -5,13 +5,13 @@ use std::io::ErrorKind;
 use cellsync_host::Host;
 use cellsync_protocol::check_name;
 
-use crate::Result;
 use crate::context::Folder;
 use crate::files::{if_found, is_no_folder};
 use crate::identity::Identity;
 use crate::journal::{Journal, Loaded};
 use crate::region::log_of;
 use crate::table::Table;
+use crate::{Result, upgrade};
 
 const WAS_MISSING: &str =
     "the journal was missing at an open, with any deletes and unsent captures that were beside it";
@@ -26,6 +26,8 @@ pub struct Recalled {
     pub is_new: bool,
     /// Whether the logs have to stand in for all of the journal.
     pub is_rebuilt: bool,
+    /// Whether an earlier release had the folder last.
+    pub is_converted: bool,
     /// Describes what is wrong with the journal.
     pub damage: Vec<String>,
 }
@@ -37,10 +39,16 @@ pub fn recall(
     identity: &Identity,
     thorough: bool,
 ) -> Result<Recalled> {
-    let Loaded { journal, mut table, is_found, has_lost_entries, has_damaged_copy } =
+    let Loaded { mut journal, mut table, is_found, has_lost_entries, has_damaged_copy } =
         Journal::load(host, &folder.logs(), thorough)?;
     table.is_plain = identity.is_plain();
     let regions = regions_of(host, folder, identity, &table)?;
+    let logs = Vec::from_iter(regions.iter().map(|it| log_of(host, folder, &identity.device, it)));
+    let conversion = upgrade::convert(&mut table, &logs)?;
+    let (is_converted, is_found) = (conversion.is_some(), is_found || conversion.is_some());
+    if is_converted {
+        journal.schedule_rewrite();
+    }
     regions.iter().for_each(|region| table.add_home(region));
 
     let is_new = !Journal::is_in(host, &folder.logs())?;
@@ -55,15 +63,15 @@ pub fn recall(
     } else {
         // The journal gets its first file before any region gets an index.
         let has_index = |name: &String| host.disk.list(&folder.indexes(name)).is_ok();
-        (is_new && regions.iter().any(has_index)).then_some(WAS_MISSING)
+        (is_new && !is_converted && regions.iter().any(has_index)).then_some(WAS_MISSING)
     };
     // The journal that such an open has begun shows no fault.
     let earlier = table.reports.iter().any(|report| report.description == WAS_MISSING);
     let copy = (has_damaged_copy && loss.is_none()).then_some("a copy of the journal is damaged");
     let damage = loss.or(earlier.then_some(WAS_MISSING)).into_iter().chain(copy);
-    let damage = damage.map(String::from).collect();
+    let damage = damage.map(String::from).chain(conversion.into_iter().flatten()).collect();
     loss.into_iter().for_each(|loss| table.report(loss.into()));
-    Ok(Recalled { journal, table, regions, is_new, is_rebuilt: !is_found, damage })
+    Ok(Recalled { journal, table, regions, is_new, is_rebuilt: !is_found, is_converted, damage })
 }
 
 /// The assigned regions, those that the journal knows, and any others that have a log.

@@ -64,6 +64,11 @@ impl Journal {
         Ok(self.host.disk.sync_dir(&self.dir)?)
     }
 
+    /// Whether both files hold a whole table.
+    pub fn is_on_disk(&self) -> bool {
+        self.files.is_some()
+    }
+
     /// Has the next save write both files anew.
     pub fn schedule_rewrite(&mut self) {
         self.files = None;

@@ -176,6 +176,11 @@ pub struct Line {
 }
 
 impl Log {
+    /// The intact entries in the bytes of a file that is laid out as a segment.
+    pub fn lines_in(&self, bytes: &[u8]) -> Result<Vec<Line>> {
+        Ok(entries(bytes)?.iter().map(|(entry, location)| self.line(entry, *location)).collect())
+    }
+
     pub(super) fn line(&self, entry: &Entry<'_>, location: Location) -> Line {
         let Entry { number, stream, add, time, .. } = *entry;
         Line {

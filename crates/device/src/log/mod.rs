@@ -57,8 +57,18 @@ pub struct Segment {
 
 impl Segment {
     fn parse(name: &str) -> Option<Segment> {
-        let (serial, first) = name.strip_suffix(SEGMENT)?.strip_suffix('.')?.split_once('-')?;
+        Segment::of_stem(name.strip_suffix(SEGMENT)?.strip_suffix('.')?)
+    }
+
+    /// The reverse of [`Segment::stem`].
+    pub fn of_stem(stem: &str) -> Option<Segment> {
+        let (serial, first) = stem.split_once('-')?;
         Some(Segment { serial: serial.parse().ok()?, first: first.parse().ok()? })
+    }
+
+    /// Its file's name, less the extension.
+    pub fn stem(self) -> String {
+        format!("{:08}-{:012}", self.serial, self.first)
     }
 }
 
@@ -76,7 +86,7 @@ pub struct Log {
 
 impl Log {
     fn path(&self, segment: Segment, extension: &str) -> PathBuf {
-        self.dir.join(format!("{:08}-{:012}.{extension}", segment.serial, segment.first))
+        self.dir.join(format!("{}.{extension}", segment.stem()))
     }
 
     /// The hash of the id that `key` stands for.

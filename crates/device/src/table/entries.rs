@@ -16,6 +16,7 @@ use super::{
     Staged, Table, Tracked, WriteState, Writes,
 };
 use crate::log::{Location, Segment, Stream};
+use crate::upgrade::Remains;
 
 /// The most rows or vectors in one entry, which keeps a record within a sector or two.
 const ENTRY_ROWS: usize = 48;
@@ -106,6 +107,8 @@ pub enum Entry {
     /// For some of the device's ids, the vector of the region's record.
     #[n(10)]
     Vectors(#[n(0)] String, #[n(1)] Vec<(u64, Option<VectorHash>)>),
+    #[n(11)]
+    Remains(#[n(0)] String, #[n(1)] Remains),
 }
 
 /// One write: its [`Slot`], and the notes that few writes have.
@@ -263,7 +266,9 @@ impl Home {
         let name = || region.to_owned();
         let staged = self.staged.take(all).filter(|it| !all || it.is_some());
         let hidden = self.hidden.take(all).filter(|it| !all || it.is_some());
+        let remains = self.remains.take(all).filter(|it| !all || *it != Remains::default());
         let whole = [
+            remains.map(|remains| Entry::Remains(name(), remains)),
             self.facts.take(all).map(|facts| Entry::Home(name(), facts)),
             staged.map(|staged| Entry::Staged(name(), staged)),
             hidden.map(|hidden| Entry::Hidden(name(), hidden)),
@@ -290,6 +295,7 @@ impl Table {
     pub fn is_unsaved(&self) -> bool {
         let is_home_unsaved = |home: &Home| {
             home.facts.is_due()
+                || home.remains.is_due()
                 || home.staged.is_due()
                 || home.hidden.is_due()
                 || !home.unsaved_segments.is_empty()
@@ -366,6 +372,7 @@ impl Table {
             Entry::Home(region, facts) => self.replayed(&region).facts = Tracked::saved(facts),
             Entry::Staged(region, staged) => self.replayed(&region).staged = Tracked::saved(staged),
             Entry::Hidden(region, hidden) => self.replayed(&region).hidden = Tracked::saved(hidden),
+            Entry::Remains(region, it) => self.replayed(&region).remains = Tracked::saved(it),
             Entry::Segment(region, segment, size) => {
                 let segments = &mut self.replayed(&region).segments;
                 segments.remove(&segment);

@@ -9,6 +9,7 @@ use minicbor::{Decode, Encode};
 
 use super::{Reread, Slot, Staged, Tracked, Unseen, WriteState, Writes};
 use crate::log::Segment;
+use crate::upgrade::Remains;
 
 /// A region's adds, and what its receipts have said.
 #[derive(Debug, Default)]
@@ -21,6 +22,8 @@ pub struct Home {
     pub staged: Tracked<Option<Staged>>,
     /// The records that were hidden at some point, so that an open needn't look up every write.
     pub hidden: Tracked<Option<HiddenKeys>>,
+    /// What is left to know about the writes of an earlier release.
+    pub remains: Tracked<Remains>,
     /// The size of each segment of the log, as of the last add or scan.
     pub(super) segments: BTreeMap<Segment, u64>,
     pub(super) unsaved_segments: BTreeSet<Segment>,

@@ -21,14 +21,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellsync_codec::Key;
+use cellsync_protocol::v2::WriteId;
 
 pub use clock::{Clock, Moment};
-pub use entries::{Entry, LogName};
+pub use entries::{Entry, LogName, Row};
 pub use expiry::Urgency;
 pub use faults::{Report, Retry};
 pub use home::{HiddenKeys, Home, HomeFacts, News};
 pub use receipts::{Reread, Staged};
-pub use segments::Unseen;
+pub use segments::{UNSEEN_WRITES, Unseen};
 pub use surveys::Heard;
 pub use tracked::Tracked;
 pub use writes::{Deletion, Failure, Refusal, Slot, WriteState, Writes};
@@ -147,7 +148,7 @@ impl Table {
             is_final = !adds.provisional.contains(&old.number);
             self.home_mut(region).set_state(at, WriteState::Replaced);
             self.home_mut(region).adds.expire(at);
-        } else if self.has_later_write(region, &slot) {
+        } else if time == 0 || self.has_later_write(region, &slot) {
             slot.state = WriteState::Replaced;
         } else if is_converted {
             self.home_mut(region).replace_add(key, time);
@@ -195,6 +196,15 @@ impl Table {
         let numbers = first.slot.number..last.slot.number + 1;
         deletes.iter().for_each(|delete| self.insert_delete(None, stream, delete.clone()));
         self.deletes.unsaved.remove(numbers);
+    }
+
+    /// Takes in a delete that stands for an earlier release's, unless its key has one already.
+    pub fn push_delete_unless_any(&mut self, id: WriteId, key: Key, name: String, time: u64) {
+        if self.deletes.newest(key).is_none() {
+            let slot = Slot::of_delete(self.deletes.last + 1, key, time);
+            let deletion = Some(Deletion { key: name, ..Default::default() });
+            self.insert_delete(None, Stream::naming(slot.number, id), NewDelete { slot, deletion });
+        }
     }
 
     /// A delete with a `home` ends only what is there.

@@ -9,6 +9,7 @@ use minicbor::{Decode, Encode};
 
 use super::writes::only;
 use super::{Home, LogName, Slot, Table, WriteState, Writes};
+use crate::upgrade::Retirement;
 
 /// Saved before a version is installed, so that a crash can't part it from its receipts.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -110,7 +111,12 @@ impl Home {
 impl Writes {
     /// A delete hides a region's record for as long as the last winner is earlier. Returns the keys
     /// of the deletes for which that has changed, each with whether it is settled now.
-    fn settle(&mut self, region: &str, staged: &Staged) -> Vec<(Key, bool)> {
+    fn settle(
+        &mut self,
+        region: &str,
+        staged: &Staged,
+        of_format_1: BTreeMap<usize, bool>,
+    ) -> Vec<(Key, bool)> {
         let everywhere = 0..self.slots.len();
         let unsettled = everywhere.clone().filter(|_| staged.restart).map(|at| (at, false));
         let mut verdicts = BTreeMap::from_iter(unsettled);
@@ -124,6 +130,7 @@ impl Writes {
             };
             verdicts.extend(positions.map(|at| (at, winner >= self.timestamp(&self.slots[at]))));
         }
+        verdicts.extend(of_format_1);
         let mut changed = Vec::new();
         for (at, is_settled) in verdicts {
             let Slot { number, key, .. } = self.slots[at];
@@ -152,8 +159,9 @@ impl Table {
 
     /// Whether a request may have carried an add to `region`.
     pub fn may_have_uploaded(&self, region: &str) -> bool {
-        let adds = &self.home(region).adds;
-        adds.slots.first().is_some_and(|first| !adds.provisional.contains(&first.number))
+        let Home { adds, remains, .. } = self.home(region);
+        remains.was_offered
+            || adds.slots.first().is_some_and(|first| !adds.provisional.contains(&first.number))
     }
 
     /// Applies a region's staged receipts, now that their version is installed.
@@ -178,14 +186,18 @@ impl Table {
             self.heard.edit().overruled_writes += overruled;
         }
 
-        let mut changed = self.log_mut(LogName::Deletes(None)).settle(region, &staged);
+        let mut changed =
+            self.log_mut(LogName::Deletes(None)).settle(region, &staged, BTreeMap::new());
         let home = self.home_mut(region);
-        changed.extend(home.deletes.settle(region, &staged));
+        let old = Retirement::of(home, &staged);
+        changed.extend(home.deletes.settle(region, &staged, old.deletes));
         if changed.iter().any(|(_, is_settled)| !is_settled) {
             home.distrust_hidden();
         }
         home.news.touched.extend(changed.into_iter().map(|(key, _)| key));
-        for (at, state) in home.judge_adds(&staged) {
+        let mut verdicts = home.judge_adds(&staged);
+        verdicts.extend(old.adds);
+        for (at, state) in verdicts {
             home.set_state(at, state);
             // Lifted after this, it would win in the cloud and stay retired here.
             home.adds.make_final(only(home.adds.slots[at].number));

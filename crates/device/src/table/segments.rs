@@ -13,9 +13,10 @@ use super::uploads::among;
 use super::writes::runs;
 use super::{Arrival, Deletion, Failure, Home, NewDelete, Reread, Retry, Slot, Table};
 use crate::log::{Fault, Gap, Line, Location, Place, Scan, Segment};
+use crate::upgrade::Remains;
 
 /// The numbers left free after an end that couldn't be read, for the adds that it may have.
-const UNSEEN_WRITES: u64 = 1 << 26;
+pub const UNSEEN_WRITES: u64 = 1 << 26;
 
 /// A stretch of a log that couldn't be read, and may have adds with no entry in the journal.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -299,7 +300,8 @@ impl Table {
         let found = lines.iter().filter_map(|line| {
             let stretch = unseen.iter().find(|unseen| unseen.numbers.contains(&line.number))?;
             // A calendar that has gone back since mustn't put later writes before it.
-            Some((Line { time: line.time.min(stretch.latest_time), ..line.clone() }, stretch))
+            let line = Line { time: line.time.min(stretch.latest_time), ..line.clone() };
+            Some((Remains::take_back(self.home(region), line)?, stretch))
         });
         let found = Vec::from_iter(found);
         let retried = self.retried(&found);

@@ -15,6 +15,7 @@ use minicbor::{Decode, Encode};
 use super::uploads::among;
 use super::writes::{only, runs};
 use super::{Home, Reread, Slot, Table, Writes};
+use crate::upgrade;
 
 /// What the device has heard from the cloud, apart from any one write or region.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -149,6 +150,7 @@ impl Table {
         self.date_confirmations(retention);
         self.homes.values_mut().for_each(Home::review_held);
         self.take_announcements(statuses);
+        upgrade::take_survey(self, statuses);
         self.lift(standing);
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::Key;
+use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{Timestamp, WriteId};
 use hashbrown::HashTable;
 use minicbor::{Decode, Encode};
@@ -224,6 +225,27 @@ impl Writes {
     /// Whether the cloud is known to have a write that is kept.
     pub fn is_confirmed(&self, number: u64) -> bool {
         !self.unconfirmed.contains(&number)
+    }
+
+    /// Whether a write's time may still be lifted.
+    pub fn is_provisional(&self, number: u64) -> bool {
+        self.provisional.contains(&number)
+    }
+
+    /// Whether any write of this stream is kept.
+    pub fn has_stream(&self, id: StreamId) -> bool {
+        self.streams.iter().any(|(_, stream)| stream.id == id)
+    }
+
+    /// The positions of a stream's writes with these sequence numbers.
+    pub fn positions_in(&self, id: StreamId, seqs: Range<u64>) -> Vec<usize> {
+        let runs = self.streams.iter().filter(|(_, stream)| stream.id == id);
+        let positions = runs.flat_map(|(numbers, stream)| {
+            let own = stream.seqs(numbers);
+            let start = seqs.start.clamp(own.start, own.end);
+            self.positions(stream.numbers(&(start..seqs.end.clamp(start, own.end))))
+        });
+        positions.collect()
     }
 
     /// The key of an unexpired delete.

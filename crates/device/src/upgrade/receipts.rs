@@ -1,0 +1,157 @@
+//! How the writes retire that were logged in format 1.
+//!
+//! The cloud gave those its own timestamps, so a receipt of format 2 can't tell whether it is about
+//! such a write or an earlier one. Receipts of format 1 go by the order of the log.
+
+use std::collections::BTreeMap;
+
+use cellsync_codec::Key;
+use cellsync_protocol::v2::{self, WriteId};
+use cellsync_protocol::{Receipt, Receipts, StreamId, open};
+use cellsync_sync::Statuses;
+
+use super::Remains;
+use crate::table::{Home, Staged, WriteState};
+
+fn is_within(marks: &BTreeMap<StreamId, u64>, id: WriteId) -> bool {
+    marks.get(&id.stream).is_some_and(|&last| id.seq <= last)
+}
+
+/// What a step's receipts say of a region's old writes. It overrules what those of format 2 say.
+#[derive(Debug, Default)]
+pub struct Retirement {
+    /// The states of adds, by their positions.
+    pub adds: BTreeMap<usize, WriteState>,
+    /// For deletes, by their positions, whether the step's version shows them.
+    pub deletes: BTreeMap<usize, bool>,
+}
+
+impl Retirement {
+    /// Reads the staged receipts, before any of them is applied.
+    pub fn of(home: &mut Home, Staged { receipts, restart, .. }: &Staged) -> Retirement {
+        // A download has checked them.
+        let old = receipts.of_format_1.as_deref().and_then(|bytes| open::<Receipts>(bytes).ok());
+        let mut judge = Judge {
+            home,
+            covered: home.remains.covered.clone(),
+            restart: *restart,
+            adds: BTreeMap::new(),
+        };
+        if *restart {
+            judge.covered.clear();
+        }
+        old.unwrap_or_default().0.into_iter().for_each(|receipt| judge.take(receipt));
+        judge.shield(&receipts.receipts);
+        let Judge { covered, adds, .. } = judge;
+
+        let remains =
+            Remains { covered, confirmed: home.remains.confirmed.clone(), ..Remains::default() };
+        let deletes = home.deletes.all().iter().map(|slot| home.deletes.write_id(slot)).enumerate();
+        let deletes = deletes.filter(|(_, id)| remains.is_of_format_1(*id));
+        let deletes = deletes.map(|(at, id)| (at, is_within(&remains.covered, id))).collect();
+        if remains.covered != home.remains.covered {
+            home.remains.edit().covered = remains.covered;
+        }
+        Retirement { adds, deletes }
+    }
+}
+
+struct Judge<'a> {
+    home: &'a Home,
+    covered: BTreeMap<StreamId, u64>,
+    restart: bool,
+    adds: BTreeMap<usize, WriteState>,
+}
+
+impl Judge<'_> {
+    fn id(&self, at: usize) -> WriteId {
+        self.home.adds.write_id(&self.home.adds.all()[at])
+    }
+
+    /// An add's state so far, given that no receipt of format 2 applies to it.
+    fn state(&self, at: usize) -> WriteState {
+        let slot = &self.home.adds.all()[at];
+        let is_void = self.restart && !slot.is_expired;
+        self.adds.get(&at).copied().unwrap_or(match slot.state {
+            WriteState::Shared | WriteState::EndedByCloud if is_void => WriteState::Live,
+            state => state,
+        })
+    }
+
+    /// The positions of the adds that may have this key, or any key.
+    fn positions(&self, key: Option<Key>) -> std::ops::Range<usize> {
+        match key {
+            Some(key) => self.home.adds.newest_position(key).map_or(0..0, |at| at..at + 1),
+            None => 0..self.home.adds.all().len(),
+        }
+    }
+
+    fn take(&mut self, receipt: Receipt) {
+        let adds = &self.home.adds;
+        match receipt {
+            Receipt::Logged { upto, shared } => {
+                if !adds.has_stream(upto.stream) && !self.home.deletes.has_stream(upto.stream) {
+                    return;
+                }
+                let before = self.covered.get(&upto.stream).copied().unwrap_or(0);
+                self.covered.insert(upto.stream, upto.seq.max(before));
+                for at in adds.positions_in(upto.stream, before + 1..upto.seq.saturating_add(1)) {
+                    let state = match self.state(at) {
+                        WriteState::Replaced => continue,
+                        _ if shared => WriteState::Shared,
+                        // Only a receipt of format 2 for an earlier write can have ended it.
+                        WriteState::EndedByCloud if !adds.all()[at].is_expired => WriteState::Live,
+                        state => state,
+                    };
+                    self.adds.insert(at, state);
+                }
+            }
+            Receipt::Touched(key) => {
+                for at in self.positions(Some(key).filter(|&key| key != Receipt::whole_region())) {
+                    if is_within(&self.covered, self.id(at))
+                        && self.state(at) != WriteState::Replaced
+                    {
+                        self.adds.insert(at, WriteState::EndedByCloud);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Keeps the adds of format 1 from receipts of format 2, unless those are of a device's later write.
+    fn shield(&mut self, receipts: &[v2::Receipt]) {
+        for receipt in receipts {
+            let (key, timestamp) = match *receipt {
+                v2::Receipt::Winner { key, timestamp, .. } => (Some(Key(key)), timestamp),
+                v2::Receipt::Cleared { timestamp } => (None, timestamp),
+                v2::Receipt::Lost { .. } => continue,
+            };
+            for at in self.positions(key) {
+                let (id, slot) = (self.id(at), &self.home.adds.all()[at]);
+                if is_within(&self.covered, id) || is_within(&self.home.remains.confirmed, id) {
+                    let is_later = !timestamp.is_of_cloud()
+                        && timestamp.time > self.home.facts.converted_through;
+                    let ends = is_later && slot.state != WriteState::Replaced;
+                    self.adds
+                        .insert(at, if ends { WriteState::EndedByCloud } else { self.state(at) });
+                }
+            }
+        }
+    }
+}
+
+impl Remains {
+    fn is_of_format_1(&self, id: WriteId) -> bool {
+        is_within(&self.covered, id) || is_within(&self.confirmed, id)
+    }
+}
+
+/// Takes a survey. Any old write that the cloud has lost will be sent in format 2.
+pub(super) fn forget_lost(home: &mut Home, statuses: &Statuses) {
+    for (stream, status) in statuses {
+        let Some(&last) = home.remains.confirmed.get(stream) else { continue };
+        if let Some(lost) = status.logged.missing(1..last + 1).first() {
+            home.remains.edit().confirmed.insert(*stream, lost.start - 1);
+        }
+    }
+}

@@ -245,7 +245,13 @@ components:
                 description: Writes that the cloud will never take. Each stays until its id is deleted.
                 type: array
                 items: {type: object, properties: {id: {type: string}, reason: {type: string}}}
-              damage: {type: array, items: {type: string}, description: Found lately in the capture log.}
+              damage: {type: array, items: {type: string}, description: Found lately in the capture log or the journal.}
+              overruled_writes:
+                type: integer
+                description: How many of the device's writes have lost to a write that it didn't know of.
+              clock_ahead_ms:
+                type: integer
+                description: How far the clock that orders its writes is ahead of its calendar.
               estimated_recall: {type: [number, "null"]}
               last_sync_ms:
                 type: [integer, "null"]

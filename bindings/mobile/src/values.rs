@@ -209,6 +209,10 @@ pub struct Status {
     refused: Vec<Refused>,
     /// Damage that was found lately in the capture log.
     damage: Vec<String>,
+    /// How many of the device's writes have lost to a write that it didn't know of.
+    overruled_writes: u64,
+    /// How far the clock that orders its writes is ahead of its calendar, in milliseconds.
+    clock_ahead_ms: u64,
     estimated_recall: Option<f32>,
     /// When every region was last seen to be in step, in milliseconds since 1970.
     last_sync_ms: Option<u64>,
@@ -234,6 +238,8 @@ impl From<cellsync::Status> for Status {
             regions: status.regions,
             refused: status.refused,
             damage: status.damage,
+            overruled_writes: status.overruled_writes,
+            clock_ahead_ms: status.clock_ahead_ms,
             estimated_recall: status.estimated_recall,
             last_sync_ms: status.last_sync_ms,
             revoked: status.revoked,

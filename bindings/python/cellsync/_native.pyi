@@ -177,6 +177,10 @@ class Status:
     refused: Final[dict[str, str]]
     """The ids that the cloud will never take, each with its reason."""
     damage: Final[list[str]]
+    overruled_writes: Final[int]
+    """How many of the device's writes have lost to a write that it didn't know of."""
+    clock_ahead_ms: Final[int]
+    """How far the clock that orders its writes is ahead of its calendar, in milliseconds."""
     estimated_recall: Final[float | None]
     last_sync_ms: Final[int | None]
     """When every region was last seen to be in step, in milliseconds since 1970."""

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
 
 use cellsync::{Engine, Options};
-use cellsync_host::{Disk, Fault, MemoryDisk};
+use cellsync_host::{Fault, MemoryDisk};
 
 use crate::fixture::*;
 
@@ -128,33 +127,6 @@ fn every_write_fails_in_turn() {
 fn every_sync_fails_in_turn() {
     sweep(Fault::SyncError, false);
     sweep(Fault::SyncError, true);
-}
-
-#[test]
-fn one_torn_file_of_a_ledger_is_no_fault_but_two_are_and_so_is_a_flipped_bit() {
-    let base = MemoryDisk::new(0);
-    let engine = open(&base, &plain(tiny())).unwrap();
-    SCRIPT.iter().for_each(|call| call.make(&engine).unwrap());
-    drop(engine);
-    let paths =
-        ["a", "b"].map(|half| Path::new(FOLDER).join(format!("captures/local/ledger.{half}")));
-    let tears: [fn(&MemoryDisk, &Path); _] = [
-        |disk, path| disk.open(path).unwrap().set_size(0).unwrap(),
-        |disk, path| disk.open(path).unwrap().set_size(512).unwrap(),
-        |disk, path| disk.open(path).unwrap().write_at(0, &[0; 512]).unwrap(),
-    ];
-    for [one, other] in [[&paths[0], &paths[1]], [&paths[1], &paths[0]]] {
-        for tear in tears {
-            let disk = base.copy(0);
-            tear(&disk, one);
-            assert_eq!(verify(&disk), [""; 0]);
-            tear(&disk, other);
-            assert_ne!(verify(&disk), [""; 0]);
-        }
-        let disk = base.copy(0);
-        disk.flip_bit(one, 100).unwrap();
-        assert_eq!(verify(&disk).len(), 1);
-    }
 }
 
 #[test]

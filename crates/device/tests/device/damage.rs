@@ -110,14 +110,14 @@ fn a_flipped_bit_just_before_a_torn_call_is_still_damage() {
 #[test]
 fn damage_to_a_call_of_vectors_with_many_zeros_is_not_taken_for_a_torn_write() {
     // One bit is told by the entry alone, as it must be in the log of an older release.
-    for (bits, has_ledger) in [(1, false), (3, true)] {
+    for (bits, has_journal) in [(1, false), (3, true)] {
         let (disk, options) = (MemoryDisk::new(1), Options::embedded(384, Metric::L2));
         let engine = open(&disk, &options).unwrap();
         let padded = Vec::from_iter((0..20).map(|n| [vector(n), vec![0.0; 376]].concat()));
         engine.add(&Vec::from_iter(padded.iter().map(|values| Capture::new(values)))).unwrap();
         drop(engine);
-        for (ledger, _) in files(&disk, "ledger").iter().filter(|_| !has_ledger) {
-            disk.remove_file(ledger).unwrap();
+        for (journal, _) in files(&disk, "@journal").iter().filter(|_| !has_journal) {
+            disk.remove_file(journal).unwrap();
         }
         (0..bits).for_each(|bit| disk.flip_bit(&files(&disk, ".log")[0].0, 640 + bit).unwrap());
         let status = open(&disk, &options).unwrap().status();
@@ -154,7 +154,7 @@ fn a_zeroed_sector_in_the_middle_is_damage_and_both_sides_stay() {
 }
 
 #[test]
-fn a_scrub_finds_damage_under_a_summary_and_the_capture_stays_searchable() {
+fn a_scrub_finds_damage_in_a_closed_segment_and_the_capture_stays_searchable() {
     let disk = busy_device();
     disk.flip_bit(&files(&disk, ".log")[2].0, 300).unwrap();
     let engine = open(&disk, &enrolled(tiny())).unwrap();
@@ -180,17 +180,11 @@ fn losing_any_one_file_but_a_segment_loses_nothing() {
 
 #[test]
 fn a_lost_segment_is_reported_and_its_writes_stay_pending() {
-    for has_summary in [true, false] {
-        let disk = busy_device();
-        let segment = files(&disk, ".log")[2].0.clone();
-        disk.remove_file(&segment).unwrap();
-        if !has_summary {
-            disk.remove_file(&segment.with_extension("sum")).unwrap();
-        }
-        let status = open(&disk, &enrolled(tiny())).unwrap().status();
-        assert!(status.last_error.as_ref().unwrap().contains("lost 15 writes"), "{status:?}");
-        assert_eq!(status.pending, 72);
-    }
+    let disk = busy_device();
+    disk.remove_file(&files(&disk, ".log")[2].0).unwrap();
+    let status = open(&disk, &enrolled(tiny())).unwrap().status();
+    assert!(status.last_error.as_ref().unwrap().contains("lost 15 writes"), "{status:?}");
+    assert_eq!(status.pending, 72);
 }
 
 #[test]
@@ -266,23 +260,6 @@ fn an_unreadable_sector_in_any_file_stops_no_open_add_or_delete_and_no_loss_goes
             path.extension() == Some("log".as_ref()) && !engine.status().damage.is_empty();
         assert!(kept == all || (is_reported && kept.contains(&100)), "{path:?}: {kept:?}");
     }
-}
-
-#[test]
-fn a_summary_with_a_bad_sector_is_replaced_by_a_shorter_one() {
-    let (disk, options) = (MemoryDisk::new(1), plain(tiny()));
-    let engine = open(&disk, &options).unwrap();
-    (0..80).for_each(|number| drop(add(&engine, [number]).unwrap()));
-    finish_upkeep(&engine).unwrap();
-    delete(&engine, (0..80).step_by(4)).unwrap();
-    finish_upkeep(&engine).unwrap();
-    drop(engine);
-    for (path, _) in files(&disk, ".sum") {
-        disk.break_sector(&path, 0).unwrap();
-    }
-    let engine = open(&disk, &options).unwrap();
-    finish_upkeep(&engine).unwrap();
-    assert_eq!(found(&engine), set((0..80).filter(|number| number % 4 > 0)));
 }
 
 #[test]

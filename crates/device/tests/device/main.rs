@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod fixture;
 mod hooked;
+mod journal;
 mod keys;
 mod listing;
 mod opening;

@@ -141,17 +141,17 @@ fn a_file_of_an_index_that_fails_to_open_a_few_times_is_kept() {
 }
 
 #[test]
-fn a_ledger_whose_only_file_will_not_open_is_not_replaced() {
+fn a_journal_whose_only_file_will_not_open_is_not_replaced() {
     let disk = MemoryDisk::new(1);
     let engine = open(&disk, &enrolled(tiny())).unwrap();
     add(&engine, 0..10).and_then(|_| engine.flush()).unwrap();
     drop(engine);
-    disk.remove_file("/tablet/captures/r/ledger.a".as_ref()).unwrap();
-    let refuse = |call, path: &str| match call == Call::Open && path.ends_with("ledger.b") {
+    disk.remove_file("/tablet/captures/@journal.a".as_ref()).unwrap();
+    let refuse = |call, path: &str| match call == Call::Open && path.ends_with("@journal.b") {
         true => Err(cellsync_host::unreadable()),
         false => Ok(()),
     };
-    let error = open_hooked(&disk, &enrolled(tiny()), refuse).expect_err("it has a new ledger");
+    let error = open_hooked(&disk, &enrolled(tiny()), refuse).expect_err("it has a new journal");
     assert!(error.to_string().contains("try again"), "{error}");
     assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..10));
 }
@@ -236,7 +236,7 @@ fn segments_that_one_open_after_another_misses_all_come_back() {
 }
 
 #[test]
-fn answers_are_incomplete_while_adds_that_the_ledger_never_saw_cannot_be_read() {
+fn answers_are_incomplete_while_adds_that_the_journal_never_saw_cannot_be_read() {
     let (disk, options) = (MemoryDisk::new(1), plain(Tuning::default()));
     let engine = open(&disk, &options).unwrap();
     add(&engine, 0..60).and_then(|_| engine.flush()).unwrap();

@@ -49,10 +49,10 @@ fn an_add_leaves_the_repair_of_the_index_to_upkeep() {
     add(&engine, 0..500).unwrap();
     engine.flush().unwrap();
     drop(engine);
-    // The index drops what the log seems to lack, and then lacks it itself.
+    // The index is built again without what the log seems to lack.
     let (segment, _) = files(&disk, ".log").swap_remove(0);
-    disk.remove_file(&segment.with_extension("sum")).unwrap();
     disk.rename(&segment, &segment.with_extension("away")).unwrap();
+    disk.remove_dir_all("/tablet/index".as_ref()).unwrap();
     let engine = open(&disk, &enrolled(tiny())).unwrap();
     add(&engine, 500..510).unwrap();
     finish_upkeep(&engine).unwrap();

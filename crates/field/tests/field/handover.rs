@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 
 use crate::link::Delivery;
 use crate::site::*;
-use crate::tablets::reused::ignore_generations;
 
 /// A tablet of `r` with the capture 100, which the back office has copied to `s`.
 async fn split(captures: &str) -> (Site, Tablet) {
@@ -52,7 +51,7 @@ async fn a_delete_reaches_the_region_that_an_offline_tablet_was_moved_to() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_though_its_key_is_added_again_or_a_new_token_brings_the_news() {
+async fn a_delete_follows_a_move_though_its_key_is_added_again_and_a_new_token_brings_the_news() {
     let (site, tablet) = split("share").await;
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.try_add("100", 101).unwrap();
@@ -66,7 +65,7 @@ async fn it_does_though_its_key_is_added_again_or_a_new_token_brings_the_news() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_a_sync_has_seen_through_stays_behind() {
+async fn a_delete_that_a_sync_has_seen_through_follows_a_later_move() {
     for captures in ["share", "hold"] {
         let (site, tablet) = split(captures).await;
         tablet.engine.delete(&["t/100"]).unwrap();
@@ -75,7 +74,7 @@ async fn a_delete_that_a_sync_has_seen_through_stays_behind() {
         let tablet = tablet.restart(|_, _| {});
         assign(&site, &["s"]).await;
         tablet.sync().await;
-        assert_eq!(tablet.found(), set([60, 100]), "{captures}");
+        assert_eq!(tablet.found(), set([60]), "{captures}");
     }
 }
 
@@ -117,7 +116,7 @@ async fn a_delete_reaches_a_former_region_where_the_folder_has_only_seen_the_rec
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_where_that_region_is_still_searched_and_was_never_downloaded_as_the_first() {
+async fn a_delete_reaches_a_former_first_region_that_the_folder_only_knows_as_its_second() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s", "r"]).await;
     let tablet = imaged_again(&tablet);
@@ -128,7 +127,7 @@ async fn it_does_where_that_region_is_still_searched_and_was_never_downloaded_as
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_where_the_folder_has_never_seen_that_region() {
+async fn a_delete_reaches_a_former_region_that_the_folder_has_never_seen() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
     let tablet = imaged_again(&tablet);
@@ -139,7 +138,7 @@ async fn it_does_where_the_folder_has_never_seen_that_region() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_where_not_even_the_token_names_that_region() {
+async fn a_delete_reaches_a_former_region_that_not_even_the_token_names() {
     let (site, tablet) = split("share").await;
     let options = Options { token: Some(site.token("t", &["s"]).await), ..tablet.options.clone() };
     let tablet = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
@@ -226,7 +225,8 @@ async fn a_delete_reaches_a_first_region_that_was_left_in_two_steps() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_copy_is_not_taken_for_the_capture_when_its_key_is_added_again() {
+async fn a_copy_in_a_region_that_is_only_read_is_not_taken_for_a_capture_whose_key_is_added_again()
+{
     for number in [100, 101] {
         let site = Site::new("share").await;
         let tablet = site.tablet().await;
@@ -316,7 +316,7 @@ async fn a_delete_follows_a_tablet_that_restarts_between_its_upload_and_the_news
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_wherever_the_power_fails_during_that_upload() {
+async fn a_delete_follows_a_move_wherever_the_power_fails_during_its_upload() {
     for operation in 0..60 {
         let (site, tablet) = split("share").await;
         assign(&site, &["s"]).await;
@@ -417,7 +417,7 @@ async fn a_delete_before_the_first_sync_reaches_a_region_that_only_the_cloud_kno
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_from_an_earlier_open() {
+async fn a_delete_of_an_earlier_open_reaches_a_region_that_only_the_cloud_knows_of() {
     let count = count_after_a_delete_before_the_first_sync(true).await;
     assert_eq!(count, 50, "it stays in the former region");
 }
@@ -434,12 +434,12 @@ async fn a_delete_hides_the_copy_after_a_restart_though_no_upload_gets_through()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_cannot_be_read_at_the_move_follows_once_it_can() {
+async fn a_delete_follows_a_move_though_the_log_cannot_be_read() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
     tablet.engine.delete(&["t/100"]).unwrap();
     let mut paths = Vec::from_iter(tablet.disk.files().into_iter().map(|(path, _)| path));
-    paths.retain(|path| path.extension().is_some_and(|it| it == "log" || it == "del"));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "log"));
     paths.iter().for_each(|path| tablet.disk.break_sector(path, 0).unwrap());
     _ = tablet.try_sync(MINUTE).await;
     paths.iter().for_each(|path| tablet.disk.mend_sectors(path).unwrap());
@@ -462,9 +462,8 @@ async fn a_delete_follows_a_tablet_to_a_region_where_it_has_deleted_that_key_bef
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_follows_a_tablet_though_the_cloud_turns_no_upload_away() {
+async fn a_delete_follows_a_tablet_that_restarts_before_its_upload() {
     let (site, tablet) = split("share").await;
-    ignore_generations(&tablet);
     assign(&site, &["s"]).await;
     tablet.engine.delete(&["t/100"]).unwrap();
     let tablet = tablet.restart(|_, _| {});
@@ -480,7 +479,7 @@ async fn open_for(site: &Site, tablet: Tablet, region: &str) -> Tablet {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_is_made_while_a_handover_waits_follows_the_next_move() {
+async fn a_delete_that_is_made_between_two_moves_follows_the_second() {
     let (site, tablet) = split("share").await;
     tablet.engine.delete(&["t/other"]).unwrap();
     let tablet = open_for(&site, tablet, "s").await;
@@ -492,7 +491,6 @@ async fn a_delete_that_is_made_while_a_handover_waits_follows_the_next_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy stays")]
 async fn a_corrections_delete_follows_though_its_add_is_held_in_the_new_region_first() {
     let (site, tablet) = split("share").await;
     site.call("PUT", "regions/s", json!({"captures": "hold"})).await;
@@ -536,7 +534,6 @@ async fn a_backups_delete_reaches_a_capture_that_was_made_and_left_since() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy is returned")]
 async fn a_delete_that_had_no_room_to_follow_does_so_after_a_restart() {
     let (site, tablet) = split("share").await;
     assign(&site, &["s"]).await;
@@ -617,7 +614,6 @@ async fn with_former_log_away() -> (Site, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn a_delete_reaches_a_former_region_whose_log_is_missing() {
     let (site, tablet) = with_former_log_away().await;
     tablet.engine.delete(&["t/100"]).unwrap();
@@ -627,7 +623,8 @@ async fn a_delete_reaches_a_former_region_whose_log_is_missing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_delete_ends_no_capture_that_is_made_after_a_move_back() {
+async fn a_delete_made_while_a_former_log_is_missing_ends_no_capture_that_is_made_after_a_move_back()
+ {
     for failures in 0..6 {
         let (site, tablet) = with_former_log_away().await;
         tablet.engine.delete(&["t/100"]).unwrap();
@@ -646,7 +643,6 @@ async fn such_a_delete_ends_no_capture_that_is_made_after_a_move_back() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is live again")]
 async fn an_unsent_capture_stays_deleted_though_its_former_regions_log_was_missing() {
     let (site, tablet) = split("share").await;
     tablet.add([101]);
@@ -661,8 +657,7 @@ async fn an_unsent_capture_stays_deleted_though_its_former_regions_log_was_missi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
-async fn so_it_does_if_that_log_is_back_before_the_delete_is_sent() {
+async fn a_delete_reaches_a_former_region_whose_log_is_back_before_it_is_sent() {
     let (site, tablet) = with_former_log_away().await;
     tablet.engine.delete(&["t/100"]).unwrap();
     let tablet = tablet.restart(|disk, _| move_folder(disk, "/away", "/tablet/captures/r"));
@@ -781,7 +776,6 @@ async fn with_unrepeated_delete() -> (Site, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays in the former region")]
 async fn a_delete_waits_for_room_to_reach_a_former_region() {
     let (site, tablet) = with_unrepeated_delete().await;
     tablet.disk.set_capacity(None);
@@ -838,8 +832,7 @@ async fn a_repeat_fails_no_sync_once_the_store_has_forgotten_its_region() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later record is ended")]
-async fn nor_does_it_end_a_later_record_when_the_tablet_moves_there() {
+async fn a_delete_ends_no_later_record_in_a_region_that_the_store_had_forgotten() {
     let (site, tablet) = with_forgotten_repeat().await;
     site.upsert("s", [("t/100".into(), 102)]).await;
     assert_eq!(count(&site, "s").await, 2);
@@ -870,7 +863,6 @@ async fn a_move_that_was_undone_hides_and_ends_no_later_record() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy is ended")]
 async fn a_corrections_delete_that_fails_in_a_former_region_ends_no_copy_of_its_add() {
     let (site, tablet) = split("share").await;
     for region in ["s", "r"] {
@@ -885,7 +877,6 @@ async fn a_corrections_delete_that_fails_in_a_former_region_ends_no_copy_of_its_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy stays")]
 async fn a_delete_reaches_a_copy_from_a_former_region_that_has_yet_to_get_it() {
     let (site, tablet) = split("share").await;
     for region in ["s", "r"] {

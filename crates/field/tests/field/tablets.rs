@@ -9,7 +9,7 @@ mod keys;
 mod left;
 mod outages;
 mod passed;
-pub mod reused;
+mod reused;
 mod room;
 mod unreadable;
 
@@ -27,11 +27,27 @@ use serde_json::{Value, json};
 
 use crate::site::*;
 
-/// Lets a tablet lie unused until it has forgotten the writes that it no longer searches.
+/// Lets a tablet lie unused, and then hear the cloud's time, until the writes that it no longer
+/// searches have expired.
 async fn rest(tablet: &Tablet) {
     tablet.finish_upkeep();
-    tokio::time::advance(10 * DAY).await;
+    pass(tablet, 10 * DAY).await;
+}
+
+/// Lets time pass, both on a tablet and by what it hears from the cloud.
+async fn pass(tablet: &Tablet, time: Duration) {
+    tokio::time::advance(time).await;
+    // It ends in a held poll, and reports no unreadable write as a sync does.
+    _ = tokio::time::timeout(SECOND, tablet.engine.download_forever()).await;
     tablet.finish_upkeep();
+}
+
+fn journal_files() -> [PathBuf; 2] {
+    ["a", "b"].map(|half| format!("/tablet/captures/@journal.{half}").into())
+}
+
+fn lose_journal(disk: &MemoryDisk) {
+    journal_files().iter().for_each(|path| disk.remove_file(path).unwrap());
 }
 
 async fn reassign(site: &Site, tablet: &Tablet, region: &str) {
@@ -160,18 +176,14 @@ async fn damaged_records_are_fetched_again_and_little_else() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tablet_that_has_lost_its_ledger_claims_no_version_until_it_has_its_receipts_again() {
+async fn a_tablet_that_has_lost_its_journal_claims_no_version_until_it_has_its_receipts_again() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..105);
     tablet.sync().await;
     site.delete(&["t/100"]).await;
     tablet.sync().await;
-    let tablet = tablet.restart(|disk, _| {
-        for twin in ["a", "b"] {
-            disk.remove_file(Path::new(&format!("/tablet/captures/r/ledger.{twin}"))).unwrap();
-        }
-    });
+    let tablet = tablet.restart(|disk, _| lose_journal(disk));
     let status = tablet.engine.status();
     assert!(status.versions.is_empty() && !status.complete && status.last_error.is_some());
     tablet.sync().await;
@@ -208,8 +220,7 @@ async fn originals_stay_for_a_week_after_confirmation_whatever_the_calendar_says
         tablet.finish_upkeep();
     }
     for day in 1..10 {
-        tokio::time::advance(DAY).await;
-        tablet.finish_upkeep();
+        pass(&tablet, DAY).await;
         assert!(day > 7 || tablet.log_bytes() == whole, "on day {day}");
     }
     assert!(tablet.log_bytes() < whole / 10);
@@ -316,10 +327,7 @@ async fn a_bad_sector_that_starts_with_an_expired_write_and_takes_unsent_ones_is
     let tablet = site.tablet().await;
     tablet.add([100]);
     tablet.sync().await;
-    for _ in 0..10 {
-        tablet.finish_upkeep();
-        tokio::time::advance(DAY).await;
-    }
+    rest(&tablet).await;
     tablet.add(101..103);
     let tablet = tablet.restart(|disk, _| {
         let mut segments = disk.files();
@@ -353,10 +361,12 @@ async fn a_reimaged_tablet_tells_a_retry_from_a_conflict_by_the_shared_record() 
     for is_seeded in [false, true] {
         let tablet = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
         if is_seeded {
-            tablet.engine.seed(&bundle).await.unwrap()
-        } else {
-            drop(tablet.sync().await)
+            // Only the receipts have the hashes of the vectors.
+            tablet.engine.seed(&bundle).await.unwrap();
+            assert_eq!(tablet.try_add("100", 100).unwrap_err().kind(), ErrorKind::Storage);
+            assert_eq!(tablet.try_add("101", 999).unwrap_err().kind(), ErrorKind::Conflict);
         }
+        tablet.sync().await;
         let check = |tablet: &Tablet| {
             tablet.add([100]);
             assert_eq!(tablet.try_add("101", 999).unwrap_err().kind(), ErrorKind::Conflict);
@@ -367,10 +377,7 @@ async fn a_reimaged_tablet_tells_a_retry_from_a_conflict_by_the_shared_record() 
         // It still can once it has forgotten writes of its own.
         tablet.engine.delete(&["t/none"]).unwrap();
         tablet.sync().await;
-        for _ in 0..10 {
-            tablet.finish_upkeep();
-            tokio::time::advance(DAY).await;
-        }
+        rest(&tablet).await;
         check(&tablet.restart(|disk, _| disk.lose_power()));
     }
     assert_eq!(site.feed("r").await, [100, 101, 102]);
@@ -495,18 +502,20 @@ async fn uploads_pass_more_forgotten_streams_than_one_request_can_name() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_torn_ledger_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
+async fn a_torn_journal_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
     let site = Site::new("share").await;
     let original = site.tablet().await;
     original.add([100]);
     original.sync().await;
     let version = site.delete(&["t/100"]).await;
     original.sync().await;
-    let path = |half| PathBuf::from(format!("/tablet/captures/r/ledger.{half}"));
-    for (torn, bad, offset) in [("a", "b", 0), ("b", "a", 0), ("a", "b", 4096)] {
+    let [a, b] = journal_files();
+    for (torn, bad) in [(&a, &b), (&b, &a)] {
         let tablet = original.copy(1).restart(|disk, _| {
-            disk.open(&path(torn)).unwrap().set_size(20).unwrap();
-            disk.break_sector(&path(bad), offset).unwrap();
+            let bytes = cellsync_host::files::read(disk, torn).unwrap().unwrap();
+            let end = bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+            disk.open(torn).unwrap().write_at(end as u64, &bytes[..20]).unwrap();
+            disk.break_sector(bad, 0).unwrap();
         });
         assert_eq!(tablet.found(), set(0..50));
         assert_eq!(tablet.engine.status().versions["r"], version);

@@ -313,7 +313,7 @@ async fn a_wipe_reaches_every_region_in_the_middle_of_any_download_on_a_crawling
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_note() {
+async fn a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_journal_has_to_note() {
     for is_moving in [false, true] {
         let site = Site::new("hold").await;
         site.insert("s", 500..520).await;
@@ -340,11 +340,11 @@ async fn a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wipe_frees_the_room_that_its_ledger_needs() {
+async fn a_wipe_frees_the_room_that_its_journal_needs() {
     let site = Site::new("hold").await;
     let tablet = in_use(&site).await.restart(|disk, _| {
         let files = disk.files().into_iter().map(|(path, _)| path);
-        let lost = files.filter(|path| path.ends_with("reserve") || path.ends_with("ledger.b"));
+        let lost = files.filter(|path| path.ends_with("reserve") || path.ends_with("@journal.b"));
         lost.for_each(|path| disk.remove_file(&path).unwrap());
         disk.set_capacity(Some(disk.used_bytes()));
     });

@@ -41,7 +41,9 @@ async fn a_revoked_tablet_uses_under_ten_megabytes_a_day() {
 
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_refuses_for_a_day_costs_under_ten_megabytes_and_holds_up_nothing_after() {
-    for (status, only_writes) in [(403, false), (503, false), (200, false), (413, true), (503, true)] {
+    for (status, only_writes) in
+        [(403, false), (503, false), (200, false), (413, true), (503, true)]
+    {
         let site = Site::with_dim("hold", 384).await;
         let tablet = with_a_backlog(&site).await;
         tablet.link.intercept(move |request| match only_writes && !carries_writes(request) {

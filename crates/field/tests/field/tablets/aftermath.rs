@@ -5,9 +5,8 @@ use std::time::Duration;
 use cellsync_host::Disk;
 use serde_json::json;
 
-use super::rest;
-use super::reused::ignore_generations;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
+use super::{pass, rest};
 use crate::link::Delivery;
 use crate::site::*;
 
@@ -54,8 +53,7 @@ async fn the_end_of_an_outage_leaves_an_earlier_loss_reported() {
         tablet.add(103..140);
         sync_past(&tablet).await;
         for _ in 0..20 {
-            tokio::time::advance(MINUTE).await;
-            tablet.finish_upkeep();
+            pass(&tablet, MINUTE).await;
         }
         assert!(tablet.disk.open(&damaged).is_err());
         let reports = tablet.engine.status().damage;
@@ -79,7 +77,7 @@ async fn one_sync_sends_an_add_and_its_delete_that_have_both_come_back() {
         tablet.add(100..102);
         tablet.engine.delete(&["t/100"]).unwrap();
         tablet.engine.flush().unwrap();
-        let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).remove(0).0);
+        let paths = [files(&tablet.disk, "log").remove(0).0];
         let tablet =
             tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
         tablet.add([102]);
@@ -100,7 +98,7 @@ async fn outlives_a_returning_delete(others: u64) -> bool {
     tablet.add(100..102);
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.engine.flush().unwrap();
-    let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).remove(0).0);
+    let paths = [files(&tablet.disk, "log").remove(0).0];
     let tablet =
         tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
     tablet.try_add("100", 102).unwrap();
@@ -109,15 +107,9 @@ async fn outlives_a_returning_delete(others: u64) -> bool {
     sync_past(&tablet).await;
     rest(&tablet).await;
     tablet.finish_upkeep();
-    assert!(
-        tablet.disk.open("/tablet/captures/r/ledger.a".as_ref()).unwrap().size().unwrap()
-            < 32 << 10
-    );
 
     let tablet = tablet.restart(|disk, _| {
         paths.iter().for_each(|it| Outage::ReadError.end(disk, it));
-        // What they have missed has a second copy.
-        _ = disk.flip_bit("/tablet/captures/r/missed.a".as_ref(), 999);
     });
     for _ in 0..2 {
         tablet.sync().await;
@@ -168,13 +160,10 @@ async fn a_destroyed_write_that_compaction_leaves_out_at_the_end_is_not_awaited(
     tablet.sync().await;
     tablet.disk.flip_bit(&segment, (size - 24) * 8).unwrap();
     for _ in 0..5 {
-        tokio::time::advance(MINUTE).await;
-        tablet.finish_upkeep();
+        pass(&tablet, MINUTE).await;
     }
     assert_eq!(tablet.disk.open(&segment).unwrap().size().unwrap(), 0);
-    // A summary isn't synced, so a power loss may take it.
-    let tablet =
-        tablet.restart(|disk, _| disk.remove_file(&segment.with_extension("sum")).unwrap());
+    let tablet = tablet.restart(|disk, _| disk.lose_power());
     let status = tablet.try_sync(MINUTE).await.unwrap();
     assert!(status.complete && !status.damage.is_empty(), "{status:?}");
 }
@@ -201,7 +190,7 @@ async fn captures_that_are_sent_late_displace_no_newer_held_one() {
     assert!(tablet.found().is_superset(&set(140..145)));
 }
 
-/// The log's last write is destroyed before the ledger has seen it. An outage follows after `pause`.
+/// The log's last write is destroyed before the journal has seen it. An outage follows after `pause`.
 async fn check_unseen_loss_stays_reported(pause: Duration) {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
@@ -222,17 +211,17 @@ async fn check_unseen_loss_stays_reported(pause: Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw() {
+async fn the_end_of_an_outage_leaves_damage_reported_that_the_journal_never_saw() {
     check_unseen_loss_stays_reported(MINUTE).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_end_of_an_outage_leaves_such_damage_reported_if_it_follows_at_once() {
+async fn the_end_of_an_outage_that_follows_damage_at_once_leaves_it_reported() {
     check_unseen_loss_stays_reported(Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn more_reports_of_an_outage_than_are_kept_leave_a_loss_reported() {
+async fn an_outage_of_many_segments_leaves_a_loss_reported() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add(100..102);
@@ -247,7 +236,7 @@ async fn more_reports_of_an_outage_than_are_kept_leave_a_loss_reported() {
     }
     let later = files(&tablet.disk, "log").split_off(1);
     later.iter().for_each(|(segment, _)| Outage::Away.begin(&tablet.disk, segment));
-    assert_eq!(sync_past(&tablet).await.damage.len(), 16);
+    assert_eq!(sync_past(&tablet).await.damage.len(), 2);
     later.iter().for_each(|(segment, _)| Outage::Away.end(&tablet.disk, segment));
     assert_eq!(tablet.sync().await.damage, reports, "the report is withdrawn");
 }
@@ -305,38 +294,6 @@ async fn an_add_that_is_in_doubt_after_one_outage_is_ended_by_a_delete_during_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_add_that_went_to_the_feed_alone_is_not_doubled_by_a_backup_in_an_old_format() {
-    let mut site = Site::new("share").await;
-    let tablet = site.tablet().await;
-    let backup = site.store.fork();
-    tablet.add(100..140);
-    tablet.engine.delete(&["t/100"]).unwrap();
-    tablet.finish_upkeep();
-    let (segment, _) = files(&tablet.disk, "log").remove(0);
-    Outage::ReadError.begin(&tablet.disk, &segment);
-    sync_past(&tablet).await;
-    Outage::ReadError.end(&tablet.disk, &segment);
-    tablet.sync().await;
-
-    let lost = site.store.clone();
-    site.go_back_to(backup).await;
-    let tablet = tablet.restart(|_, _| {});
-    ignore_generations(&tablet);
-    tablet.add([140]);
-    for _ in 0..2 {
-        _ = tablet.try_sync(MINUTE).await;
-        tokio::time::advance(MINUTE).await;
-        tablet.finish_upkeep();
-    }
-    assert!(site.feed("r").await.contains(&140));
-    tablet.link.heal();
-    site.restore_after(lost).await;
-    let tablet = tablet.restart(|_, _| {});
-    assert_eq!(tablet.sync().await.pending, 0);
-    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
-}
-
-#[tokio::test(start_paused = true)]
 async fn captures_that_come_back_while_the_cloud_is_asked_about_later_ones_stay_pending() {
     for outage in OUTAGES {
         let site = Site::new("share").await;
@@ -376,13 +333,9 @@ async fn an_add_waits_for_no_earlier_add_of_its_key_that_is_absent() {
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.try_add("100", 140).unwrap();
     sync_past(&tablet).await;
-    let tablet = tablet.restart(|disk, options| {
-        disk.remove_file(&segment.with_extension("sum")).unwrap();
-        options.tuning.retention = MINUTE;
-    });
+    let tablet = tablet.restart(|_, options| options.tuning.retention = MINUTE);
     for _ in 0..5 {
-        tokio::time::advance(MINUTE).await;
-        tablet.finish_upkeep();
+        pass(&tablet, MINUTE).await;
     }
     Outage::ReadError.end(&tablet.disk, &segment);
     assert_eq!(tablet.try_sync(MINUTE).await.unwrap().pending, 0);
@@ -410,27 +363,7 @@ async fn a_deleted_capture_that_is_unreadable_for_longer_than_its_delete_is_kept
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_torn_delete_is_no_damage_though_its_segment_is_out_of_reach_at_the_next_open() {
-    for outage in OUTAGES {
-        let site = Site::new("share").await;
-        let tablet = site.tablet().await;
-        tablet.add(100..102);
-        tablet.engine.flush().unwrap();
-        let (segment, size) = files(&tablet.disk, "log").remove(0);
-        tablet.engine.delete(&["t/100"]).unwrap();
-        let tablet = tablet.restart(|disk, _| {
-            disk.open(&segment).unwrap().set_size(size + 5).unwrap();
-            outage.begin(disk, &segment);
-        });
-        tablet.add([102]);
-        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
-        assert_eq!(tablet.sync().await.damage, [""; 0], "{outage:?}");
-        assert_eq!(tablet.found(), set((0..50).chain([101, 102])));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn nor_is_a_torn_add_that_no_segment_follows() {
+async fn a_torn_add_is_no_damage_though_its_segment_is_out_of_reach_at_the_next_open() {
     for outage in OUTAGES {
         let site = Site::new("share").await;
         let tablet = site.tablet().await;
@@ -449,24 +382,7 @@ async fn nor_is_a_torn_add_that_no_segment_follows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_holds_while_its_segment_is_out_of_reach_and_its_copy_has_a_flipped_bit() {
-    for (outage, third) in OUTAGES.into_iter().flat_map(|it| (0..3).map(move |third| (it, third))) {
-        let site = Site::new("share").await;
-        let tablet = site.tablet().await;
-        tablet.add(100..103);
-        tablet.sync().await;
-        tablet.engine.delete(&["t/100", "t/101", "t/102"]).unwrap();
-        let (copy, size) = files(&tablet.disk, "del").remove(0);
-        let tablet = tablet.restart(|disk, _| {
-            disk.flip_bit(&copy, 8 * (third * size / 3 + 20)).unwrap();
-            outage.begin(disk, &copy.with_extension("log"));
-        });
-        assert_eq!(tablet.found(), set(0..50), "{outage:?}, {third}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn blanked_adds_are_destroyed_though_a_delete_with_a_copy_comes_before_them() {
+async fn blanked_adds_are_destroyed_though_a_delete_comes_before_them() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.engine.delete(&["t/99"]).unwrap();
@@ -480,11 +396,8 @@ async fn blanked_adds_are_destroyed_though_a_delete_with_a_copy_comes_before_the
 }
 
 /// A tablet whose disk has gone back to before uploads stepped over its capture 100.
-async fn from_before_a_step_over(site: &Site, has_old_format: bool) -> Tablet {
+async fn from_before_a_step_over(site: &Site) -> Tablet {
     let tablet = site.tablet().await;
-    if has_old_format {
-        ignore_generations(&tablet);
-    }
     tablet.add(100..140);
     tablet.finish_upkeep();
     let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
@@ -494,18 +407,16 @@ async fn from_before_a_step_over(site: &Site, has_old_format: bool) -> Tablet {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is never sent")]
-async fn an_old_disk_sends_a_capture_that_was_passed_before_the_store_had_format_3() {
+async fn an_old_disk_sends_a_capture_that_its_later_self_could_not_read() {
     let site = Site::new("hold").await;
-    from_before_a_step_over(&site, true).await.sync().await;
+    from_before_a_step_over(&site).await.sync().await;
     assert!(site.feed("r").await.contains(&100), "it is never sent");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it goes early")]
 async fn an_old_disk_searches_a_passed_capture_until_the_version_that_deletes_it() {
     let site = Site::new("hold").await;
-    let tablet = from_before_a_step_over(&site, false).await;
+    let tablet = from_before_a_step_over(&site).await;
     site.delete(&["t/100"]).await;
     let versions = tablet.engine.status().versions;
     tablet.link.intercept(|request| match request.uri().path().ends_with("/upload") {

@@ -85,7 +85,6 @@ async fn the_daily_check_comes_on_a_tablet_whose_calendar_starts_afresh_at_each_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "they have expired")]
 async fn a_calendar_that_is_stepped_before_each_open_expires_no_original() {
     let site = Site::new("share").await;
     let (mut tablet, _) = start_on(site.tablet().await, TODAY);

@@ -1,4 +1,4 @@
-//! Corrections that the app retries while their first tries, or their deletes, are absent.
+//! Corrections that the app retries while their first tries are absent.
 
 use std::path::{Path, PathBuf};
 
@@ -12,7 +12,7 @@ fn aside(path: &Path) -> PathBuf {
     Path::new("/").join(path.file_name().unwrap())
 }
 
-/// Restarts without the newest segment, and adds its files to those that are `away`.
+/// Restarts without the newest segment, and adds it to those that are `away`.
 fn hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
     tablet.engine.flush().unwrap();
     kill_and_hide_newest(tablet, away)
@@ -20,10 +20,8 @@ fn hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
 
 fn kill_and_hide_newest(tablet: Tablet, away: &mut Vec<PathBuf>) -> Tablet {
     let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
-    tablet.restart(|disk, _| {
-        let paths = ["log", "del"].map(|extension| segment.with_extension(extension));
-        away.extend(paths.into_iter().filter(|path| disk.rename(path, &aside(path)).is_ok()));
-    })
+    away.push(segment.clone());
+    tablet.restart(|disk, _| disk.rename(&segment, &aside(&segment)).unwrap())
 }
 
 fn bring_back(tablet: Tablet, away: &[PathBuf]) -> Tablet {
@@ -93,7 +91,7 @@ async fn the_same_capture_after_a_delete_of_the_apps_is_no_retry() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_has_come_back_and_been_sent_is_not_logged_again_before_a_retry() {
+async fn a_correction_that_was_sent_and_is_retried_while_it_is_absent_arrives_once() {
     let (site, [mut first, mut second]) = (Site::new("share").await, [vec![], vec![]]);
     let tablet = hide_newest(with_deleted_record(&site).await, &mut first);
     let tablet = bring_back(tablet, &first);
@@ -129,13 +127,11 @@ async fn a_retry_that_was_absent_in_its_turn_and_has_been_corrected_arrives_once
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn so_does_one_that_its_correction_has_overtaken() {
+async fn a_retry_that_was_absent_while_its_correction_was_sent_arrives_once() {
     super::assert_arrives_once(&feed_after_a_corrected_retry(true).await, &[100, 101]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
 async fn a_held_retry_arrives_once_though_a_kill_follows_it() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

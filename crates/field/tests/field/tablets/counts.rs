@@ -68,7 +68,7 @@ async fn writes_in_doubt_in_more_streams_than_a_request_can_name_arrive_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn more_unreadable_writes_than_a_read_a_frame_or_the_list_of_damage_takes_all_follow() {
+async fn more_unreadable_writes_than_a_read_or_a_frame_takes_all_follow() {
     let (site, numbers) = (Site::new("share").await, 1000..1001 + 4 * MAX_FRAME_WRITES as u64);
     let tablet = roomy_tablet(&site).await;
     tablet.add(numbers.clone());
@@ -76,7 +76,7 @@ async fn more_unreadable_writes_than_a_read_a_frame_or_the_list_of_damage_takes_
     tablet.disk.rename(&segment, &away).unwrap();
     tablet.try_sync(MINUTE).await.unwrap_err();
     let status = tablet.engine.status();
-    assert_eq!((status.pending, status.damage.len()), (numbers.end - numbers.start, 16));
+    assert_eq!((status.pending, status.damage.len()), (numbers.end - numbers.start, 1));
     tablet.disk.rename(&away, &segment).unwrap();
     tablet.sync().await;
     assert_eq!(site.feed("r").await, Vec::from_iter(numbers));

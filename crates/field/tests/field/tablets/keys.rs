@@ -47,19 +47,17 @@ async fn a_key_is_free_again_in_a_region_that_was_deleted_and_made_anew() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_reaches_each_region_that_may_have_the_id() {
-    for has_lost_list in [false, true] {
+    for rests in [false, true] {
         let site = Site::new("share").await;
         site.call("PUT", "regions/s", json!({})).await;
         let tablet = site.tablet().await;
         tablet.add([100]);
         tablet.sync().await;
         reassign(&site, &tablet, "s").await;
-        rest(&tablet).await;
-        let tablet = tablet.restart(|disk, _| {
-            if has_lost_list {
-                disk.flip_bit("/tablet/captures/r/forgotten".as_ref(), 80).unwrap();
-            }
-        });
+        if rests {
+            rest(&tablet).await;
+        }
+        let tablet = tablet.restart(|_, _| {});
 
         tablet.add([100]);
         tablet.engine.delete(&["t/100"]).unwrap();
@@ -93,7 +91,6 @@ async fn a_multiple_of_the_shared_record_is_a_conflict_under_cosine() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is taken for a retry")]
 async fn a_near_vector_with_the_fingerprint_of_the_shared_record_is_a_conflict() {
     let site = Site::new("share").await;
     let first = site.tablet().await;
@@ -204,8 +201,7 @@ async fn a_large_add_over_promoted_captures_leaves_no_search_without_them() {
     let keys = Vec::from_iter((100..400).map(|number| number.to_string()));
     tablet.add(100..400);
     tablet.sync().await;
-    let ids = Vec::from_iter(keys.iter().map(|key| format!("t/{key}")));
-    site.call("POST", "regions/r/promote", json!({"ids": ids})).await;
+    site.upsert("r", (100..400).map(|number| (format!("t/{number}"), number))).await;
     tablet.sync().await;
 
     let vectors = Vec::from_iter((400..700).map(|number| vector(number, 8)));
@@ -254,24 +250,51 @@ async fn held_captures_go_with_their_region_though_the_tablet_never_leaves_it() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_is_told_to_try_again_while_its_first_try_cannot_be_read() {
+async fn a_retry_restores_a_first_try_that_cannot_be_read_and_another_add_is_told_to_try_again() {
     for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
-        let site = Site::new(mode).await;
-        let tablet = site.tablet().await;
-        tablet.add([100]);
-        let (segment, _) = files(&tablet.disk, "log").remove(0);
-        outage.begin(&tablet.disk, &segment);
-        assert_eq!(tablet.try_add("100", 100).unwrap_err().kind(), ErrorKind::Storage);
-        outage.end(&tablet.disk, &segment);
-        tablet.add([100]);
-        assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
-        tablet.sync().await;
-        assert_eq!(site.feed("r").await, [100], "{mode}, {outage:?}");
+        for returns in [false, true] {
+            let site = Site::new(mode).await;
+            let tablet = site.tablet().await;
+            tablet.add([100]);
+            tablet.engine.flush().unwrap();
+            let (segment, _) = files(&tablet.disk, "log").remove(0);
+            let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+            assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Storage);
+            tablet.add([100]);
+            assert_eq!((tablet.found(), tablet.engine.status().pending), (set([100]), 1));
+            let tablet = tablet.restart(|disk, _| {
+                if returns {
+                    outage.end(disk, &segment);
+                }
+            });
+            assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
+            assert_eq!(tablet.try_sync(MINUTE).await.unwrap().pending, 0);
+            assert_eq!(site.feed("r").await, [100], "{mode}, {outage:?}, {returns}");
+            assert_eq!(tablet.found(), set((0..50).chain([100])));
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_whose_shared_record_has_yet_to_be_downloaded_again() {
+async fn a_promoted_capture_keeps_its_key_before_and_after_its_original_expires() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+    for _ in 0..2 {
+        tablet.sync().await;
+        tablet.add([100]);
+        let other = vector(101, 8);
+        let added = tablet.engine.add(&[Capture::new(&other).key("100").payload("100")]);
+        assert_eq!(added.unwrap_err().kind(), ErrorKind::Conflict);
+        rest(&tablet).await;
+    }
+    assert_eq!((tablet.sync().await.pending, site.feed("r").await), (0, vec![100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_is_told_to_try_again_while_its_shared_record_has_yet_to_be_downloaded_again() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add([100]);

@@ -100,7 +100,6 @@ async fn a_tablet_that_is_ahead_of_a_backup_keeps_its_region_until_the_restore()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it goes to the backup's region")]
 async fn a_capture_goes_to_its_own_region_though_the_tablet_has_met_a_backup_before_its_restore() {
     capture_after_meeting_a_backup(false).await;
 }

@@ -11,7 +11,6 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::rest;
-use super::reused::ignore_generations;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
 use crate::link::{Delivery, carries_writes};
 use crate::site::*;
@@ -55,16 +54,13 @@ async fn writes_that_cannot_be_read_go_on_hiding_the_records_with_their_ids() {
             tablet.try_add("k", 102).unwrap();
         }
         tablet.engine.flush().unwrap();
-        let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).remove(0).0);
-        let mut tablet = tablet.restart(|disk, _| {
-            outage.begin(disk, &paths[0]);
-            Outage::ReadError.begin(disk, &paths[1]);
-        });
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let mut tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
         for _ in 0..2 {
             assert_eq!(tablet.found(), set(0..50), "{outage:?}, {is_delete}");
             tablet = tablet.restart(|_, _| {});
         }
-        outage.end(&tablet.disk, &paths[0]);
+        outage.end(&tablet.disk, &segment);
         tablet.sync().await;
         assert_eq!(tablet.found(), set((0..50).chain([101]).chain((!is_delete).then_some(102))));
     }
@@ -196,27 +192,6 @@ async fn writes_that_have_been_out_of_reach_for_weeks_stay_pending_and_outlive_a
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ledger_has_a_format_that_earlier_releases_refuse_only_once_writes_are_out_of_reach() {
-    let format = |tablet: &Tablet| {
-        let ledger = tablet.disk.open("/tablet/captures/r/ledger.a".as_ref()).unwrap();
-        ledger.map(0..4).unwrap()[3]
-    };
-    for outage in OUTAGES {
-        let site = Site::new("hold").await;
-        let tablet = site.tablet().await;
-        tablet.add(100..103);
-        tablet.engine.flush().unwrap();
-        assert_eq!(format(&tablet), 1);
-        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
-        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
-        assert_eq!(format(&tablet), 2);
-        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
-        tablet.sync().await;
-        assert_eq!(sorted_feed(&site).await, [100, 101, 102]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_few_failed_reads_cost_no_write_its_turn() {
     for count in 1..16 {
         let site = Site::new("hold").await;
@@ -231,7 +206,7 @@ async fn a_few_failed_reads_cost_no_write_its_turn() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unreadable_adds_that_the_ledger_never_saw_are_pending() {
+async fn unreadable_adds_that_the_journal_never_saw_are_pending() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..103);
@@ -309,26 +284,21 @@ async fn a_capture_that_is_deleted_while_it_is_unreadable_reaches_the_feed() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unreadable_held_capture_is_no_longer_missed_once_enough_newer_ones_are_confirmed() {
-    for has_summary in [true, false] {
-        let site = Site::new("hold").await;
-        site.call("PUT", "regions/r", json!({"keep_captures": 40})).await;
-        let tablet = site.tablet().await;
-        tablet.add(100..140);
-        tablet.sync().await;
-        tablet.finish_upkeep();
-        let (segment, _) = files(&tablet.disk, "log").remove(0);
-        let tablet = tablet.restart(|disk, _| {
-            Outage::Away.begin(disk, &segment);
-            disk.remove_dir_all("/tablet/index/r/own".as_ref()).unwrap();
-            if !has_summary {
-                disk.remove_file(&segment.with_extension("sum")).unwrap();
-            }
-        });
-        rest(&tablet).await;
-        assert!(!sync_past(&tablet).await.complete);
-        tablet.add(140..180);
-        assert!(sync_past(&tablet).await.complete);
-    }
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 40})).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| {
+        Outage::Away.begin(disk, &segment);
+        disk.remove_dir_all("/tablet/index/r/own".as_ref()).unwrap();
+    });
+    rest(&tablet).await;
+    assert!(!sync_past(&tablet).await.complete);
+    tablet.add(140..180);
+    assert!(sync_past(&tablet).await.complete);
 }
 
 #[tokio::test(start_paused = true)]
@@ -363,7 +333,7 @@ async fn answers_are_incomplete_while_the_newest_segment_is_missing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_sync_succeeds_while_a_full_disk_keeps_readable_captures_from_being_sent() {
+async fn captures_that_can_be_read_again_are_sent_though_the_disk_is_full() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..140);
@@ -372,9 +342,8 @@ async fn no_sync_succeeds_while_a_full_disk_keeps_readable_captures_from_being_s
     sync_past(&tablet).await;
     Outage::ReadError.end(&tablet.disk, &segment);
     tablet.disk.set_capacity(Some(0));
-    assert!(matches!(tablet.try_sync(MINUTE).await, Err(cellsync::Error::DiskFull)));
-    tablet.disk.set_capacity(None);
     tablet.sync().await;
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
 }
 
 #[tokio::test(start_paused = true)]
@@ -397,7 +366,7 @@ async fn a_disk_from_before_uploads_stepped_over_a_capture_still_sends_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_upload_is_fenced_off_after_a_restore_too() {
+async fn a_late_upload_replaces_no_later_capture_after_a_restore() {
     let mut site = Site::new("share").await;
     let tablet = site.tablet().await;
     let backup = site.store.fork();
@@ -419,7 +388,7 @@ async fn a_late_upload_is_fenced_off_after_a_restore_too() {
     assert_eq!((tablet.found(), site.feed("r").await), (set((0..50).chain([101])), vec![101, 100]));
 }
 
-/// The first of these captures are logged again after an outage, and then the disk goes back.
+/// The first of these captures are sent after an outage, and then the disk goes back.
 async fn feed_after_going_back(numbers: std::ops::Range<u64>) -> Vec<u64> {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -435,12 +404,13 @@ async fn feed_after_going_back(numbers: std::ops::Range<u64>) -> Vec<u64> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_from_before_a_capture_was_logged_again_does_not_send_it_once_more() {
+async fn a_disk_from_before_a_capture_was_sent_late_does_not_send_it_once_more() {
     assert_eq!(feed_after_going_back(100..140).await, Vec::from_iter(100..140));
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_it_if_the_capture_was_the_last_of_its_stream() {
+async fn a_disk_from_before_the_last_capture_of_a_stream_was_sent_late_does_not_send_it_once_more()
+{
     assert_eq!(feed_after_going_back(100..103).await, [100, 101, 102], "it arrives twice");
 }
 
@@ -478,8 +448,7 @@ async fn get_does_not_deny_a_capture_whose_segment_was_missing_at_the_open() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is left out")]
-async fn nor_does_list_leave_it_out() {
+async fn list_does_not_leave_out_a_capture_whose_segment_was_missing_at_the_open() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
@@ -497,15 +466,10 @@ async fn an_export_warns_of_captures_that_an_earlier_open_has_missed() {
     tablet.engine.flush().unwrap();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
-    // More than the ledger keeps of what they have missed.
     tablet.add(200..600);
     tablet.finish_upkeep();
     let Tablet { disk, engine, .. } = tablet;
     drop(engine);
-    Outage::Away.end(&disk, &segment);
-    for name in ["missed.a", "missed.b"] {
-        Outage::ReadError.begin(&disk, &segment.with_file_name(name));
-    }
     let host = Host::simulated(disk, 1);
     let exported = Engine::export(&host, "/tablet".as_ref(), &mut Vec::new()).unwrap();
     assert_eq!((exported.captures, exported.damage.len()), (400, 1));
@@ -526,7 +490,8 @@ async fn a_capture_that_was_found_destroyed_is_listed_only_if_it_counts_as_pendi
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_is_absent_hides_its_record_and_is_not_overtaken_by_a_held_add() {
+async fn a_delete_hides_and_ends_its_record_though_the_newest_segment_is_unreadable_and_a_held_add_follows()
+ {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add(100..140);
@@ -534,9 +499,8 @@ async fn a_delete_that_is_absent_hides_its_record_and_is_not_overtaken_by_a_held
     site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.engine.flush().unwrap();
-    let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0);
-    let tablet =
-        tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
+    let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
+    let tablet = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment));
     assert!(!tablet.found().contains(&100));
     tablet.try_add("100", 140).unwrap();
     sync_past(&tablet).await;
@@ -544,13 +508,12 @@ async fn a_delete_that_is_absent_hides_its_record_and_is_not_overtaken_by_a_held
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is replaced")]
-async fn a_late_upload_replaces_no_later_capture_in_a_cloud_with_no_fence() {
+async fn a_late_upload_replaces_no_later_capture_of_its_key() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
     let late = hold_up_upload(&tablet).await;
-    ignore_generations(&tablet);
+    tablet.link.heal();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
     tablet.try_add("100", 101).unwrap();
@@ -561,13 +524,12 @@ async fn a_late_upload_replaces_no_later_capture_in_a_cloud_with_no_fence() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn nor_does_it_double_a_capture_there() {
+async fn a_late_upload_doubles_no_capture_that_was_missing_and_has_been_sent() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
     let late = hold_up_upload(&tablet).await;
-    ignore_generations(&tablet);
+    tablet.link.heal();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
     tablet.add([101]);

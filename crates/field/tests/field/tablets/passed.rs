@@ -1,16 +1,14 @@
-//! Ledgers that don't know what uploads have stepped over, because they are lost or from a backup.
+//! Journals that don't know what has been sent since, because they are lost or from a backup.
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_protocol::{Inquiry, open, seal};
 use serde_json::{Value, json};
 
-use super::rest;
 use super::unreadable::{Outage, files, sorted_feed, sync_past};
+use super::{lose_journal, rest};
 use crate::handover::only_polls;
 use crate::link::Delivery;
 use crate::site::*;
@@ -25,12 +23,6 @@ async fn step_over(tablet: &Tablet, numbers: Range<u64>) -> (Arc<MemoryDisk>, Pa
     Outage::Away.begin(&tablet.disk, &segment);
     sync_past(tablet).await;
     (backup, segment)
-}
-
-fn lose_ledger(disk: &MemoryDisk) {
-    for name in ["ledger.a", "ledger.b"] {
-        disk.remove_file(format!("/tablet/captures/r/{name}").as_ref()).unwrap();
-    }
 }
 
 async fn poll_first(tablet: Tablet) -> Tablet {
@@ -55,7 +47,7 @@ async fn an_old_disk_searches_and_sends_a_passed_capture_though_its_receipts_com
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_capture_that_was_passed_is_sent_once_after_the_ledger_is_lost() {
+async fn a_capture_that_was_passed_is_sent_once_after_the_journal_is_lost() {
     for (mode, case) in MODES.into_iter().flat_map(|mode| (0..8).map(move |case| (mode, case))) {
         let [ends_stream, was_sent, polls_first] = [1, 2, 4].map(|bit| case & bit > 0);
         let site = Site::new(mode).await;
@@ -70,7 +62,7 @@ async fn a_capture_that_was_passed_is_sent_once_after_the_ledger_is_lost() {
         if was_sent {
             tablet.sync().await;
         }
-        tablet = tablet.restart(|disk, _| lose_ledger(disk));
+        tablet = tablet.restart(|disk, _| lose_journal(disk));
         if polls_first {
             tablet = poll_first(tablet).await;
         }
@@ -117,14 +109,13 @@ async fn check_feed_after_going_back(mode: &str, is_expired: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_is_that_capture_in_the_feed_twice() {
+async fn an_old_disk_doubles_no_capture_that_was_sent_late_and_then_deleted() {
     check_feed_after_going_back("hold", false).await;
     check_feed_after_going_back("share", false).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn it_is_once_the_log_has_expired() {
+async fn an_old_disk_doubles_no_capture_that_was_sent_late_though_the_log_has_expired() {
     check_feed_after_going_back("share", true).await;
 }
 
@@ -137,21 +128,14 @@ async fn an_old_disk_sends_a_passed_delete_unless_that_would_end_a_later_capture
         tablet.add([100]);
         tablet.sync().await;
         tablet.engine.delete(&["t/100"]).unwrap();
-        let (end, copy) =
-            (if ends_stream { 101 } else { 140 }, files(&tablet.disk, "del").remove(0).0);
+        let end = if ends_stream { 101 } else { 140 };
         tablet.add(101..end);
         tablet.finish_upkeep();
         let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
-        [&copy, &segment].iter().for_each(|path| Outage::ReadError.begin(&tablet.disk, path));
+        Outage::ReadError.begin(&tablet.disk, &segment);
         sync_past(&tablet).await;
-        assert_eq!(
-            site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"],
-            100
-        );
         if is_added_again {
-            tablet = tablet.restart(|disk, _| {
-                [&copy, &segment].iter().for_each(|path| Outage::ReadError.end(disk, path))
-            });
+            tablet = tablet.restart(|disk, _| Outage::ReadError.end(disk, &segment));
             tablet.sync().await;
             tablet.try_add("100", 200).unwrap();
             tablet.sync().await;
@@ -250,7 +234,7 @@ async fn an_old_disk_sends_its_delete_of_a_record_that_the_back_office_had_writt
     tablet.sync().await;
     tablet.engine.delete(&["t/99"]).unwrap();
     let backup = tablet.disk.copy(7);
-    for (path, _) in [files(&tablet.disk, "log"), files(&tablet.disk, "del")].concat() {
+    for (path, _) in files(&tablet.disk, "log") {
         Outage::ReadError.begin(&tablet.disk, &path);
     }
     sync_past(&tablet).await;
@@ -336,13 +320,13 @@ async fn an_add_that_is_made_after_the_disk_went_back_is_a_new_capture() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_from_before_stays_deleted_though_the_cloud_has_never_seen_its_stream() {
+async fn an_old_disks_add_stays_deleted_though_it_was_the_only_one_of_its_stream() {
     assert!(!found_with_a_stream_of_its_own(false).await, "it is back");
 }
 
-/// The newest segment, and the copy of its deletes.
-fn newest_files(tablet: &Tablet) -> [PathBuf; 2] {
-    ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0)
+/// The newest segment, if there is one.
+fn newest_files(tablet: &Tablet) -> Vec<PathBuf> {
+    Vec::from_iter(files(&tablet.disk, "log").pop().map(|(path, _)| path))
 }
 
 fn restart_without(tablet: Tablet, paths: &[PathBuf]) -> Tablet {
@@ -382,7 +366,7 @@ async fn a_delete_that_was_repeated_is_not_sent_when_its_repeat_is_absent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it_is_absent() {
+async fn a_delete_that_a_kill_has_followed_hides_its_record_while_the_newest_segment_is_absent() {
     let cases = [(101, false), (101, true), (140, false), (140, true)];
     for (mode, (end, has_upkeep)) in MODES.into_iter().flat_map(|mode| cases.map(|it| (mode, it))) {
         let site = Site::new(mode).await;
@@ -400,8 +384,7 @@ async fn a_delete_that_a_kill_has_kept_from_the_ledger_hides_its_record_while_it
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is returned")]
-async fn so_does_one_that_follows_thousands_of_others() {
+async fn a_delete_that_follows_thousands_of_others_hides_its_record_after_a_kill() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add(100..4300);
@@ -415,7 +398,6 @@ async fn so_does_one_that_follows_thousands_of_others() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is ended")]
 async fn an_old_disks_delete_ends_no_later_capture_though_the_cloud_has_never_seen_its_stream() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
@@ -476,23 +458,7 @@ async fn a_delete_that_a_backup_owes_ends_no_later_capture() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_it_if_the_cloud_fails_to_answer_for_it_at_first() {
-    let site = Site::new("share").await;
-    let (tablet, inquiries) = (owing_a_delete(&site).await, AtomicU32::new(0));
-    tablet.link.intercept(move |request| {
-        if let Ok(Inquiry { head, .. }) = open(request.body())
-            && inquiries.fetch_add(1, Relaxed) < 2
-        {
-            *request.body_mut() = seal(&head).into();
-        }
-        Delivery::Passes
-    });
-    check_later_capture(tablet).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is ended")]
-async fn nor_does_one_that_it_owes_once_the_log_has_expired() {
+async fn a_delete_that_a_backup_owes_ends_no_later_capture_once_the_log_has_expired() {
     let site = Site::new("share").await;
     let tablet = owing_a_delete(&site).await;
     site.keep_up_for(50 * DAY).await;
@@ -643,7 +609,7 @@ async fn a_delete_that_is_made_after_the_disk_went_back_ends_what_the_lost_one_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_image_asks_about_many_captures_and_their_deletes_at_once() {
+async fn a_new_image_sends_many_captures_and_their_deletes_in_few_requests() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     step_over(&tablet, 100..140).await;
@@ -652,16 +618,13 @@ async fn a_new_image_asks_about_many_captures_and_their_deletes_at_once() {
         tablet.add([number]);
         tablet.engine.delete(&[&format!("t/{number}")]).unwrap();
     }
-    let (tablet, inquiries) = (tablet.restart(|_, _| {}), Arc::new(AtomicU32::new(0)));
-    let count = inquiries.clone();
-    tablet.link.intercept(move |request| {
-        count.fetch_add(open::<Inquiry>(request.body()).is_ok().into(), Relaxed);
-        Delivery::Passes
-    });
+    let tablet = tablet.restart(|_, _| {});
+    tablet.link.requests.lock().clear();
     tablet.sync().await;
     assert!(tablet.found().iter().all(|&it| it < 200));
     assert!(sorted_feed(&site).await.ends_with(&Vec::from_iter(200..240)));
-    assert!((1..10).contains(&inquiries.load(Relaxed)), "{inquiries:?}");
+    let requests = tablet.link.requests.lock();
+    assert!(requests.iter().filter(|(_, url)| url.ends_with("/upload")).count() < 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -749,8 +712,7 @@ async fn a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_ove
         }
         tablet.try_add("100", 200).unwrap();
         tablet.engine.flush().unwrap();
-        let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop());
-        let paths = Vec::from_iter(paths.into_iter().flatten().map(|(path, _)| path));
+        let paths = newest_files(&tablet);
         let tablet = restart_without(tablet, &paths);
         tablet.add([101]);
         sync_past(&tablet).await;
@@ -769,8 +731,7 @@ async fn a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_ove
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn nor_does_it_if_its_first_poll_is_answered_before_its_first_upload() {
+async fn a_backup_doubles_no_correction_though_its_first_uploads_get_no_answer() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;
     tablet.add([100]);

@@ -3,29 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use cellsync_host::{Disk, Fault, MemoryDisk};
-use cellsync_protocol::{UploadHead, open, seal, sealed_len};
 use serde_json::json;
 
 use super::rest;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
-use crate::link::Delivery;
 use crate::site::*;
 
 fn replace(tablet: &Tablet, number: u64) {
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.try_add("100", number).unwrap();
-}
-
-/// As a cloud before store format 3 does.
-pub fn ignore_generations(tablet: &Tablet) {
-    tablet.link.intercept(|request| {
-        if request.uri().path().ends_with("/upload") {
-            let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
-            let head = seal(&UploadHead { generation: None, ..open(head).unwrap() });
-            *request.body_mut() = [&head, frames].concat().into();
-        }
-        Delivery::Passes
-    });
 }
 
 /// A tablet with the unsent captures 100 to 139, and the segment that has the first.
@@ -75,7 +61,7 @@ async fn an_unreadable_add_reaches_the_feed_though_its_key_has_been_used_again()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_power_loss_while_a_keys_adds_are_logged_again_loses_and_doubles_none() {
+async fn a_power_loss_while_a_keys_adds_are_sent_late_loses_and_doubles_none() {
     for operation in 0..40 {
         let site = Site::new("share").await;
         let (tablet, segment) = with_backlog(&site).await;
@@ -93,11 +79,10 @@ async fn a_power_loss_while_a_keys_adds_are_logged_again_loses_and_doubles_none(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_add_that_was_logged_again_is_not_sent_once_more_while_that_segment_is_away() {
+async fn an_add_that_was_sent_late_is_not_sent_once_more_while_later_segments_are_away() {
     let site = Site::new("share").await;
     let (tablet, segment) = with_backlog(&site).await;
     tablet.engine.delete(&["t/100"]).unwrap();
-    // They close the delete's segment.
     tablet.add(140..160);
     let earlier = files(&tablet.disk, "log").len() - 1;
     Outage::ReadError.begin(&tablet.disk, &segment);
@@ -105,7 +90,7 @@ async fn an_add_that_was_logged_again_is_not_sent_once_more_while_that_segment_i
     Outage::ReadError.end(&tablet.disk, &segment);
     tablet.sync().await;
 
-    let later = ["log", "sum", "del"].into_iter().flat_map(|it| files(&tablet.disk, it));
+    let later = files(&tablet.disk, "log").into_iter();
     let first = files(&tablet.disk, "log").swap_remove(earlier).0.with_extension("");
     let later = Vec::from_iter(later.map(|(path, _)| path).filter(|it| *it >= first));
     let rename = |disk: &MemoryDisk, is_back: bool| {
@@ -126,15 +111,15 @@ async fn an_add_reaches_the_feed_though_a_later_one_of_its_key_has_overtaken_it(
     for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
         for case in 0..16 {
             let [is_absent, is_deleted, rests, is_alike] = [1, 2, 4, 8].map(|bit| case & bit > 0);
-            if !is_deleted && !is_absent {
+            // The journal knows that the key is in use.
+            if !is_deleted && !is_alike {
                 continue;
             }
             let (site, story) = (Site::new(mode).await, format!("{mode}, {outage:?}, {case}"));
             let (mut tablet, segment) = with_backlog(&site).await;
             outage.begin(&tablet.disk, &segment);
             if is_absent {
-                let summary = segment.with_extension("sum");
-                tablet = tablet.restart(|disk, _| disk.remove_file(&summary).unwrap());
+                tablet = tablet.restart(|_, _| {});
             }
             if is_deleted {
                 tablet.engine.delete(&["t/100"]).unwrap();
@@ -202,28 +187,6 @@ async fn an_overtaken_add_is_in_the_feed_once_after_a_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overtaken_add_stays_pending_until_the_cloud_is_upgraded() {
-    let site = Site::new("share").await;
-    let (tablet, segment) = with_backlog(&site).await;
-    ignore_generations(&tablet);
-    replace(&tablet, 140);
-    tablet.engine.delete(&["t/101"]).unwrap();
-    Outage::ReadError.begin(&tablet.disk, &segment);
-    sync_past(&tablet).await;
-    Outage::ReadError.end(&tablet.disk, &segment);
-    assert_eq!(sync_past(&tablet).await.pending, 1);
-    assert_eq!(sorted_feed(&site).await, Vec::from_iter(101..141));
-
-    let tablet = tablet.restart(|_, _| {});
-    assert!(tablet.try_sync(MINUTE).await.unwrap_err().to_string().contains("format 3"));
-
-    tablet.link.heal();
-    tablet.sync().await;
-    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141));
-    assert_eq!(tablet.found(), set((0..50).chain(102..141)));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_write_that_comes_back_undoes_no_later_one_that_is_absent_in_its_turn() {
     let swap = |disk: &MemoryDisk, from: &[PathBuf], to: &[PathBuf]| {
         to.iter().for_each(|it| disk.rename(&it.with_added_extension("away"), it).unwrap());
@@ -231,7 +194,7 @@ async fn a_write_that_comes_back_undoes_no_later_one_that_is_absent_in_its_turn(
     };
     let log = |tablet: &Tablet| {
         tablet.engine.flush().unwrap();
-        let all = ["log", "del", "sum"].into_iter().flat_map(|it| files(&tablet.disk, it));
+        let all = files(&tablet.disk, "log").into_iter();
         Vec::from_iter(all.map(|(path, _)| path))
     };
     for (is_deleted_first, is_added) in [(false, true), (false, false), (true, true)] {
@@ -286,7 +249,7 @@ async fn a_held_add_that_is_retried_while_it_is_absent_arrives_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_retry_is_searched_until_its_id_is_deleted_and_other_adds_go_beside_it() {
+async fn the_retry_of_an_absent_add_is_searched_until_its_id_is_deleted() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..103);
@@ -307,7 +270,6 @@ async fn such_a_retry_is_searched_until_its_id_is_deleted_and_other_adds_go_besi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
 async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_once() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -322,8 +284,7 @@ async fn an_add_that_is_retried_in_another_region_while_it_is_absent_arrives_onc
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it arrives twice")]
-async fn so_does_one_that_was_still_unsent_at_the_move() {
+async fn an_absent_add_that_was_unsent_at_a_move_and_is_retried_after_it_arrives_once() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
@@ -341,21 +302,15 @@ async fn so_does_one_that_was_still_unsent_at_the_move() {
 
 #[tokio::test(start_paused = true)]
 async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_that_is_absent() {
-    for (mode, misses_at_open) in
-        ["share", "hold"].into_iter().flat_map(|it| [(it, true), (it, false)])
-    {
+    for mode in ["share", "hold"] {
         let site = Site::new(mode).await;
         let (mut tablet, first) = with_backlog(&site).await;
         Outage::Away.begin(&tablet.disk, &first);
-        tablet = tablet.restart(|disk, _| {
-            if misses_at_open {
-                disk.remove_file(&first.with_extension("sum")).unwrap();
-            }
-        });
+        tablet = tablet.restart(|_, _| {});
         tablet.add([140]);
         sync_past(&tablet).await;
         tablet.engine.delete(&["t/100"]).unwrap();
-        let last = ["log", "del"].map(|extension| files(&tablet.disk, extension).pop().unwrap().0);
+        let last = [files(&tablet.disk, "log").pop().unwrap().0];
         let tablet = tablet.restart(|disk, _| {
             Outage::Away.end(disk, &first);
             last.iter().for_each(|path| Outage::ReadError.begin(disk, path));
@@ -364,12 +319,13 @@ async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_th
         let tablet =
             tablet.restart(|disk, _| last.iter().for_each(|it| Outage::ReadError.end(disk, it)));
         tablet.sync().await;
-        assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{mode}, {misses_at_open}");
+        assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{mode}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_retry_arrives_if_the_first_has_gone_with_its_region_or_with_the_store() {
+async fn the_retry_of_an_absent_add_arrives_if_the_first_has_gone_with_its_region_or_with_the_store()
+ {
     for is_region_deleted in [true, false] {
         let mut site = Site::new("hold").await;
         site.insert("s", [60]).await;
@@ -406,8 +362,7 @@ async fn a_correction_whose_delete_was_absent_arrives_once_if_it_is_retried_in_a
     for _ in 0..2 {
         tablet.engine.flush().unwrap();
         let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
-        let mut away = vec![segment.with_extension("del"), segment];
-        away.retain(|path| tablet.disk.files().iter().any(|(file, _)| file == path));
+        let away = [segment];
         let aside = |path: &Path| Path::new("/").join(path.file_name().unwrap());
         tablet = tablet.restart(|disk, _| {
             away.iter().for_each(|path| disk.rename(path, &aside(path)).unwrap());

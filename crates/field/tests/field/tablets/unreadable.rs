@@ -6,7 +6,7 @@ use cellsync::{Capture, ErrorKind};
 use cellsync_host::{Disk, Fault, MemoryDisk};
 use serde_json::json;
 
-use super::rest;
+use super::{journal_files, rest};
 use crate::site::*;
 
 const LOG: &str = "/tablet/captures/r";
@@ -203,60 +203,25 @@ async fn a_wipe_keeps_the_unsent_captures_of_a_segment_that_it_cannot_read() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_outlives_damage_to_its_entry() {
-    // An older release wrote no second copy.
-    for (has_closed, has_copy, is_sector) in [
-        (false, true, false),
-        (false, true, true),
-        (true, true, true),
-        (true, false, false),
-        (false, false, false),
-    ] {
-        let story = format!("{has_closed}, {has_copy}, {is_sector}");
+    for (path, case) in journal_files().iter().flat_map(|path| (0..4).map(move |it| (path, it))) {
+        let [has_closed, is_sector] = [1, 2].map(|bit| case & bit > 0);
         let site = Site::new("share").await;
         let tablet = site.tablet().await;
         tablet.add([100]);
         tablet.sync().await;
         tablet.engine.delete(&["t/100"]).unwrap();
+        let bytes = cellsync_host::files::read(&*tablet.disk, path).unwrap().unwrap();
+        let in_entry = bytes.iter().rposition(|&byte| byte != 0).unwrap() as u64 - 20;
         if has_closed {
             tablet.engine.flush().unwrap();
         }
-        let tablet = tablet.restart(|disk, _| {
-            let (segment, size) = files(disk, "log").swap_remove(0);
-            match is_sector {
-                true => disk.break_sector(&segment, 0).unwrap(),
-                false => disk.flip_bit(&segment, 8 * (size - 20)).unwrap(),
-            }
-            for (copy, _) in files(disk, "del").iter().filter(|_| !has_copy) {
-                disk.remove_file(copy).unwrap();
-            }
+        let tablet = tablet.restart(|disk, _| match is_sector {
+            true => disk.break_sector(path, in_entry).unwrap(),
+            false => disk.flip_bit(path, 8 * in_entry).unwrap(),
         });
-        assert_eq!(tablet.found(), set(0..50), "{story}");
+        assert_eq!(tablet.found(), set(0..50), "{path:?}, {case}");
         tablet.sync().await;
-        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 50, "{story}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_destroyed_delete_with_no_copy_is_sent_if_anything_else_has_its_key() {
-    for has_forgotten_add in [false, true] {
-        let site = Site::new("share").await;
-        let tablet = site.tablet().await;
-        tablet.add([100]);
-        tablet.sync().await;
-        if has_forgotten_add {
-            rest(&tablet).await;
-        }
-        tablet.engine.delete(&["t/100"]).unwrap();
-        let (segment, size) = files(&tablet.disk, "log").pop().unwrap();
-        // They close the segment, which gets a summary.
-        tablet.add(200..220);
-        tablet.finish_upkeep();
-        let tablet = tablet.restart(|disk, _| {
-            disk.remove_file(&segment.with_extension("del")).unwrap();
-            disk.open(&segment).unwrap().write_at(size - 8, &[0; 8]).unwrap();
-        });
-        tablet.sync().await;
-        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 70);
+        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 50, "{case}");
     }
 }
 
@@ -288,7 +253,7 @@ async fn an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_add_does_not_overtake_the_unreadable_delete_of_its_key() {
+async fn a_correction_takes_effect_though_a_segment_from_before_it_is_unreadable() {
     for is_added_first in [true, false] {
         let site = Site::new("hold").await;
         let tablet = site.tablet().await;
@@ -302,9 +267,7 @@ async fn an_add_does_not_overtake_the_unreadable_delete_of_its_key() {
         if is_added_first {
             tablet.try_add("100", 101).unwrap();
         }
-        for extension in ["log", "del"] {
-            Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, extension)[0].0);
-        }
+        Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
         sync_past(&tablet).await;
         tablet.try_add("100", 101).unwrap();
         sync_past(&tablet).await;
@@ -343,23 +306,20 @@ async fn a_sector_that_stays_bad_fails_one_sync_of_each_open_and_is_pending_unti
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ledger_that_the_disk_refuses_is_not_replaced() {
+async fn a_journal_that_the_disk_refuses_is_not_replaced() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
     tablet.sync().await;
     site.delete(&["t/100"]).await;
     tablet.sync().await;
-    let ledgers = ["ledger.a", "ledger.b"].map(|name| Path::new(LOG).join(name));
     let link = tablet.link.clone();
     let tablet = tablet.restart(|disk, options| {
-        for (path, offset) in ledgers.iter().flat_map(|path| [(path, 0), (path, 4096)]) {
-            disk.break_sector(path, offset).unwrap();
-        }
+        journal_files().iter().for_each(|path| disk.break_sector(path, 0).unwrap());
         let host = cellsync_host::Host::simulated(std::sync::Arc::new(disk.clone()), 7);
         let opened = cellsync::Engine::open(host, link, Path::new("/tablet"), options);
         assert_eq!(opened.unwrap_err().kind(), ErrorKind::Storage);
-        ledgers.iter().for_each(|path| disk.mend_sectors(path).unwrap());
+        journal_files().iter().for_each(|path| disk.mend_sectors(path).unwrap());
     });
     assert_eq!(tablet.found(), set(0..50));
 }

@@ -1,0 +1,198 @@
+//! The journal: its two files, its growth, and what it costs.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync::{Engine, Tuning};
+use cellsync_host::{Disk, Fault, MemoryDisk, files::read};
+
+use crate::fixture::*;
+
+fn halves() -> [PathBuf; 2] {
+    ["a", "b"].map(|half| Path::new(FOLDER).join(format!("captures/@journal.{half}")))
+}
+
+/// Where the last batch of the journal ends.
+fn end_of(disk: &MemoryDisk, half: &Path) -> u64 {
+    let bytes = read(disk, half).unwrap().unwrap();
+    bytes.iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
+}
+
+fn reopen(disk: &Arc<MemoryDisk>) -> Engine {
+    open(disk, &enrolled(Tuning::default())).unwrap()
+}
+
+/// A killed device with the captures 0 to 9, whose last calls deleted 0, 1 and 2.
+fn with_deletes() -> Arc<MemoryDisk> {
+    let disk = MemoryDisk::new(1);
+    let engine = reopen(&disk);
+    add(&engine, 0..10).unwrap();
+    (0..3).for_each(|number| delete(&engine, [number]).unwrap());
+    disk
+}
+
+#[test]
+fn any_flipped_bit_of_one_file_is_found_by_verify_and_loses_no_delete() {
+    let original = with_deletes();
+    for half in halves() {
+        for bit in (0..8 * end_of(&original, &half)).step_by(3) {
+            let disk = original.copy(1);
+            disk.flip_bit(&half, bit).unwrap();
+            assert_eq!(verify(&disk).len(), 1, "bit {bit}");
+            let engine = reopen(&disk);
+            assert_eq!((found(&engine), engine.status().pending), (set(3..10), 13), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn damage_to_both_files_in_different_records_loses_no_delete() {
+    let (original, [a, b]) = (with_deletes(), halves());
+    for (early, late) in [(&a, &b), (&b, &a)] {
+        let disk = original.copy(1);
+        disk.flip_bit(early, 8 * 20).unwrap();
+        disk.flip_bit(late, 8 * (end_of(&disk, late) - 20)).unwrap();
+        let engine = reopen(&disk);
+        assert_eq!((found(&engine), engine.status().damage), (set(3..10), Vec::new()));
+        drop(engine);
+        assert_eq!(verify(&disk), [""; 0], "the open has not mended them");
+    }
+}
+
+#[test]
+fn a_batch_that_is_cut_at_any_byte_of_the_first_file_is_no_fault_and_counts_whole_or_not_at_all() {
+    let (before, [a, _]) = (with_deletes(), halves());
+    let after = before.copy(2);
+    delete(&reopen(&after), 3..9).unwrap();
+    let (bytes, end) = (read(&*after, &a).unwrap().unwrap(), end_of(&after, &a));
+    for cut in end_of(&before, &a)..=end {
+        let disk = before.copy(1);
+        disk.open(&a).unwrap().write_at(0, &bytes[..cut as usize]).unwrap();
+        assert_eq!(verify(&disk), [""; 0], "cut at {cut}");
+        let engine = reopen(&disk);
+        let expected = set(if cut == end { 9..10 } else { 3..10 });
+        assert_eq!(
+            (found(&engine), engine.status().damage),
+            (expected, Vec::new()),
+            "cut at {cut}"
+        );
+    }
+}
+
+#[test]
+fn a_record_that_both_files_have_lost_is_reported_and_costs_no_capture() {
+    let original = with_deletes();
+    for byte in (0..end_of(&original, &halves()[0])).step_by(7) {
+        let disk = original.copy(1);
+        halves().iter().for_each(|half| disk.flip_bit(half, 8 * byte).unwrap());
+        assert_ne!(verify(&disk), [""; 0], "byte {byte}");
+        let engine = reopen(&disk);
+        let (kept, status) = (found(&engine), engine.status());
+        assert!(kept.is_superset(&set(3..10)) && kept.len() <= 8, "byte {byte}: {kept:?}");
+        assert!(status.pending >= 12 && !status.damage.is_empty(), "byte {byte}: {status:?}");
+    }
+}
+
+#[test]
+fn a_lost_journal_is_reported_and_built_again_from_the_log() {
+    let disk = with_deletes();
+    halves().iter().for_each(|half| disk.remove_file(half).unwrap());
+    let engine = reopen(&disk);
+    assert_eq!((found(&engine), engine.status().pending), (set(0..10), 10));
+    assert!(engine.status().last_error.unwrap().contains("the journal is lost"));
+}
+
+#[test]
+fn a_delete_is_not_saved_to_files_that_have_been_removed() {
+    let disk = with_deletes();
+    let engine = reopen(&disk);
+    halves().iter().for_each(|half| disk.remove_file(half).unwrap());
+    delete(&engine, [3]).unwrap();
+    drop(engine);
+    disk.lose_power();
+    assert_eq!(found(&reopen(&disk)), set(4..10));
+}
+
+#[test]
+fn a_delete_is_one_write_and_one_sync_of_each_file() {
+    let disk = with_deletes();
+    let engine = reopen(&disk);
+    let before = disk.counters();
+    delete(&engine, 3..6).unwrap();
+    let after = disk.counters();
+    assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (2, 2));
+}
+
+/// Deletes one capture after another, as far as the disk lets it. Returns the last deleted.
+fn churn(engine: &Engine, numbers: std::ops::Range<u64>) -> Option<u64> {
+    let step = |number: &u64| delete(engine, [*number]).and_then(|()| engine.maintain()).is_ok();
+    numbers.take_while(step).last()
+}
+
+#[test]
+fn a_fault_at_any_point_of_a_compaction_loses_no_delete_with_or_without_room() {
+    let (original, options) = (MemoryDisk::new(1), plain(Tuning::default()));
+    let engine = open(&original, &options).unwrap();
+    add(&engine, 0..200).and_then(|_| delete(&engine, 0..100)).unwrap();
+    // The end of a check has the journal written anew.
+    let check = |engine: &Engine| (0..100).any(|_| engine.scrub(1 << 20).unwrap_or(true));
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    for (fault, is_full) in [Fault::PowerLoss, Fault::Kill, Fault::Error, Fault::SyncError]
+        .into_iter()
+        .flat_map(|fault| [(fault, false), (fault, true)])
+    {
+        for after in 0.. {
+            let disk = original.copy(after);
+            let engine = open(&disk, &options).unwrap();
+            check(&engine);
+            disk.set_capacity(is_full.then(|| disk.used_bytes()));
+            disk.inject(after, fault);
+            let deleted = churn(&engine, 100..103).map_or(100, |last| last + 1);
+            let has_struck = disk.counters().faults > 0;
+            drop(engine);
+            disk.restart();
+            disk.lose_power();
+            let engine = open(&disk, &options).unwrap();
+            let (kept, story) = (found(&engine), format!("{fault:?} after {after}, {is_full}"));
+            assert!([set(deleted..200), set(deleted + 1..200)].contains(&kept), "{story}");
+            assert_eq!(engine.status().damage, [""; 0], "{story}");
+            if !has_struck {
+                assert!(after > 4 && deleted == 103, "{story}");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn deletes_go_on_for_long_on_a_disk_that_gives_the_journal_no_room_to_grow() {
+    let (disk, options) = (MemoryDisk::new(1), plain(Tuning { reserve_bytes: 0, ..tiny() }));
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, 0..600).and_then(|_| engine.flush()).unwrap();
+    let size = || files(&disk, "@journal").iter().map(|(_, size)| size).sum::<u64>();
+    let before = size();
+    for number in 0..500 {
+        disk.set_capacity(Some(0));
+        delete(&engine, [number]).unwrap_or_else(|error| panic!("{number}: {error}"));
+        _ = engine.maintain();
+    }
+    assert!(size() <= before);
+    drop(engine);
+    disk.lose_power();
+    assert_eq!(found(&open(&disk, &options).unwrap()), set(500..600));
+}
+
+#[test]
+fn an_open_reads_no_closed_segment_that_the_journal_knows() {
+    let (disk, options) = (MemoryDisk::new(1), enrolled(tiny()));
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, 0..100)
+        .and_then(|_| finish_upkeep(&engine))
+        .and_then(|()| engine.flush())
+        .unwrap();
+    drop(engine);
+    disk.break_sector(&files(&disk, ".log")[0].0, 0).unwrap();
+    let engine = open(&disk, &options).unwrap();
+    assert_eq!((found(&engine), engine.status().damage), (set(0..100), Vec::new()));
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellsync_protocol::StreamId;
+use parking_lot::Mutex;
 
 use crate::Stream;
 use crate::batch::{Destination, count};
@@ -13,18 +14,20 @@ const BACKLOG_WRITES: u64 = 64;
 const CUTS_PER_SETBACK: u32 = 3;
 
 /// The writes that a sync waits for: all, or each stream's up to some number.
-#[derive(Clone, Debug, Default)]
-pub struct Goal(Option<BTreeMap<StreamId, u64>>);
+#[derive(Debug, Default)]
+pub struct Goal(Option<Mutex<BTreeMap<StreamId, u64>>>);
 
 impl Goal {
     pub fn of(streams: &[Stream]) -> Goal {
-        Goal(Some(streams.iter().map(|stream| (stream.id, stream.last)).collect()))
+        Goal(Some(Mutex::new(streams.iter().map(|stream| (stream.id, stream.last)).collect())))
     }
 
     /// Takes the writes beyond it out of the stream's unsent ones.
     pub fn trim(&self, stream: &mut Stream) {
         if let Some(lasts) = &self.0 {
-            let end = lasts.get(&stream.id).map_or(0, |last| last + 1);
+            // A survey may turn an earlier release's deletes into a new stream.
+            let if_new = if stream.home.is_none() { stream.last } else { 0 };
+            let end = *lasts.lock().entry(stream.id).or_insert(if_new) + 1;
             stream.unsent = stream.unsent.ranges().map(|it| it.start..it.end.min(end)).collect();
         }
     }

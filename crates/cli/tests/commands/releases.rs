@@ -5,6 +5,8 @@
 //! CELLSYNC_EARLIER=PATH cargo test -p cellsync-cli --test commands -- --ignored releases
 //! ```
 
+mod folders;
+
 use std::process::Command;
 
 use serde_json::{Value, json};

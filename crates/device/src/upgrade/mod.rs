@@ -37,13 +37,11 @@ pub fn take_survey(table: &mut Table, statuses: &Statuses) {
 /// their ledgers show, if there was any such log. It changes no file's content.
 pub fn convert(table: &mut Table, logs: &[Log]) -> Result<Option<Vec<String>>> {
     let (mut entries, mut damage, is_plain) = (Vec::new(), Vec::new(), table.is_plain);
-    let mut reports = Vec::new();
     for log in logs {
         let is_known =
             table.homes().any(|(name, home)| *name == log.region && home.adds.last() > 0);
         if !is_known && let Some(old) = OldLog::read(log)? {
             entries.extend(rows::entries(&log.region, &old, is_plain));
-            reports.extend(old.ledger.damage.into_iter().map(|(_, description)| description));
             damage.extend(old.damage);
         }
     }
@@ -60,7 +58,7 @@ pub fn convert(table: &mut Table, logs: &[Log]) -> Result<Option<Vec<String>>> {
         converted.clock.edit().observe(last);
         converted.add_write_region(&region);
     }
-    reports.into_iter().chain(damage.clone()).for_each(|description| converted.report(description));
+    damage.iter().for_each(|description| converted.report(description.clone()));
     *table = converted;
     Ok(Some(damage))
 }

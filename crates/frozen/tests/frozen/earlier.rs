@@ -9,13 +9,11 @@ use cellsync_frozen::story::*;
 use crate::*;
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is taken for a retry")]
 async fn a_multiple_of_a_record_that_an_earlier_release_coded_is_a_conflict() {
     add_a_multiple(Release("c35b7ec")).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is taken for a retry")]
 async fn a_multiple_of_a_record_that_the_first_release_coded_is_a_conflict() {
     add_a_multiple(Release("0.1.0")).await;
 }

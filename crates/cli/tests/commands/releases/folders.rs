@@ -92,7 +92,8 @@ fn a_tablet_is_upgraded_with_captures_and_deletes_pending() {
         drop(tablet);
         story.change("r", json!({"delete": ["t/withdrawn"]}));
 
-        assert_eq!(site.run("export --device t").lines().count(), 4);
+        site.run("export --device t captures.jsonl");
+        assert_eq!(fs::read_to_string(site.path("captures.jsonl")).unwrap().lines().count(), 4);
         site.run("verify t");
         let tablet = story.open(Release::New);
         assert_eq!(tablet.get("/v1/status")["pending"], 6);

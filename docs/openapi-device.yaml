@@ -124,8 +124,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/records/{id}:
     get:
-      summary: A record, from the first of the device's regions that has the id
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      summary: The record with an id
+      description: Without `region`, it is 409 if two regions have different records of that id.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
       responses:
         "200":
           description: Only the device's own captures have a vector. Of the rest it holds codes.

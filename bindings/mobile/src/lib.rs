@@ -104,9 +104,11 @@ impl Device {
         Ok(self.0.delete(&ids)?)
     }
 
-    /// The record with this id, if there is one.
-    pub fn record(&self, id: String) -> Result<Option<Record>> {
-        Ok(self.0.get(&id)?.map(Record::from))
+    /// The record with this id, if there is one. Name its region if two may have that id.
+    #[uniffi::method(default(region = None))]
+    pub fn record(&self, id: String, region: Option<String>) -> Result<Option<Record>> {
+        let found = region.map_or_else(|| self.0.get(&id), |region| self.0.get_in(&region, &id));
+        Ok(found?.map(Record::from))
     }
 
     /// How the device stands.

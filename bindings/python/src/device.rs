@@ -182,9 +182,12 @@ impl Device {
         self.call(py, |device| device.delete(&ids))
     }
 
-    /// The record with this id, or None.
-    fn get(&self, py: Python<'_>, id: &str) -> PyResult<Option<Record>> {
-        let record = self.call(py, |device| device.get(id))?;
+    /// The record with this id, or None. Name its region if two may have that id.
+    #[pyo3(signature = (id, *, region=None))]
+    fn get(&self, py: Python<'_>, id: &str, region: Option<&str>) -> PyResult<Option<Record>> {
+        let record = self.call(py, |device| {
+            region.map_or_else(|| device.get(id), |region| device.get_in(region, id))
+        })?;
         record.map(|record| Record::new(py, record)).transpose()
     }
 

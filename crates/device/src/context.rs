@@ -54,6 +54,17 @@ impl Context {
         self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, further))
     }
 
+    /// Holds the reserve's space again once a call is done with it. Left to upkeep, another app may
+    /// take it first, and the deletes that follow would have none.
+    pub fn take_back_reserve(&self) {
+        if self.reserve.is_short() {
+            // A file that has been removed takes its space for as long as a view maps it.
+            self.view.free_replaced();
+            // If this fails, the space is still there for a delete, only not held.
+            _ = self.reserve.take_back();
+        }
+    }
+
     /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
     pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         self.compute_on(self.pool.load_full(), work)

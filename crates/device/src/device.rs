@@ -141,9 +141,14 @@ impl Device {
         self.with(|engine| engine.delete(ids))
     }
 
-    /// The record with this id, from the first region that has one.
+    /// The record with this id. It is [`Error::Ambiguous`] if two regions have different ones.
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
         self.with(|engine| engine.get(id))
+    }
+
+    /// The record with this id in one region, such as that of a [`crate::Hit`].
+    pub fn get_in(&self, region: &str, id: &str) -> Result<Option<Record>> {
+        self.with(|engine| engine.get_in(region, id))
     }
 
     /// A page of the records that match a filter, captures included, in an order that never changes.

@@ -43,6 +43,14 @@ pub enum Error {
         /// Its id.
         id: String,
     },
+    /// Two of the device's regions have different records of the id that was asked for.
+    #[error("{id:?} is one record in {}, and another in {}; name the region", regions[0], regions[1])]
+    Ambiguous {
+        /// The id.
+        id: String,
+        /// Two that have it.
+        regions: [String; 2],
+    },
     /// The token, model, bundle or settings don't belong with this folder or with each other.
     #[error("{0}")]
     Mismatch(String),
@@ -55,6 +63,9 @@ pub enum Error {
     /// There is no room for an add or a download.
     #[error("the disk is full")]
     DiskFull,
+    /// A region's download would leave too little of the disk for captures.
+    #[error("region {0} doesn't fit on the disk beside the room kept for captures")]
+    RegionTooLarge(String),
     /// The disk failed.
     #[error("the disk failed: {0}")]
     Io(io::Error),
@@ -99,7 +110,7 @@ pub enum ErrorKind {
     Invalid,
     /// Write only this device's own ids.
     Forbidden,
-    /// Use another key, or delete the capture first.
+    /// Use another key, or delete the capture first. For a `get`, name the region.
     Conflict,
     /// Close the folder's other user.
     InUse,
@@ -127,10 +138,10 @@ impl Error {
             | Error::Mismatch(_)
             | Error::Format(_) => ErrorKind::Invalid,
             Error::ForeignId { .. } => ErrorKind::Forbidden,
-            Error::Conflict { .. } => ErrorKind::Conflict,
+            Error::Conflict { .. } | Error::Ambiguous { .. } => ErrorKind::Conflict,
             Error::InUse(_) => ErrorKind::InUse,
             Error::Closed => ErrorKind::Closed,
-            Error::DiskFull => ErrorKind::DiskFull,
+            Error::DiskFull | Error::RegionTooLarge(_) => ErrorKind::DiskFull,
             Error::Io(_) | Error::Damaged(_) => ErrorKind::Storage,
             Error::Timeout { .. } => ErrorKind::Timeout,
             Error::Budget | Error::Cancelled => ErrorKind::Stopped,
@@ -167,6 +178,10 @@ impl From<cellsync_sync::Error> for Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
+        let error = match error.downcast::<Error>() {
+            Ok(own) => return own,
+            Err(error) => error,
+        };
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::DiskFull,
             _ => Error::Io(error),

@@ -106,8 +106,15 @@ impl DiskReserve {
         Ok(bytes <= self.free_bytes()?.saturating_add(self.file.size() + lender.size()) / 2)
     }
 
+    /// Runs `work` with `bytes` free, as far as the reserve goes.
+    pub fn lend<T>(&self, bytes: u64, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _spending = self.spending.read_recursive();
+        self.release_for(bytes)?;
+        work()
+    }
+
     /// Gives up as much of the reserve as it takes to have `bytes` free.
-    pub fn release_for(&self, bytes: u64) -> Result<()> {
+    fn release_for(&self, bytes: u64) -> Result<()> {
         Ok(self.file.release_for(bytes)?)
     }
 

@@ -79,9 +79,33 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
-        self.store.give_up_unusable_files();
+        self.give_up_refused_files();
         self.read_again();
         Transaction::new(&mut self.store, &mut self.last)
+    }
+
+    /// Whether the open dropped records because the disk refused some files. Those are left as they
+    /// are until the next [change](Index::begin), so another open may find the records again.
+    pub fn is_provisional(&self) -> bool {
+        self.store.is_provisional()
+    }
+
+    /// Whether the index is provisional, and the disk now gives a file that it refused.
+    pub fn is_worth_opening_again(&self) -> bool {
+        self.store.has_regained_a_file()
+    }
+
+    /// Fails if the disk can't give back even a new file, so that its refusals prove no loss.
+    pub fn check_disk(&self) -> Result<()> {
+        match self.store.probe() {
+            Err(error) if cellsync_host::is_unreadable(&error) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the files that the open couldn't read for lost.
+    pub fn give_up_refused_files(&mut self) {
+        self.store.give_up_refused_files();
     }
 
     /// Lets go of the zeros that stand for pages which the disk refused, where it now gives them.

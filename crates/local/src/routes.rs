@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::extract::{FromRequest, FromRequestParts, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -69,17 +69,22 @@ impl FromRequest<Arc<Local>> for Allowed {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, local: &Arc<Local>) -> Result<Self, ApiError> {
-        if let Err(error) =
-            local.key.check(request.headers()).and_then(|()| check_query(request.uri(), ""))
-        {
-            discard(request.into_body()).await;
-            return Err(error);
-        }
-        if let Some(activity) = request.extensions().get::<Activity>() {
-            activity.note_key();
-        }
-        Ok(Allowed(local.clone(), request))
+        Ok(Allowed(local.clone(), allow(local, request, "").await?))
     }
+}
+
+/// Checks a request's key, and that it has no query parameter but the `known`.
+async fn allow(local: &Local, request: Request, known: &str) -> Result<Request, ApiError> {
+    if let Err(error) =
+        local.key.check(request.headers()).and_then(|()| check_query(request.uri(), known))
+    {
+        discard(request.into_body()).await;
+        return Err(error);
+    }
+    if let Some(activity) = request.extensions().get::<Activity>() {
+        activity.note_key();
+    }
+    Ok(request)
 }
 
 async fn search(Allowed(local, request): Allowed) -> Result<Response, ApiError> {
@@ -229,11 +234,19 @@ async fn status(Allowed(local, _): Allowed) -> Answer<Status> {
     off_thread(&local, |device| device.status().map_err(api_error)).await
 }
 
-async fn record(Allowed(local, request): Allowed) -> Answer<Record> {
-    let Path(id) = Path::<String>::from_request_parts(&mut request.into_parts().0, &()).await?;
+/// The query of [`record`].
+#[derive(Deserialize)]
+struct InRegion {
+    region: Option<String>,
+}
+
+async fn record(State(local): State<Arc<Local>>, request: Request) -> Answer<Record> {
+    let (mut parts, _) = allow(&local, request, "region").await?.into_parts();
+    let Path(id) = Path::<String>::from_request_parts(&mut parts, &()).await?;
+    let Query(InRegion { region }) = Query::try_from_uri(&parts.uri)?;
     off_thread(&local, move |device| {
-        device
-            .get(&id)
+        let found = region.map_or_else(|| device.get(&id), |region| device.get_in(&region, &id));
+        found
             .map_err(api_error)?
             .ok_or_else(|| ApiError::not_found(format!("there is no record {id:?}")))
     })

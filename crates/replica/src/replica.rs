@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Space};
-use cellsync_host::Disk;
+use cellsync_host::{Disk, MemoryDisk};
 use cellsync_index::{Index, Load, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,30 @@ impl Replica {
         Ok(Replica { disk, dir: dir.to_owned(), index, note, bad_copy: BadCopy::default() })
     }
 
+    /// Whether the open dropped records that the disk [may yet give](Index::is_provisional).
+    pub fn is_provisional(&self) -> bool {
+        self.index.is_provisional()
+    }
+
+    /// Opens the folder again if the disk now gives a file that it refused, and says whether it did.
+    pub fn recover(&mut self, space: &Space) -> Result<bool> {
+        let has_regained = self.index.is_worth_opening_again();
+        if has_regained {
+            *self = Replica::open(self.disk.clone(), &self.dir, space.clone())?;
+        }
+        Ok(has_regained)
+    }
+
+    /// Takes the records that the open dropped for lost, so that they can be downloaded again. It
+    /// fails while the disk refuses all reads, as that may pass.
+    pub fn accept_loss(&mut self) -> Result<()> {
+        if self.is_provisional() {
+            self.index.check_disk()?;
+            self.index.give_up_refused_files();
+        }
+        Ok(())
+    }
+
     /// The last commit.
     pub fn view(&self) -> View {
         let snapshot = self.index.snapshot();
@@ -119,12 +143,7 @@ impl Replica {
 
     /// Starts a step, or takes it up again. One that leads backwards is refused.
     pub fn begin(&mut self, step: Step) -> Result<Download> {
-        if let Some(held) = &self.note.manifest
-            && step.target.version <= held.version
-            && step.target != *held
-        {
-            return Err(WireError::Malformed("its step leads backwards").into());
-        }
+        self.check_direction(&step)?;
         let is_long = match step.route {
             Route::Stay => false,
             Route::Pack { bytes, .. } => bytes > REMEMBERED_PACK_BYTES,
@@ -134,10 +153,28 @@ impl Replica {
             let note = Note { pending: Some(step.clone()), ..self.note.clone() };
             self.index.begin().commit(&note.encode())?;
         }
-        self.note.pending = Some(step.clone());
+        self.stage_on(self.disk.clone(), step)
+    }
 
-        let parent = self.dir.join(STAGING_DIR);
-        let staging = Staging::open(self.disk.clone(), parent, &step, self.bad_copy.clone())?;
+    /// Starts a short step that takes no room on the disk until it is installed. A restart begins it anew.
+    pub fn begin_in_memory(&mut self, step: Step) -> Result<Download> {
+        self.check_direction(&step)?;
+        self.stage_on(MemoryDisk::new(0), step)
+    }
+
+    fn check_direction(&self, step: &Step) -> Result<()> {
+        match &self.note.manifest {
+            Some(held) if step.target.version <= held.version && step.target != *held => {
+                Err(WireError::Malformed("its step leads backwards").into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn stage_on(&mut self, disk: Arc<dyn Disk>, step: Step) -> Result<Download> {
+        self.note.pending = Some(step.clone());
+        let staging =
+            Staging::open(disk, self.dir.join(STAGING_DIR), &step, self.bad_copy.clone())?;
         let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
         let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
         Ok(Download { step, staging, from: self.version(), progress })

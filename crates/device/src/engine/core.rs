@@ -61,18 +61,6 @@ impl Core {
         self.regions.load_full()
     }
 
-    /// Holds the reserve's space again once a call is done with it. Left to upkeep, another app may
-    /// take it first, and the deletes that follow would have none.
-    pub fn take_back_reserve(&self) {
-        let Context { reserve, view, .. } = &*self.context;
-        if reserve.is_short() && !self.regions.load().all.iter().any(|r| r.is_using_reserve()) {
-            // A file that has been removed takes its space for as long as a view maps it.
-            view.free_replaced();
-            // If this fails, the space is still there for a delete, only not held.
-            _ = reserve.take_back();
-        }
-    }
-
     /// Stops searching the regions that are no longer the device's.
     fn leave_former(&self) -> crate::Result<()> {
         let regions = self.regions.load_full();

@@ -2,28 +2,40 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::Key;
+use cellsync_codec::{Key, fingerprint, fingerprint_in};
 use cellsync_protocol::split_capture_id;
 
 use super::Core;
 use crate::log::Fault;
 use crate::region::Region;
-use crate::{Error, Record, Result};
+use crate::{Error, Record, Result, Scope};
 
-pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
+/// The record with this id in the region named `only`, or in any.
+pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> {
     let regions = core.regions.load();
+    core.context.view.load().regions_in(only.map_or(Scope::All, Scope::Region))?;
     let is_own = split_capture_id(id).is_some_and(|(owner, _)| owner == core.context.device);
     // Asked first, since the capture may come back meanwhile.
     let is_in_doubt = is_own && core.context.table.lock().may_lack_capture(Key::of(id));
-    match regions.all.iter().find_map(|region| get_in(core, region, id).transpose()) {
-        None if is_in_doubt => Err(Error::Damaged(format!(
-            "the disk doesn't give some captures for now, and {id:?} may be one of them"
-        ))),
-        found => found.transpose(),
+    let wanted = regions.all.iter().filter(|region| only.is_none_or(|name| *region.name == *name));
+    let mut found = wanted.filter_map(|region| get_in(core, region, id).transpose());
+    let Some((first, first_vector)) = found.next().transpose()? else {
+        let cause =
+            format!("the disk doesn't give some captures for now, and {id:?} may be one of them");
+        return if is_in_doubt { Err(Error::Damaged(cause)) } else { Ok(None) };
+    };
+    for other in found {
+        let (other, vector) = other?;
+        if (vector, &other.payload) != (first_vector, &first.payload) {
+            let regions = [&first, &other].map(|record| record.region.to_string());
+            return Err(Error::Ambiguous { id: id.into(), regions });
+        }
     }
+    Ok(Some(first))
 }
 
-fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
+/// A region's record, and its vector's [`fingerprint`]. Each region codes a vector in its own way.
+fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Option<u16>)>> {
     loop {
         // A view is published under this lock, so the two are of one moment.
         let state = region.shown_state();
@@ -36,9 +48,10 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
             found => found?,
         };
         let Some(found) = found else { return Ok(None) };
+        let coded = shown.snapshots().find_map(|snapshot| fingerprint_in(snapshot.get(id)?.code));
         // Without its version's receipts, a shared capture may have been overwritten.
         let Some(slot) = slot.filter(|slot| slot.is_live() || shown.version.is_some()) else {
-            return Ok(Some(found));
+            return Ok(Some((found, coded)));
         };
         let vector = region.read_one(slot.number)?.map(|original| original.vector);
         let state = region.state();
@@ -49,7 +62,8 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
         }
         // Otherwise it has been deleted and has expired meanwhile.
         if vector.is_some() || state.adds().slot(slot.number).is_some_and(|it| !it.is_expired) {
-            return Ok(Some(Record { vector, ..found }));
+            let print = vector.as_deref().map(fingerprint).or(coded);
+            return Ok(Some((Record { vector, ..found }, print)));
         }
     }
 }

@@ -110,7 +110,12 @@ impl Engine {
 
     /// See [`crate::Device::get`].
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
-        get::get(&self.core, id)
+        get::get(&self.core, id, None)
+    }
+
+    /// See [`crate::Device::get_in`].
+    pub fn get_in(&self, region: &str, id: &str) -> Result<Option<Record>> {
+        get::get(&self.core, id, Some(region))
     }
 
     /// See [`crate::Device::list`].
@@ -125,7 +130,7 @@ impl Engine {
 
     /// See [`crate::Device::delete`].
     pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
-        writes::delete(&self.core, ids).inspect(|()| self.core.take_back_reserve())
+        writes::delete(&self.core, ids).inspect(|()| self.core.context.take_back_reserve())
     }
 
     /// How the device stands.

@@ -22,7 +22,7 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, options: SyncOptions) 
         core.save_journal().and_then(|()| core.saved.save_if_due())
     };
     _ = engine.offload(save).await;
-    engine.offload(Core::take_back_reserve).await;
+    engine.offload(|core| core.context.take_back_reserve()).await;
     outcome?;
 
     if let Some(refusal) = table.lock().refusals().next() {

@@ -88,7 +88,7 @@ pub fn maintain(core: &Core) -> Result<bool> {
     let refilled = context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));
     let is_busy = regions.all.iter().any(|region| region.is_busy());
     if !is_busy || outcome.is_err() {
-        core.take_back_reserve();
+        context.take_back_reserve();
     }
     outcome.and(refilled)?;
     if !context.reserve.is_short() {

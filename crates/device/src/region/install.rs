@@ -1,19 +1,23 @@
 //! Joining and leaving a region, and moving its replica forward with local writes retiring in the same view.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use cellsync_protocol::{Manifest, Route, Step, capture_id};
 use cellsync_replica::{Download, Part, Replica};
 use cellsync_sync::Cursor;
 
 use super::Region;
-use super::open::remove_replica;
+use super::open::{recover_receipts, remove_replica};
 use super::records::Candidates;
 use crate::table::{Home, Staged};
 use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
 const MAX_REPAIR_STEPS: usize = 16;
+/// The most steps of upkeep between two looks at the files that the open couldn't read.
+const STEPS_BETWEEN_RECOVERIES: u32 = 64;
 
-fn opened(replica: &mut Option<Replica>) -> Result<&mut Replica> {
+pub(super) fn opened(replica: &mut Option<Replica>) -> Result<&mut Replica> {
     replica.as_mut().ok_or_else(|| Error::Invalid("the region is not this device's".into()))
 }
 
@@ -70,6 +74,7 @@ impl Region {
     pub fn cursor(&self) -> Result<Cursor> {
         let mut replica = self.replica.lock();
         let replica = opened(&mut replica)?;
+        self.recover_replica(replica)?;
         let mut view = replica.view();
         for _ in 0..MAX_REPAIR_STEPS {
             if view.snapshot.is_damaged() {
@@ -167,12 +172,29 @@ impl Region {
 
     pub(super) fn maintain_replica(&self) -> Result<()> {
         let Some(mut replica) = self.replica.try_lock() else { return Ok(()) };
+        if let Some(replica) = replica.as_mut().filter(|replica| replica.is_provisional()) {
+            // A bad sector is slow to refuse, so it is asked less and less often.
+            let steps = self.provisional_steps.fetch_add(1, Relaxed);
+            if steps.is_power_of_two() || steps.is_multiple_of(STEPS_BETWEEN_RECOVERIES) {
+                self.recover_replica(replica)?;
+            }
+        }
         let busy = replica.as_mut().filter(|replica| replica.is_busy());
         self.records.lock().shown.iter_mut().for_each(|records| records.is_busy = busy.is_some());
         match busy {
             Some(replica) => self.change_replica(replica, Replica::maintain),
             None => Ok(()),
         }
+    }
+
+    /// Searches the records that the open had to drop, if the disk now gives them.
+    fn recover_replica(&self, replica: &mut Replica) -> Result<()> {
+        let context = &self.context;
+        if replica.is_provisional() && context.compute(|| replica.recover(&context.space))? {
+            recover_receipts(&mut context.table.lock(), &self.name, replica.view().manifest);
+            self.show_records(replica, Candidates::All, false);
+        }
+        Ok(())
     }
 
     /// Checks about `bytes` more of the replica. Returns true at the end of a pass.

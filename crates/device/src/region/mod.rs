@@ -5,6 +5,7 @@
 //! locks never are, so an add waits for neither a download nor upkeep. Locks are taken in the order of
 //! [`Region`]'s fields, with the device's journal and then its table before `captures`.
 
+mod admission;
 mod flush;
 mod install;
 mod keys;
@@ -18,6 +19,7 @@ mod write;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use cellsync_codec::Key;
 use cellsync_index::{Index, ReserveHandle, Snapshot};
@@ -58,7 +60,9 @@ pub struct Region {
     files: RwLock<()>,
     captures: Mutex<Captures>,
     records: Mutex<Records>,
-    admission: Mutex<sync::Admission>,
+    admission: Mutex<admission::Admission>,
+    /// How many steps of upkeep have found the replica provisional.
+    provisional_steps: AtomicU32,
     /// The segments that are waiting for compaction.
     to_compact: Mutex<VecDeque<Segment>>,
 }

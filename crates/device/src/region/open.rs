@@ -31,7 +31,7 @@ pub(super) fn remove_replica(Context { host, folder, .. }: &Context, region: &st
 }
 
 /// Brings a region's receipts level with the manifest that its replica turns out to hold.
-fn recover_receipts(table: &mut Table, region: &str, held: Option<Manifest>) {
+pub(super) fn recover_receipts(table: &mut Table, region: &str, held: Option<Manifest>) {
     let version = held.as_ref().map(|manifest| manifest.version);
     let home = table.home_mut(region);
     if let Some(staged) = &*home.staged
@@ -142,6 +142,7 @@ impl Region {
             captures: Mutex::new(captures),
             records: Mutex::default(),
             admission: Mutex::default(),
+            provisional_steps: Default::default(),
             to_compact: Mutex::default(),
             context,
         };

@@ -2,6 +2,7 @@
 
 mod bundles;
 mod copies;
+mod downloads;
 mod failover;
 mod handover;
 mod histories;

@@ -4,8 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync_host::files::{self, if_found, if_usable};
+use cellsync_host::files::{self, if_found, if_usable, insist};
 use cellsync_host::{Disk, File, unreadable};
+
+const READ_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub(super) struct Folder {
@@ -31,6 +33,14 @@ impl Folder {
     /// Whether a file is there, and can't be opened.
     pub fn is_unusable(&self, name: &str) -> bool {
         matches!(if_usable(self.disk.open(&self.dir.join(name))), Ok(None))
+    }
+
+    /// Whether a file is there, and the disk won't give all of it.
+    pub fn is_refused(&self, name: &str) -> bool {
+        match if_found(self.disk.open(&self.dir.join(name))) {
+            Ok(Some(file)) => !file.size().is_ok_and(|size| is_readable(&*file, size)),
+            outcome => outcome.is_err(),
+        }
     }
 
     /// A whole file, with zeros for any page that the disk refuses to read. One that is unusable
@@ -73,4 +83,13 @@ impl Folder {
     pub fn cache_bytes(&self) -> u64 {
         self.disk.cache_bytes()
     }
+}
+
+/// Whether the disk gives a file's first `size` bytes.
+pub(super) fn is_readable(file: &dyn File, size: u64) -> bool {
+    let mut buffer = vec![0; READ_BYTES.min(size) as usize];
+    (0..size).step_by(READ_BYTES as usize).all(|offset| {
+        let len = READ_BYTES.min(size - offset) as usize;
+        insist(|| file.read_at(offset, &mut buffer[..len])).is_ok()
+    })
 }

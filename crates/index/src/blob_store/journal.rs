@@ -16,7 +16,7 @@ use super::reserve::Reserve;
 use super::{BlobId, FORMAT, Location};
 use crate::{Error, Result};
 
-const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
+pub(super) const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
 /// A frame's tag is its format. Its checksum comes first, and not last.
 const FRAME: Envelope<4, 0> = Envelope::PLAIN;
 const CHECKSUM_BYTES: usize = 8;
@@ -179,7 +179,7 @@ impl Journal {
 
     /// Notes that there will be commits which it lacks, so that the next must be a checkpoint.
     pub fn fall_behind(&mut self) {
-        self.are_mirrors_sound = false;
+        (self.are_mirrors_sound, self.sequence) = (false, self.sequence.max(1));
     }
 
     /// Whether the disk is known to name no commit but the last.

@@ -162,8 +162,8 @@ pub(crate) struct BlobStore {
     written_bytes: usize,
     /// Whether it gives up data that it couldn't read.
     has_loss: bool,
-    /// Whether commits stay out of the journal, so that the next open may find a file that this one couldn't.
-    is_provisional: bool,
+    /// The files that the open couldn't read, for as long as the store is provisional.
+    refused_files: Vec<String>,
     cache: Cache,
 }
 
@@ -195,7 +195,7 @@ impl BlobStore {
             scrubbed: None,
             written_bytes: 0,
             has_loss: false,
-            is_provisional: false,
+            refused_files: Vec::new(),
             cache: Cache::default(),
         })
     }
@@ -206,15 +206,13 @@ impl BlobStore {
         let mut store = BlobStore::read(disk, dir)?;
         store.journal.sync()?;
         store.purpose = Purpose::Opening;
-        if !matches!(store.condition_at_open, Condition::Absent | Condition::Sound) {
-            let outcome = store.checkpoint(&store.label.clone());
-            store.tolerate(outcome)?;
-        } else if store.journal.has_old_format() {
-            // An older build must refuse the folder before it holds a file that it doesn't know.
+        store.spare_unopened_files();
+        let is_uneven = !matches!(store.condition_at_open, Condition::Absent | Condition::Sound);
+        // An older build must refuse the folder before it holds a file that it doesn't know.
+        if !store.is_provisional() && is_uneven || store.journal.has_old_format() {
             let outcome = store.log(&store.label.clone());
             store.tolerate(outcome)?;
         }
-        store.spare_unusable_files();
         store.reclaim_space();
         store.load_scrub_cursor();
         store.review_cache(false);
@@ -358,7 +356,8 @@ impl BlobStore {
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
-        if !self.is_provisional {
+        self.spare_failed_files();
+        if !self.is_provisional() {
             let outcome = self.log(&label);
             self.tolerate(outcome)?;
         }
@@ -395,7 +394,7 @@ impl BlobStore {
     }
 
     fn checkpoint(&mut self, label: &Label) -> io::Result<()> {
-        self.is_provisional = false;
+        self.refused_files.clear();
         let commit = Commit {
             head: label.head.clone(),
             note: Some(label.note.clone()),

@@ -2,16 +2,20 @@
 //!
 //! A mapped page that fails once stays zeros. So a change starts from new mappings of any file that
 //! has failed, and one that drops records is committed only if its own failures last.
+//!
+//! An open can't wait for that. If it drops records because the disk refuses some files, the store is
+//! *provisional*: the last commit stays on the disk as it is, and a later open may find them again.
 
 use std::io;
 
 use cellsync_host::files::insist;
-use cellsync_host::{Advice, File, is_unreadable};
+use cellsync_host::{Advice, is_unreadable};
 
+use super::folder::is_readable;
+use super::journal::{Condition, MIRRORS};
 use super::{Blob, BlobId, BlobStore, Purpose};
 
 const PROBE_FILE: &str = "probe";
-const READ_BYTES: u64 = 1 << 20;
 
 impl BlobStore {
     /// Maps the files that have failed anew, and returns their intact blobs, for their owners to
@@ -26,30 +30,49 @@ impl BlobStore {
         blobs.filter(|(_, blob)| blob.checked().is_some()).collect()
     }
 
-    /// Leaves the last commit on the disk as it is, if the open couldn't get at some of its files.
-    pub(super) fn spare_unusable_files(&mut self) {
-        if !self.segments.has_unusable() || !self.journal.is_certain() || self.missing().is_empty()
-        {
-            return;
-        }
-        // Otherwise the repair may need the room that those files take.
-        let bytes: u64 = self.locations.values().map(|location| location.padded_len()).sum();
-        if self.room().is_ok_and(|room| room >= bytes + self.reserve_target()) {
+    /// Makes the store provisional if the disk has refused its journal, or wouldn't open a file in use.
+    pub(super) fn spare_unopened_files(&mut self) {
+        if self.condition_at_open == Condition::Lost {
+            let mirrors = MIRRORS.into_iter().filter(|name| self.folder.is_refused(name));
+            self.spare(mirrors.map(String::from).collect());
+        } else if !self.missing().is_empty() {
             // An earlier such open has left its repair behind.
             self.segments.remove_empty();
-            self.journal.fall_behind();
-            self.is_provisional = true;
+            self.spare(self.segments.unusable().to_vec());
         }
     }
 
-    /// Whether that is still so. No space is reclaimed meanwhile.
-    pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+    /// Makes the store provisional if the open is about to commit a repair of records after failed reads.
+    pub(super) fn spare_failed_files(&mut self) {
+        if self.purpose == Purpose::Opening && self.replaced.keys().any(|id| !id.is_of_leaves()) {
+            self.spare(self.segments.failed_names().collect());
+        }
     }
 
-    /// Has the next commit give those files up, since it is more than upkeep and must be durable.
-    pub fn give_up_unusable_files(&mut self) {
-        self.is_provisional = false;
+    fn spare(&mut self, refused: Vec<String>) {
+        self.refused_files.extend(refused);
+        if self.is_provisional() {
+            self.journal.fall_behind();
+        }
+    }
+
+    /// Whether commits stay out of the journal. No space is reclaimed meanwhile.
+    pub fn is_provisional(&self) -> bool {
+        !self.refused_files.is_empty()
+    }
+
+    /// Whether the disk now gives any of the files that made the store provisional.
+    pub fn has_regained_a_file(&self) -> bool {
+        self.refused_files.iter().any(|name| !self.folder.is_refused(name))
+    }
+
+    /// Ends a provisional state, and frees the room of what was refused. Call it between changes.
+    pub fn give_up_refused_files(&mut self) {
+        if self.is_provisional() {
+            // If this fails, the next commit is a checkpoint too.
+            _ = self.checkpoint(&self.label.clone());
+            self.reclaim_space();
+        }
     }
 
     /// Notes that the change under way gives up data that it couldn't read.
@@ -77,21 +100,13 @@ impl BlobStore {
     }
 
     /// Writes a new file, and reads it back from the disk.
-    fn probe(&self) -> io::Result<()> {
+    pub fn probe(&self) -> io::Result<()> {
         self.folder.remove(PROBE_FILE)?;
         let file = self.folder.create(PROBE_FILE)?;
         let outcome = file.write_at(0, &[1]).and_then(|()| file.sync()).and_then(|()| {
-            file.advise(0..READ_BYTES, Advice::Passed);
+            file.advise(0..1, Advice::Passed);
             insist(|| file.read_at(0, &mut [0]))
         });
         outcome.and(self.folder.remove(PROBE_FILE))
     }
-}
-
-fn is_readable(file: &dyn File, size: u64) -> bool {
-    let mut buffer = vec![0; READ_BYTES as usize];
-    (0..size).step_by(READ_BYTES as usize).all(|offset| {
-        let len = READ_BYTES.min(size - offset) as usize;
-        insist(|| file.read_at(offset, &mut buffer[..len])).is_ok()
-    })
 }

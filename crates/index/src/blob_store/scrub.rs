@@ -26,7 +26,7 @@ impl BlobStore {
         let last = step.last().map(|&(id, _)| id);
         self.scrubbed = last.filter(|id| Some(id) != self.locations.keys().next_back());
         let is_done = self.scrubbed.is_none();
-        if is_done && !self.journal.is_intact()? {
+        if is_done && !self.is_provisional() && !self.journal.is_intact()? {
             self.checkpoint(&self.label.clone())?;
         }
         Ok((Findings::of_damage(damaged), is_done))

@@ -156,6 +156,12 @@ impl SegmentFiles {
         files.filter(|(file, _)| file.has_bad_sectors())
     }
 
+    /// The names of the files whose handles have failed a read.
+    pub fn failed_names(&self) -> impl Iterator<Item = String> {
+        let failed = self.all.iter().filter(|(_, segment)| segment.file.has_bad_sectors());
+        failed.map(|(&number, segment)| file_name(number, segment.stream))
+    }
+
     /// Gives those files new handles and mappings where it can, and returns their numbers.
     pub fn reopen_failed(&mut self) -> BTreeSet<u32> {
         let reopen = |(&number, segment): (&u32, &mut SegmentFile)| {
@@ -380,9 +386,9 @@ impl SegmentFiles {
         Ok(())
     }
 
-    /// Whether any file couldn't be opened.
-    pub fn has_unusable(&self) -> bool {
-        !self.unusable.is_empty()
+    /// The names of the files that couldn't be opened.
+    pub fn unusable(&self) -> &[String] {
+        &self.unusable
     }
 
     /// Deletes the segment files that hold no blob. One that won't go is found again at the next open.

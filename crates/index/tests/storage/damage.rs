@@ -74,7 +74,9 @@ fn an_unreadable_sector_anywhere_is_survived_and_its_file_is_given_up() {
             let disk = base.copy(0);
             let early = rng.random_bool(0.5).then(|| open(&disk));
             disk.break_sector(&path, offset).unwrap();
-            let lost = recover(&disk, early.unwrap_or_else(|| open(&disk)), &model);
+            let mut index = early.unwrap_or_else(|| open(&disk));
+            index.give_up_refused_files();
+            let lost = recover(&disk, index, &model);
             assert!(lost == 0 || !path.to_string_lossy().contains("journal"));
         }
     }

@@ -1,5 +1,7 @@
 //! A disk that refuses reads for a while, and has lost nothing.
 
+use std::sync::Arc;
+
 use cellsync_host::MemoryDisk;
 use cellsync_index::Index;
 
@@ -71,12 +73,44 @@ fn a_repair_is_not_committed_if_the_outage_that_it_met_has_ended() {
     model.check(&index.snapshot());
 }
 
+/// Opens the index while the disk refuses the files whose names have `part`, and runs its upkeep.
+fn open_while_refused(disk: &Arc<MemoryDisk>, part: &str) -> Index {
+    for (path, size) in disk.files() {
+        let sectors = (0..size).step_by(4096).filter(|_| path.to_string_lossy().contains(part));
+        sectors.for_each(|offset| disk.break_sector(&path, offset).unwrap());
+    }
+    let mut index = open(disk);
+    _ = (settle(&mut index), index.scrub(100_000));
+    index
+}
+
 #[test]
-#[should_panic(expected = "they are dropped")]
 fn records_outlast_an_open_at_which_every_page_is_refused() {
-    let (disk, model) = used_disk(2300);
-    blank_mappings(&disk);
-    drop(open(&disk));
-    mend(&disk);
-    assert_eq!(open(&disk).snapshot().count(), model.records.len(), "they are dropped");
+    let (base, model) = used_disk(2300);
+    for part in ["", "journal", ".records", ".tables"] {
+        let disk = base.copy(0);
+        for _ in 0..2 {
+            assert!(!open_while_refused(&disk, part).is_worth_opening_again(), "{part:?}");
+        }
+        let index = open_while_refused(&disk, part);
+        mend(&disk);
+        assert_eq!(index.is_worth_opening_again(), index.is_provisional(), "{part:?}");
+        drop(index);
+        let mut index = open(&disk);
+        assert_eq!(index.snapshot().count(), model.records.len(), "{part:?}");
+        settle(&mut index).unwrap();
+        model.check(&index.snapshot());
+        assert_eq!(faults(&disk), [""; 0]);
+    }
+}
+
+#[test]
+fn files_that_stay_refused_are_removed_once_they_are_given_up() {
+    let (disk, _) = used_disk(2300);
+    let bytes = || disk.files().iter().map(|(_, size)| size).sum::<u64>();
+    let before = bytes();
+    let mut index = open_while_refused(&disk, "journal");
+    assert!(index.is_provisional() && bytes() >= before);
+    index.give_up_refused_files();
+    assert!(!index.is_provisional() && bytes() < before / 2);
 }

@@ -1,0 +1,175 @@
+//! Which downloads the disk has room for.
+//!
+//! A first download leaves room for captures. A delete must reach even a full disk, so a step that
+//! fits the reserve is downloaded into memory, and is then given as little of the reserve as will do:
+//! another app may take whatever is freed.
+
+use std::path::Path;
+
+use cellsync_host::Disk;
+use cellsync_protocol::{Route, Step};
+use cellsync_replica::{Download, Part, Replica};
+
+use super::Region;
+use super::install::opened;
+use crate::{Error, Result};
+
+/// A download lies on the disk while it is staged, and again as records and leaves.
+const DISK_BYTES_PER_DOWNLOADED_BYTE: u64 = 3;
+/// About the reserve that an empty index takes with its first record.
+const FIRST_RESERVE_BYTES: u64 = 64 << 10;
+/// How many captures a tablet makes in a week.
+const WEEK_OF_CAPTURES: u64 = 35_000;
+/// About what a capture takes beside its vector: its payload twice, its code and its journal entry.
+const CAPTURE_OVERHEAD_BYTES: u64 = 1 << 10;
+
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    /// The cloud's newest version, as far as is known.
+    head: u64,
+    /// Whether the step under way is one for the reserve.
+    uses_reserve: bool,
+    /// Whether the last such step needed more of the reserve than it was given.
+    was_short: bool,
+    /// The head for which such a step was last turned down. It isn't downloaded again.
+    refused_head: Option<u64>,
+    /// During a first download, the free space that it must leave.
+    room_for_captures: Option<u64>,
+    /// The bytes of a first download that are yet to be installed.
+    staged_bytes: u64,
+    /// How many records the latest download leads to.
+    pub target_count: Option<u64>,
+}
+
+impl Admission {
+    pub fn note_head(&mut self, head: u64) {
+        self.head = head;
+    }
+}
+
+fn pack_bytes(step: &Step) -> u64 {
+    if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 }
+}
+
+/// What the files under `path` take, as far as the disk says.
+fn bytes_under(disk: &dyn Disk, path: &Path) -> u64 {
+    match disk.list(path) {
+        Ok(names) => names.iter().map(|name| bytes_under(disk, &path.join(name))).sum(),
+        Err(_) => disk.open(path).and_then(|file| file.size()).unwrap_or(0),
+    }
+}
+
+impl Region {
+    /// How many records the latest download leads to.
+    pub fn target_count(&self) -> Option<u64> {
+        self.admission.lock().target_count
+    }
+
+    /// Starts a step of a sync.
+    pub(super) fn begin_if_room(&self, step: Step) -> Result<cellsync_replica::Result<Download>> {
+        let mut replica = self.replica.lock();
+        let Some(replica) = replica.as_mut() else { return Ok(Err(cellsync_replica::Error::Gone)) };
+        if let Err(error) = replica.accept_loss() {
+            return Ok(Err(error));
+        }
+        let room_for_captures = self.room_for_captures(replica, &step)?;
+        let (reserve, lender) = (&self.context.reserve, replica.view().snapshot.reserve().clone());
+        let bytes = pack_bytes(&step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE);
+        let admitted = reserve.admit(bytes.saturating_add(if lender.size() == 0 {
+            FIRST_RESERVE_BYTES
+        } else {
+            0
+        }));
+        let fits_reserve = matches!(admitted, Err(Error::DiskFull))
+            && step.route != Route::Compare
+            && reserve.could_hold(bytes, &lender)?;
+
+        let mut admission = self.admission.lock();
+        let uses_reserve = fits_reserve && admission.refused_head != Some(admission.head);
+        let target_count = Some(step.target.count);
+        *admission = Admission {
+            uses_reserve,
+            room_for_captures,
+            staged_bytes: 0,
+            target_count,
+            ..*admission
+        };
+        drop(admission);
+        if uses_reserve {
+            Ok(replica.begin_in_memory(step))
+        } else {
+            admitted.map(|()| replica.begin(step))
+        }
+    }
+
+    /// The free space that `step` must leave, if it is a first download: a week's captures, or half of
+    /// what would be free without it. A comparison that plainly can't fit is refused before its first byte.
+    fn room_for_captures(&self, replica: &Replica, step: &Step) -> Result<Option<u64>> {
+        let (context, view) = (&self.context, replica.view());
+        let new_records = step.target.count.saturating_sub(view.snapshot.count() as u64);
+        if step.route == Route::Stay || view.manifest.is_some() && step.route != Route::Compare {
+            return Ok(None);
+        }
+        let (free, dim) = (context.reserve.free_bytes()?, context.collection.dim as u64);
+        let taken = bytes_under(&*context.host.disk, &context.folder.replica(&self.name));
+        let week = WEEK_OF_CAPTURES * (dim * size_of::<f32>() as u64 + CAPTURE_OVERHEAD_BYTES);
+        // Any later step may bring a delete, which nothing may hold up.
+        let room = view.manifest.is_none().then(|| week.min((free + taken) / 2));
+        // The coarsest codes and the leaves take five bits a value.
+        let least_bytes = new_records.saturating_mul(dim * 5 / 8);
+        if least_bytes.saturating_add(room.unwrap_or(0)) > free && new_records > 0 {
+            return Err(Error::RegionTooLarge(self.name.to_string()));
+        }
+        Ok(room)
+    }
+
+    /// Refuses the next `bytes` of a download if there is no room for them.
+    pub(super) fn admit_download(&self, bytes: u64) -> Result<()> {
+        let mut admission = self.admission.lock();
+        if admission.uses_reserve {
+            return Ok(());
+        }
+        self.context.reserve.admit(bytes)?;
+        if let Some(room) = admission.room_for_captures {
+            // The staged copy is freed once its records and their leaves are written.
+            let to_install = (admission.staged_bytes + bytes) / 2;
+            if self.context.reserve.free_bytes()? < room + bytes + to_install {
+                return Err(Error::RegionTooLarge(self.name.to_string()));
+            }
+            admission.staged_bytes += bytes;
+        }
+        Ok(())
+    }
+
+    /// Installs a part of a sync's step.
+    pub(super) fn install_if_room(
+        &self,
+        step: &Step,
+        mut part: Part,
+    ) -> Result<cellsync_replica::Result<()>> {
+        let mut admission = self.admission.lock();
+        admission.staged_bytes = 0;
+        let Admission { head, uses_reserve, was_short, .. } = *admission;
+        drop(admission);
+        if !uses_reserve {
+            return self.install(step, part, true);
+        }
+        let held = opened(&mut self.replica.lock())?.view().manifest.map_or(0, |it| it.count);
+        // The reserve is for a step that removes records, or that a later one waits behind.
+        if step.target.count > held && step.target.version >= head && !part.removes_records() {
+            self.admission.lock().refused_head = Some(head);
+            // The next poll may name a step that has deletes too.
+            self.abandon();
+            return Err(Error::DiskFull);
+        }
+        part.allow_reserve();
+        let wanted = match was_short || self.replica_reserve().size() == 0 {
+            true => u64::MAX,
+            false => pack_bytes(step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE),
+        };
+        let outcome = self.context.reserve.lend(wanted, || self.install(step, part, true));
+        self.admission.lock().was_short = !matches!(outcome, Ok(Ok(())));
+        self.context.take_back_reserve();
+        outcome
+    }
+}

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
+use cellsync_host::files::lone_difference;
 use cellsync_host::{File, Host};
 
 use super::record::{Batch, Generation, Record};
@@ -177,8 +178,8 @@ impl Journal {
             has_damaged_copy |= !merged.are_in(half, earlier)?;
         }
         if thorough && let [first, second] = &current[..] {
-            let (first, second) = (first.bytes(), second.bytes());
-            has_damaged_copy |= cellsync_host::files::lone_difference(first, second).is_some();
+            let difference = lone_difference(first.bytes(), second.bytes());
+            has_damaged_copy |= difference.is_some_and(|at| at < merged.end);
         }
         let last_record = &last_batch[last_batch.len().saturating_sub(1)..];
         let last_records = if last_start == 0 { last_record } else { last_batch };

@@ -135,8 +135,10 @@ impl Region {
             }
         }
         drop(end);
-        // Only the journal can tell damage to such a call from a crash during it.
-        if additions.iter().any(|addition| addition.add.may_look_torn()) {
+        // Only the journal can tell damage to such a call from a crash during it. And an unseen add
+        // that comes back must find there whether this call has retried it.
+        let may_be_retry = self.context.table.lock().has_unseen_adds();
+        if may_be_retry || additions.iter().any(|addition| addition.add.may_look_torn()) {
             _ = self.save_journal();
         }
         Ok(())

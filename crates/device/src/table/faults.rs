@@ -149,6 +149,11 @@ impl Table {
         self.reports.iter().map(|report| report.description.clone()).chain(self.outages()).collect()
     }
 
+    /// Whether any log may have adds that the table has never seen.
+    pub fn has_unseen_adds(&self) -> bool {
+        self.homes.values().any(Home::has_unseen_adds)
+    }
+
     /// How many pending writes are waiting for the disk to give them.
     pub fn awaited(&self) -> u64 {
         let age_ms = self.clock.now.age_ms;

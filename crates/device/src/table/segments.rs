@@ -207,6 +207,8 @@ impl Table {
         let is_closed =
             unseen.iter().any(|it| it.numbers.end == home.adds.last + 1 && it.may_return());
         let tail = (home.adds.last + 1).max(span.start)..if is_closed { 0 } else { span.end };
+        // The journal was saved as the region was left, after its last add.
+        let was_written_to = !home.facts.has_left;
         let has_grown = scan.is_some_and(|it| home.segments.get(&segment) < Some(&it.size));
 
         let mut missing = BTreeSet::from_iter(home.places_in(segment).map(|(number, _)| number));
@@ -231,7 +233,7 @@ impl Table {
             let parts = among(&unread, &earlier.numbers).into_iter();
             left.extend(parts.map(|numbers| Unseen { numbers, failure, ..*earlier }));
         }
-        if !tail.is_empty() && (has_grown || scan.is_none()) {
+        if !tail.is_empty() && (has_grown || (scan.is_none() && was_written_to)) {
             left.extend(self.note_unread_tail(
                 region,
                 among(&unread, &tail),

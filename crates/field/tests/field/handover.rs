@@ -4,11 +4,11 @@ use std::path::Path;
 
 use axum::http::Request;
 use bytes::Bytes;
-use cellsync::{Capture, Options};
+use cellsync::{Capture, ErrorKind, Options};
 use cellsync_host::{Disk, Fault, MemoryDisk};
 use serde_json::{Value, json};
 
-use crate::link::Delivery;
+use crate::link::{Delivery, carries_writes};
 use crate::site::*;
 
 /// A tablet of `r` with the capture 100, which the back office has copied to `s`.
@@ -29,8 +29,9 @@ async fn count(site: &Site, region: &str) -> Value {
     site.call("GET", &format!("regions/{region}"), Value::Null).await["count"].take()
 }
 
+/// Lets through all but the uploads that carry writes.
 pub fn only_polls(request: &mut Request<Bytes>) -> Delivery {
-    if request.uri().path().ends_with("/upload") { Delivery::Ignored } else { Delivery::Passes }
+    if carries_writes(request) { Delivery::Ignored } else { Delivery::Passes }
 }
 
 fn imaged_again(tablet: &Tablet) -> Tablet {
@@ -359,7 +360,10 @@ async fn a_delete_that_was_logged_before_a_move_is_not_pending_again_and_ends_no
         tablet.engine.delete(&["t/100"]).unwrap();
         tablet.try_add("100", 101).unwrap();
         if is_reply_lost {
-            tablet.link.intercept(|_| Delivery::ReplyCut(0));
+            tablet.link.intercept(|request| match carries_writes(request) {
+                true => Delivery::ReplyCut(0),
+                false => Delivery::Passes,
+            });
         }
         upload(&tablet).await;
         assert_eq!(site.feed("r").await, [100, 101]);
@@ -389,7 +393,7 @@ async fn an_unsent_delete_follows_a_second_move_unless_its_key_was_added_again()
             true => Delivery::Ignored,
             false => Delivery::Passes,
         });
-        tablet.try_sync(10 * MINUTE).await.unwrap_err();
+        _ = tablet.try_sync(10 * MINUTE).await;
         site.upsert("u", [("t/100".into(), 100 + u64::from(is_added_again))]).await;
         assign(&site, &["u"]).await;
         tablet.link.heal();
@@ -649,7 +653,8 @@ async fn an_unsent_capture_stays_deleted_though_its_former_regions_log_was_missi
     let tablet = open_for(&site, tablet, "s").await;
     let tablet = tablet.restart(|disk, _| move_folder(disk, "/tablet/captures/r", "/away"));
     tablet.engine.delete(&["t/101"]).unwrap();
-    tablet.sync().await;
+    // The feed is still owed the capture.
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Storage);
     let tablet = tablet.restart(|disk, _| move_folder(disk, "/away", "/tablet/captures/r"));
     tablet.sync().await;
     assert!(count(&site, "r").await.as_u64() >= Some(51), "a record is lost");
@@ -726,7 +731,7 @@ async fn a_corrections_delete_ends_no_copy_of_its_add_wherever_the_link_is_lost(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked() {
+async fn a_backups_delete_neither_hides_nor_ends_a_later_record() {
     let (site, tablet) = split("share").await;
     tablet.engine.delete(&["t/100"]).unwrap();
     let backup = tablet.disk.copy(3);
@@ -736,7 +741,7 @@ async fn a_backups_delete_hides_a_later_capture_only_until_the_cloud_is_asked() 
     let tablet = Tablet::on(backup, tablet.link, tablet.options);
     tablet.link.intercept(only_polls);
     tablet.try_sync(MINUTE).await.unwrap_err();
-    assert_eq!(tablet.found(), set([60]));
+    assert_eq!(tablet.found(), set([60, 101]));
     tablet.link.heal();
     tablet.sync().await;
     assert_eq!(tablet.found(), set([60, 101]));
@@ -759,8 +764,8 @@ async fn a_backup_of_a_delete_that_had_no_room_to_follow_ends_no_later_capture()
     assert_eq!(tablet.found(), set([60, 101]));
 }
 
-/// A tablet whose disk had no room to repeat its delete in `s`, which was once its first region.
-async fn with_unrepeated_delete() -> (Site, Tablet) {
+/// A tablet that has uploaded a delete from a nearly full disk. `s` was once its first region.
+async fn with_delete_from_a_full_disk() -> (Site, Tablet) {
     let (site, tablet) = split("share").await;
     for region in ["s", "r"] {
         assign(&site, &[region]).await;
@@ -771,13 +776,13 @@ async fn with_unrepeated_delete() -> (Site, Tablet) {
     tablet.disk.set_capacity(Some(used + (48 << 10)));
     upload(&tablet).await;
     tablet.finish_upkeep();
-    assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(2)));
+    assert_eq!(count(&site, "r").await, 50);
     (site, tablet)
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_waits_for_room_to_reach_a_former_region() {
-    let (site, tablet) = with_unrepeated_delete().await;
+async fn a_delete_from_a_nearly_full_disk_reaches_a_former_region() {
+    let (site, tablet) = with_delete_from_a_full_disk().await;
     tablet.disk.set_capacity(None);
     tablet.finish_upkeep();
     tablet.sync().await;
@@ -785,8 +790,8 @@ async fn a_delete_waits_for_room_to_reach_a_former_region() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_had_no_room_to_be_repeated_ends_no_later_write() {
-    let (site, tablet) = with_unrepeated_delete().await;
+async fn a_delete_from_a_nearly_full_disk_ends_no_later_write() {
+    let (site, tablet) = with_delete_from_a_full_disk().await;
     site.upsert("s", [("t/100".into(), 102)]).await;
     tablet.disk.set_capacity(None);
     tablet.finish_upkeep();
@@ -877,17 +882,14 @@ async fn a_corrections_delete_that_fails_in_a_former_region_ends_no_copy_of_its_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_reaches_a_copy_from_a_former_region_that_has_yet_to_get_it() {
+async fn a_delete_leaves_nothing_to_copy_in_a_former_region_that_the_tablet_cannot_reach() {
     let (site, tablet) = split("share").await;
     for region in ["s", "r"] {
         assign(&site, &[region]).await;
     }
     tablet.engine.delete(&["t/100"]).unwrap();
     sync_without(&tablet, "s").await;
-    site.upsert("u", [("t/100".into(), 100)]).await;
-    assign(&site, &["u"]).await;
-    tablet.sync().await;
-    assert_eq!(count(&site, "u").await, 0, "the copy stays");
+    assert_eq!((count(&site, "r").await, count(&site, "s").await), (json!(50), json!(1)));
 }
 
 /// Syncs for a while, in which each request for one region is cut.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync::Engine;
-use cellsync_host::Host;
+use cellsync_host::{Host, MemoryDisk};
+use serde_json::{Value, json};
 
 use super::Calendar;
 use crate::site::*;
@@ -59,7 +60,10 @@ async fn originals_expire_on_a_tablet_that_is_open_for_a_moment_each_day() {
         let (mut tablet, _) = start_on(tablet, TODAY);
         let whole = share(&tablet).await;
         for day in 1..=10 {
+            tokio::time::advance(DAY).await;
             tablet = start_on(tablet, TODAY + day).0;
+            tablet.sync().await;
+            tablet.finish_upkeep();
             assert!(day > 7 || tablet.log_bytes() == whole, "on day {day}");
         }
         assert!(tablet.log_bytes() < whole / 10, "first opened on day {first_day}");
@@ -92,6 +96,101 @@ async fn a_calendar_that_is_stepped_before_each_open_expires_no_original() {
     for step in 1..=10 {
         tablet = start_on(tablet, TODAY + step).0;
         tablet.sync().await;
+        tablet.finish_upkeep();
     }
     assert_eq!(tablet.log_bytes(), whole, "they have expired");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_original_expires_only_once_the_cloud_has_been_heard_to_agree() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    let whole = share(&tablet).await;
+    tokio::time::advance(30 * DAY).await;
+    tablet.finish_upkeep();
+    assert_eq!(tablet.log_bytes(), whole);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    assert!(tablet.log_bytes() < whole / 10);
+}
+
+/// A new image of a tablet, whose battery has been flat.
+fn imaged_in_1970(tablet: &Tablet) -> Tablet {
+    start_on(Tablet::on(MemoryDisk::new(2), tablet.link.clone(), tablet.options.clone()), 0).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_image_with_a_flat_battery_deletes_and_corrects_earlier_captures() {
+    for (mode, restarts) in ["share", "hold"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let site = Site::new(mode).await;
+        let first = site.tablet().await;
+        first.add(100..102);
+        first.sync().await;
+        let mut tablet = imaged_in_1970(&first);
+        tablet.engine.delete(&["t/100", "t/101"]).unwrap();
+        tablet.try_add("101", 102).unwrap();
+        if restarts {
+            tablet = start_on(tablet, 0).0;
+        }
+        let status = tablet.sync().await;
+        assert_eq!(status.overruled_writes, 0);
+        assert!(status.clock_ahead_ms >= site.clock.unix_ms() - 60_000, "{status:?}");
+
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/100", "t/101"]})).await;
+        let tablet = start_on(tablet, 0).0;
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set((0..50).chain([102])), "{mode}, {restarts}");
+        assert_eq!(site.call("GET", "regions/r", Value::Null).await["count"], 51);
+        assert_eq!(tablet.engine.get("t/101").unwrap().unwrap().vector, Some(vector(102, 8)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_shows_how_far_a_calendar_that_was_once_ahead_has_left_the_clock() {
+    let site = Site::new("hold").await;
+    let (tablet, _) = start_on(site.tablet().await, TODAY + 3);
+    tablet.add([100]);
+    assert_eq!(tablet.engine.status().clock_ahead_ms, 0);
+    let (tablet, _) = start_on(tablet, TODAY);
+    assert_eq!(tablet.engine.status().clock_ahead_ms, 3 * DAY.as_millis() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_never_heard_of() {
+    for (mode, deletes) in [("share", false), ("share", true), ("hold", true)] {
+        let site = Site::new(mode).await;
+        let (behind, _) = start_on(site.tablet().await, TODAY);
+        behind.sync().await;
+        let (ahead, _) = start_on(behind.copy(1), TODAY + 1);
+        ahead.try_add("k", 101).unwrap();
+        ahead.sync().await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/k"]})).await;
+        match deletes {
+            true => behind.engine.delete(&["t/k"]).unwrap(),
+            false => drop(behind.try_add("k", 100).unwrap()),
+        }
+        // Its last survey is recent, so nothing lifts the write.
+        for _ in 0..2 {
+            assert_eq!(behind.sync().await.overruled_writes, 1, "{mode}, {deletes}");
+        }
+        assert_eq!(behind.found(), set((0..50).chain([101])));
+        assert_eq!(ahead.sync().await.overruled_writes, 0);
+        assert_eq!(start_on(behind, TODAY).0.engine.status().overruled_writes, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_the_tablet_or_the_back_office_replaces_later_are_not_counted_as_overruled() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..104);
+        tablet.engine.delete(&["t/100", "t/101"]).unwrap();
+        tablet.try_add("101", 104).unwrap();
+        tablet.sync().await;
+        site.delete(&["t/102"]).await;
+        site.upsert("r", [("t/100".into(), 105), ("t/103".into(), 106)]).await;
+        assert_eq!(tablet.sync().await.overruled_writes, 0, "{mode}");
+        assert_eq!(tablet.found(), set((0..50).chain(104..107)), "{mode}");
+    }
 }

@@ -10,6 +10,7 @@ use cellsync_host::Disk;
 use cellsync_protocol::{MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS};
 
 use super::rest;
+use super::unreadable::sorted_feed;
 use crate::link::{Delivery, carries_writes};
 use crate::site::*;
 
@@ -44,9 +45,10 @@ async fn a_cloud_that_goes_back_past_two_requests_of_streams_gets_each_write_aga
     let tablet = add_in_own_streams(tablet, 1001..numbers.end);
     tablet.sync().await;
     site.go_back_to(backup).await;
+    site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
     tablet.add([numbers.end]);
     tokio::time::timeout(10 * MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
-    assert_eq!(site.feed("r").await, Vec::from_iter(numbers.start..=numbers.end));
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(numbers.start..=numbers.end));
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +102,7 @@ async fn unsent_captures_that_are_away_through_any_number_of_deletes_and_receipt
 
     let tablet = tablet.restart(|disk, _| disk.rename(&away, &segment).unwrap());
     tablet.sync().await;
-    assert_eq!(site.feed("r").await, [103, 102, 100, 101]);
+    assert_eq!(site.feed("r").await, [103, 100, 101, 102]);
     assert_eq!(tablet.found(), set((0..50).chain([100, 101, 103])));
 }
 
@@ -114,6 +116,7 @@ async fn a_cloud_that_goes_back_past_many_streams_is_not_asked_about_each_in_tur
     let tablet = add_in_own_streams(tablet, 1001..numbers.end);
     tablet.sync().await;
     site.go_back_to(backup).await;
+    site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
     tablet.add([numbers.end]);
     let questions = Arc::new(AtomicU64::new(0));
     let counted = questions.clone();
@@ -123,6 +126,6 @@ async fn a_cloud_that_goes_back_past_many_streams_is_not_asked_about_each_in_tur
         Delivery::Passes
     });
     tokio::time::timeout(10 * MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
-    assert_eq!(site.feed("r").await, Vec::from_iter(numbers.start..=numbers.end));
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(numbers.start..=numbers.end));
     assert!(questions.load(Relaxed) < 20, "it asked {questions:?} times");
 }

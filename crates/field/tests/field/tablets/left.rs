@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::reassign;
+use super::{reassign, rest};
 use crate::site::*;
 
 /// A tablet of `r` with the capture 100, and a region `s`.
@@ -118,4 +118,63 @@ async fn capture_after_meeting_a_backup(has_region_changed: bool) {
     tablet.add([101]);
     tablet.sync().await;
     assert_eq!(site.feed("s").await, [101], "it goes to the backup's region");
+}
+
+/// A tablet that has held the captures 100 to 129 in `r`, and has been lent to `s` for a while.
+async fn lent(keep_captures: u64) -> (Site, Tablet) {
+    let site = Site::new("hold").await;
+    site.insert("s", [60]).await;
+    site.call("PUT", "regions/r", json!({"keep_captures": keep_captures})).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..120);
+    tablet.sync().await;
+    tablet.add(120..130);
+    reassign(&site, &tablet, "s").await;
+    rest(&tablet).await;
+    assert_eq!(tablet.found(), set([60]));
+    (site, tablet.restart(|disk, _| disk.lose_power()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lent_tablet_comes_back_to_its_held_captures_less_those_that_have_ended() {
+    let (site, tablet) = lent(100).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("101", 200).unwrap();
+    site.delete(&["t/102"]).await;
+    reassign(&site, &tablet, "r").await;
+    assert_eq!(tablet.found(), set((0..50).chain(103..130)));
+    tablet.finish_upkeep();
+    assert_eq!(tablet.restart(|_, _| {}).found(), set((0..50).chain(103..130)));
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..130));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lent_tablet_keeps_no_more_held_captures_than_their_region_allows() {
+    let (site, tablet) = lent(5).await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 100})).await;
+    reassign(&site, &tablet, "r").await;
+    assert_eq!(tablet.found(), set((0..50).chain(125..130)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_erases_the_held_captures_of_a_region_that_the_tablet_has_left() {
+    let (site, tablet) = lent(100).await;
+    assert!(tablet.log_bytes() > 0);
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_eq!((tablet.engine.status().wiped, tablet.log_bytes()), (true, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_bundle_of_a_former_region_shows_no_record_whose_delete_has_expired() {
+    let (site, tablet) = two_regions().await;
+    let bundle = site.fetch("GET", "regions/r/bundle", Value::Null).await;
+    reassign(&site, &tablet, "s").await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    rest(&tablet).await;
+    let token = site.token("t", &["r"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.engine.seed(&cellsync::Bundle::open(bundle).unwrap()).await.unwrap();
+    assert_eq!(tablet.found(), set((0..50).chain([60])));
 }

@@ -310,7 +310,7 @@ async fn a_late_upload_replaces_no_later_capture_though_the_only_segment_was_mis
     tablet.link.heal();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
-    tablet.try_add("100", 101).unwrap();
+    tablet.engine.delete(&["t/100"]).and_then(|()| tablet.try_add("100", 101)).unwrap();
     sync_past(&tablet).await;
     deliver(&tablet, late).await;
     Outage::Away.end(&tablet.disk, &segment);
@@ -375,7 +375,7 @@ async fn a_late_upload_replaces_no_later_capture_after_a_restore() {
     tablet.link.heal();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
-    tablet.try_add("100", 101).unwrap();
+    tablet.engine.delete(&["t/100"]).and_then(|()| tablet.try_add("100", 101)).unwrap();
     sync_past(&tablet).await;
     Outage::Away.end(&tablet.disk, &segment);
     tablet.sync().await;
@@ -516,7 +516,7 @@ async fn a_late_upload_replaces_no_later_capture_of_its_key() {
     tablet.link.heal();
     let (segment, _) = files(&tablet.disk, "log").remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
-    tablet.try_add("100", 101).unwrap();
+    tablet.engine.delete(&["t/100"]).and_then(|()| tablet.try_add("100", 101)).unwrap();
     sync_past(&tablet).await;
     deliver(&tablet, late).await;
     sync_past(&tablet).await;

@@ -324,8 +324,7 @@ async fn an_add_that_comes_back_undoes_no_delete_that_a_kill_has_followed_and_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_retry_of_an_absent_add_arrives_if_the_first_has_gone_with_its_region_or_with_the_store()
- {
+async fn the_retry_of_an_absent_add_arrives_again_only_if_the_store_has_lost_the_first() {
     for is_region_deleted in [true, false] {
         let mut site = Site::new("hold").await;
         site.insert("s", [60]).await;
@@ -348,7 +347,9 @@ async fn the_retry_of_an_absent_add_arrives_if_the_first_has_gone_with_its_regio
             site.call("POST", "restore", json!({"accept_loss": true})).await;
         }
         sync_past(&tablet).await;
-        assert_eq!(site.feed("r").await, [100], "{is_region_deleted}");
+        // The back office had read the capture from the feed that went with the region.
+        let expected = Vec::from_iter((!is_region_deleted).then_some(100));
+        assert_eq!(site.feed("r").await, expected, "{is_region_deleted}");
     }
 }
 

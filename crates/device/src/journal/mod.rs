@@ -30,6 +30,8 @@ const PAGE_BYTES: u64 = 4096;
 const SLACK_SHARE: u64 = 8;
 /// A journal of this size is never worth compacting while the disk has room.
 const SMALL_BYTES: u64 = 32 << 10;
+/// A disk with less free than this, beside room for two more copies, is short.
+const AMPLE_BYTES: u64 = 1 << 20;
 
 /// The files of a device's journal.
 #[derive(Debug)]
@@ -96,22 +98,34 @@ impl Journal {
         further.iter().for_each(|entry| batch.push(entry));
         let bytes = batch.seal(self.generation, self.end);
         let end = self.end + bytes.len() as u64;
-        match files.iter().try_for_each(|file| allocate(&**file, end)) {
-            Ok(()) => self.append(&files, &bytes).or_else(|error| match error {
-                // A file with a bad sector can be replaced.
-                error if is_unreadable(&error) => self.rewrite(table, further),
-                error => Err(error.into()),
-            }),
-            Err(error) => {
+        let must_grow = files.iter().any(|file| file.size().is_ok_and(|size| size < end));
+        let may_shrink = self.end - self.snapshot_end > self.end / (2 * SLACK_SHARE);
+        if must_grow && may_shrink && self.is_disk_short(end) {
+            return self.rewrite(table, further);
+        }
+        let appended = match files.iter().try_for_each(|file| allocate(&**file, end)) {
+            Ok(()) => self.append(&files, &bytes),
+            Err(error) if is_full(&error) => {
                 batch.truncate(changes);
                 self.unsaved = batch;
-                let may_shrink = self.end - self.snapshot_end > self.end / (2 * SLACK_SHARE);
-                if is_full(&error) && !may_shrink {
-                    return Err(Error::DiskFull);
-                }
-                self.rewrite(table, further)
+                return Err(Error::DiskFull);
             }
+            Err(error) => {
+                self.files = None;
+                Err(error)
+            }
+        };
+        match appended {
+            // A file with a bad sector can be replaced.
+            Err(error) if is_unreadable(&error) => self.rewrite(table, further),
+            outcome => Ok(outcome?),
         }
+    }
+
+    /// Whether a journal of `len` bytes should stay in the space that it has. What is free then may
+    /// be the reserve's, and what the journal gives up another app may take.
+    fn is_disk_short(&self, len: u64) -> bool {
+        self.host.disk.free_bytes(&self.dir).is_ok_and(|free| free < AMPLE_BYTES + 2 * len)
     }
 
     /// One file is synced before the other is touched, so a crash tears only one.
@@ -144,9 +158,14 @@ impl Journal {
             self.host.disk.create_dir_all(&self.dir)?;
         }
         let mut replace_next = || {
-            let file = match self.replace(&self.paths[0], &bytes) {
-                Err(error) if is_full(&error) => self.overwrite(&self.paths[0], &bytes),
-                outcome => outcome,
+            let path = &self.paths[0];
+            let file = match self
+                .is_disk_short(bytes.len() as u64)
+                .then(|| self.overwrite(path, &bytes))
+            {
+                Some(Err(error)) if is_unreadable(&error) => self.replace(path, &bytes),
+                Some(outcome) => outcome,
+                None => self.replace(path, &bytes),
             }?;
             self.host.disk.sync_dir(&self.dir)?;
             self.paths.reverse();

@@ -354,7 +354,7 @@ async fn upload(tablet: &Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_that_was_logged_before_a_move_is_not_pending_again_and_ends_no_correction() {
+async fn a_delete_that_was_logged_before_a_move_ends_no_copy_of_its_correction() {
     for (captures, is_reply_lost) in [("hold", false), ("share", false), ("hold", true)] {
         let (site, tablet) = split(captures).await;
         tablet.engine.delete(&["t/100"]).unwrap();
@@ -367,13 +367,13 @@ async fn a_delete_that_was_logged_before_a_move_is_not_pending_again_and_ends_no
         }
         upload(&tablet).await;
         assert_eq!(site.feed("r").await, [100, 101]);
-        let pending = tablet.engine.status().pending;
         site.upsert("s", [("t/100".into(), 101)]).await;
         assign(&site, &["s"]).await;
 
         tablet.link.intercept(only_polls);
         _ = tablet.try_sync(MINUTE).await;
-        assert!(tablet.engine.status().pending <= pending, "{captures}, {is_reply_lost}");
+        // Only the delete is owed to the new region.
+        assert_eq!(tablet.engine.status().pending, 1, "{captures}, {is_reply_lost}");
         tablet.link.heal();
         tablet.sync().await;
         assert_eq!(tablet.found(), set([60, 101]), "{captures}, {is_reply_lost}");
@@ -389,10 +389,9 @@ async fn an_unsent_delete_follows_a_second_move_unless_its_key_was_added_again()
         if is_added_again {
             tablet.try_add("100", 101).unwrap();
         }
-        tablet.link.intercept(|request| match request.uri().path().contains("/regions/s/upload") {
-            true => Delivery::Ignored,
-            false => Delivery::Passes,
-        });
+        if !is_added_again {
+            tablet.link.intercept(only_polls);
+        }
         _ = tablet.try_sync(10 * MINUTE).await;
         site.upsert("u", [("t/100".into(), 100 + u64::from(is_added_again))]).await;
         assign(&site, &["u"]).await;
@@ -686,6 +685,7 @@ async fn a_delete_that_a_store_has_lost_ends_no_later_capture_in_another_region(
     assign(&site, &["r"]).await;
     tablet.sync().await;
     site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
     let tablet = tablet.restart(|_, _| {});
     _ = tablet.try_sync(MINUTE).await;
     let record = site.call("GET", "regions/s/records/t%2F100", Value::Null).await;
@@ -814,8 +814,8 @@ async fn a_key_is_free_once_its_capture_has_left_with_its_region_and_not_before(
     }
 }
 
-/// A tablet that has repeated a delete in `s`, and whose store has gone back to before it was there.
-async fn with_forgotten_repeat() -> (Site, Tablet) {
+/// A tablet whose delete has reached `s`, and whose store has gone back to before it was there.
+async fn with_forgotten_region() -> (Site, Tablet) {
     let (mut site, tablet) = split("share").await;
     let backup = site.store.fork();
     for region in ["s", "r"] {
@@ -824,6 +824,7 @@ async fn with_forgotten_repeat() -> (Site, Tablet) {
     tablet.engine.delete(&["t/100"]).unwrap();
     upload(&tablet).await;
     site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
     let tablet = tablet.restart(|_, _| {});
     upload(&tablet).await;
     tablet.sync().await;
@@ -831,14 +832,14 @@ async fn with_forgotten_repeat() -> (Site, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_fails_no_sync_once_the_store_has_forgotten_its_region() {
-    let (site, _tablet) = with_forgotten_repeat().await;
+async fn a_delete_fails_no_sync_once_the_store_has_forgotten_its_region() {
+    let (site, _tablet) = with_forgotten_region().await;
     assert_eq!(count(&site, "r").await, 50);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_ends_no_later_record_in_a_region_that_the_store_had_forgotten() {
-    let (site, tablet) = with_forgotten_repeat().await;
+    let (site, tablet) = with_forgotten_region().await;
     site.upsert("s", [("t/100".into(), 102)]).await;
     assert_eq!(count(&site, "s").await, 2);
     assign(&site, &["s"]).await;

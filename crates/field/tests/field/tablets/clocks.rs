@@ -170,6 +170,7 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
             false => drop(behind.try_add("k", 100).unwrap()),
         }
         // Its last survey is recent, so nothing lifts the write.
+        _ = tokio::time::timeout(SECOND, behind.engine.upload_forever()).await;
         for _ in 0..2 {
             assert_eq!(behind.sync().await.overruled_writes, 1, "{mode}, {deletes}");
         }

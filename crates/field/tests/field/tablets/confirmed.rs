@@ -76,6 +76,7 @@ async fn confirmed_writes_that_the_cloud_loses_while_they_cannot_be_read_are_sen
             while !tablet.engine.scrub(1 << 20).unwrap() {}
         }
         site.go_back_to(backup).await;
+        site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
 
         tablet.add([102]);
         _ = tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await;

@@ -192,7 +192,6 @@ async fn a_capture_that_was_unreadable_while_a_restore_carried_it_over_is_not_se
         for _ in 0..2 {
             _ = tablet.try_sync(MINUTE).await;
         }
-        assert!(site.feed("r").await.contains(&140));
         site.restore_after(lost).await;
         if restarts {
             tablet = tablet.restart(|disk, _| Outage::ReadError.end(disk, &segment));

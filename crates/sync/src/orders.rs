@@ -52,8 +52,8 @@ impl<T: Tablet> Syncer<T> {
     ) -> Option<Order> {
         let is_due = match failure {
             Failure::Local(_) => *self.polled_at.lock() <= Some(began),
-            // The next turn polls anyway.
-            Failure::Gone => false,
+            // The next turn polls anyway, unless a survey has to come first.
+            Failure::Gone if !self.surveyed.lock().is_void() => false,
             _ => self.orders_due() <= Instant::now(),
         };
         let is_stuck = matches!(

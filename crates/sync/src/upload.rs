@@ -46,6 +46,8 @@ pub struct Uploads {
     /// By stream, the last write that the cloud has heard of.
     announced: BTreeMap<StreamId, u64>,
     setbacks: Setbacks,
+    /// How often a request that any region takes has been turned down. It then tries the next region.
+    detours: usize,
     /// The survey that is under way.
     pub survey: Option<Survey>,
 }
@@ -227,7 +229,7 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<Answer> {
         let (head, started) = (UploadHead { nonce: self.host.random(), ..head }, Instant::now());
         let body = seal(&head);
-        let reply = self.request(&uploads.pace, destination, &head, body, budget);
+        let reply = self.request(uploads, destination, &head, body, budget);
         let follower = async {
             if let Some(follower) = &mut uploads.follower {
                 (&mut follower.reply).await;
@@ -235,7 +237,8 @@ impl<T: Tablet> Syncer<T> {
             std::future::pending().await
         };
         let answer = tokio::select! { biased; answer = reply => answer, never = follower => never };
-        let answer = answer.inspect_err(|failure| self.note_refusal(failure))?;
+        let answer =
+            answer.inspect_err(|failure| self.note_refusal(uploads, destination, failure))?;
         uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
         Ok(answer)
     }
@@ -279,7 +282,7 @@ impl<T: Tablet> Syncer<T> {
         let answer = match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(answer) => answer,
             Err(failure) => {
-                self.note_refusal(&failure);
+                self.note_refusal(uploads, &destination, &failure);
                 let is_cut = matches!(failure, Failure::Cut(_));
                 uploads.may_skip_asking &= is_cut;
                 // If only the reply was lost, the follower's will do, and the link needn't idle.
@@ -362,8 +365,9 @@ impl<T: Tablet> Syncer<T> {
         Ok(true)
     }
 
-    fn note_refusal(&self, failure: &Failure) {
+    fn note_refusal(&self, uploads: &mut Uploads, destination: &Destination, failure: &Failure) {
         match failure {
+            Failure::Status { .. } if destination.is_none() => uploads.detours += 1,
             // The cloud has gone back to before the device had that region.
             Failure::Forbidden(_) => self.surveyed.lock().make_due(),
             failure if failure.refuses_token() => self.tablet.note(Contact::Refused),
@@ -411,23 +415,24 @@ impl<T: Tablet> Syncer<T> {
         if bytes > max_bytes {
             return Err(Failure::Budget);
         }
-        let reply = maybe_done(self.request(&uploads.pace, &destination, &head, body, budget));
+        let reply = maybe_done(self.request(uploads, &destination, &head, body, budget));
         Ok(Some(InFlight { destination, carried, bytes, start: Instant::now(), reply }))
     }
 
-    /// Any region takes deletes and questions, so those go to the device's first.
+    /// Any region takes deletes and questions, so those go to the device's first unless that has failed.
     fn request(
         &self,
-        pace: &Pace,
+        Uploads { pace, detours, .. }: &Uploads,
         destination: &Destination,
         head: &UploadHead,
         body: Vec<u8>,
         budget: &Budget,
     ) -> BoxFuture<'static, Attempt<Answer>> {
-        let region = destination.clone().unwrap_or_else(|| self.first_region().name().clone());
+        let regions = &self.tablet.regions().all;
+        let region = destination.as_ref().unwrap_or(regions[detours % regions.len()].name());
         let sending_time = pace.reply_time(body.len(), self.link.features().defer);
         let request =
-            Request::post(Purpose::Upload { sending_time }, routes::upload(&region), body, budget);
+            Request::post(Purpose::Upload { sending_time }, routes::upload(region), body, budget);
         let (nonce, link) = (head.nonce, self.link.clone());
         let asked = Vec::from_iter(head.questions.iter().map(|question| question.stream));
         let read = move |bytes: &[u8]| {

@@ -198,13 +198,16 @@ impl Table {
         self.deletes.unsaved.remove(numbers);
     }
 
-    /// Takes in a delete that stands for an earlier release's, unless its key has one already.
-    pub fn push_delete_unless_any(&mut self, id: WriteId, key: Key, name: String, time: u64) {
-        if self.deletes.newest(key).is_none() {
-            let slot = Slot::of_delete(self.deletes.last + 1, key, time);
-            let deletion = Some(Deletion { key: name, ..Default::default() });
-            self.insert_delete(None, Stream::naming(slot.number, id), NewDelete { slot, deletion });
-        }
+    /// Whether a delete of this key is kept that belongs in every write region.
+    pub fn has_delete_of(&self, key: Key) -> bool {
+        self.deletes.newest(key).is_some()
+    }
+
+    /// Takes in a delete that stands for an earlier release's in every write region.
+    pub fn push_twin(&mut self, id: WriteId, key: Key, name: String, time: u64) {
+        let slot = Slot::of_delete(self.deletes.last + 1, key, time);
+        let deletion = Some(Deletion { key: name, ..Default::default() });
+        self.insert_delete(None, Stream::naming(slot.number, id), NewDelete { slot, deletion });
     }
 
     /// A delete with a `home` ends only what is there.

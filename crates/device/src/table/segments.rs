@@ -310,7 +310,13 @@ impl Table {
         let found = found.into_iter().filter(|(line, _)| !retried.contains(&line.number));
         let mut has_found = false;
         for (line, _) in found {
+            let is_followed = Remains::has_newer_write(self, line.key);
             self.adopt_line(region, &line, Arrival::Found);
+            // An earlier release's write may be lifted, but never above a later one.
+            let Home { adds, deletes, .. } = self.home_mut(region);
+            for writes in [adds, deletes].into_iter().filter(|_| is_followed) {
+                writes.make_final(line.number..line.number + 1);
+            }
             has_found = true;
         }
         if has_found {

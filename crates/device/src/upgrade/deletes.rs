@@ -36,6 +36,8 @@ pub(super) fn widen(table: &mut Table) {
         }
     }
     for (id, Slot { key, time, .. }, name) in twins {
-        table.push_delete_unless_any(id, key, name, time);
+        if !table.has_delete_of(key) {
+            table.push_twin(id, key, name, time);
+        }
     }
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use cellsync_codec::Key;
 use cellsync_protocol::v2::{SeqSet, WriteId};
 use cellsync_protocol::{Position, StreamId};
 use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log::{Line, Stream};
-use crate::table::{Home, Slot};
+use crate::table::{Home, Slot, Table};
 
 /// What is left to know about one region's old writes.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -78,6 +79,14 @@ impl OutOfTurn {
 }
 
 impl Remains {
+    /// Whether the device has written `key` since its folder was converted.
+    pub fn has_newer_write(table: &Table, key: Key) -> bool {
+        let is_newer = |home: &Home| {
+            home.adds.newest(key).is_some_and(|add| add.number > home.facts.converted_through)
+        };
+        table.has_delete_of(key) || table.homes().any(|(_, home)| is_newer(home))
+    }
+
     /// Prepares a write that has turned up in the log of `home`, if it is an old one.
     pub fn take_back(home: &Home, line: Line) -> Option<Line> {
         if line.number > home.facts.converted_through {

@@ -133,7 +133,6 @@ async fn a_held_capture_outlasts_a_revived_record_when_another_copy_shares() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older record is shown")]
 async fn a_devices_first_capture_outlasts_an_older_record_when_another_copy_shares() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

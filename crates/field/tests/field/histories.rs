@@ -51,8 +51,10 @@ async fn a_capture_deleted_after_its_reply_was_lost_stays_deleted() {
                 Delivery::Ignored
             }
         });
-        let status = tablet.sync().await;
-        assert_eq!((status.versions["r"], status.last_error), (version, None));
+        // Only the reply to an upload confirms a write.
+        assert_eq!(tablet.try_sync(MINUTE).await.is_ok(), uploads_again);
+        let status = tablet.engine.status();
+        assert_eq!((status.versions["r"], status.last_error.is_none()), (version, uploads_again));
         let tablet = tablet.restart(|disk, _| disk.lose_power());
         assert_eq!(tablet.found(), set((0..50).chain([100, 102])));
         tablet.link.heal();
@@ -198,10 +200,10 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
             (status.versions, tablet.found()),
             (before.versions.clone(), set((1..50).chain(101..120)))
         );
-        assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
 
         site.call("POST", "restore", json!({"accept_loss": true})).await;
         assert!(tablet.sync().await.versions["r"] > before.versions["r"]);
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
         assert_eq!(tablet.found(), set((0..51).chain(100..120)));
         assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));
     }

@@ -160,6 +160,8 @@ fn a_segment_that_is_missing_at_the_upgrade_is_sent_once_it_returns_and_undoes_n
     let tablet = story.open(Release::New);
     assert!(tablet.get("/v1/status")["pending"].as_u64() > Some(0));
     delete(&tablet, "late");
+    // The delete's time is final by now, so the add must not be lifted above it.
+    _ = request(&tablet.url, "POST /v1/sync", KEY, json!({"timeout_s": 60}).to_string());
     drop(tablet);
     fs::rename(site.path("away"), &segment).unwrap();
 

@@ -135,7 +135,8 @@ async fn a_pack_that_the_cloud_has_dropped_goes_on_from_the_same_byte() {
     let mut is_kept = false;
     tablet.link.intercept(move |request| {
         is_kept |= request.uri().path().ends_with("/poll");
-        if is_kept { Delivery::Passes } else { Delivery::Answered(reply(410, &[], "")) }
+        let is_served = is_kept || request.uri().path().ends_with("/upload");
+        if is_served { Delivery::Passes } else { Delivery::Answered(reply(410, &[], "")) }
     });
     let rest = tablet.restart(|_, _| {}).sync().await.received_bytes;
     assert!(rest < whole / 2, "{rest} of {whole} bytes");

@@ -81,6 +81,8 @@ struct Unanswered {
     /// Whether its loss would show that requests are too long for the link. A follower comes after
     /// one that has got through, and a stall has shortened them already.
     tests_link: bool,
+    /// Whether a question about it has failed too, for more than a cut.
+    is_unanswerable: bool,
 }
 
 /// An upload that is under way.
@@ -180,12 +182,15 @@ impl<T: Tablet> Syncer<T> {
         let Some(queue) = self.next_queue(uploads, goal, &WriteSet::default()) else {
             return asked(Ok(()));
         };
+        uploads
+            .unanswered
+            .take_if(|it| it.is_unanswerable && it.destination != *queue.destination());
         let skips_asking = std::mem::take(&mut uploads.may_skip_asking) && queue.has_final_writes();
         if !skips_asking {
             if queue.needs_finalizing() && !self.surveyed.lock().may_finalize {
                 return asked(self.survey(uploads, budget).await);
             }
-            if !is_known {
+            if uploads.unanswered.is_some() {
                 return asked(self.ask_what_arrived(uploads, budget).await);
             }
         }
@@ -213,7 +218,12 @@ impl<T: Tablet> Syncer<T> {
         };
         let head = UploadHead { questions: carried.questions().collect(), ..Default::default() };
         let destination = destination.clone();
-        let (reply, statuses) = self.ask(uploads, &destination, head, budget).await?;
+        let answer = self.ask(uploads, &destination, head, budget).await;
+        if answer.as_ref().is_err_and(|it| !matches!(it, Failure::Cut(_) | Failure::Budget)) {
+            uploads.setbacks.note_failure(&destination);
+            uploads.unanswered.iter_mut().for_each(|upload| upload.is_unanswerable = true);
+        }
+        let (reply, statuses) = answer?;
         uploads.note_arrivals(&statuses);
         uploads.follower.take_if(InFlight::has_failed);
         self.take_answer(uploads, (reply, statuses)).await.map(drop)
@@ -257,6 +267,7 @@ impl<T: Tablet> Syncer<T> {
             destination: destination.clone(),
             carried: carried.clone(),
             tests_link: !is_follower,
+            is_unanswerable: false,
         };
         let was_known = uploads.unanswered.replace(upload).is_none();
         uploads.may_skip_asking = was_known && uploads.is_link_brief;

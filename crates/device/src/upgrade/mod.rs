@@ -13,6 +13,8 @@ mod ledger;
 mod receipts;
 mod remains;
 mod rows;
+#[cfg(test)]
+mod tests;
 
 pub use files::remove_old_files;
 pub use receipts::Retirement;

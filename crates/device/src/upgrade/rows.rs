@@ -101,7 +101,9 @@ impl Knowledge {
                     _ => State::Live,
                 };
                 let is_confirmed = number <= last_sure;
-                self.note(only(number), Known { state, is_confirmed, is_out_of_turn: true });
+                // One that has expired is searched no more, and so needs no receipts.
+                let is_out_of_turn = state != State::EndedByCloud;
+                self.note(only(number), Known { state, is_confirmed, is_out_of_turn });
                 // Its stream's mark has passed it, whether or not it had arrived. A capture that
                 // arrives twice does less harm than one that is lost.
                 if state == State::Evicted

@@ -269,7 +269,7 @@ async fn a_full_disk_keeps_promoted_and_overwritten_captures_for_a_cloud_from_a_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
+async fn an_old_disk_revives_no_deleted_capture_after_a_restore() {
     for mode in MODES {
         let mut site = Site::new(mode).await;
         let tablet = site.tablet().await;
@@ -280,15 +280,13 @@ async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
         let tablet = tablet.restart(|_, _| {});
         tablet.engine.delete(&["t/101"]).unwrap();
         tablet.sync().await;
-        // It erases the add, and so sends the restored store only the delete.
+        // It erases the add, and so has only the delete to send again.
         tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
         (0..10).for_each(|_| _ = tablet.engine.maintain());
         tablet.disk.set_capacity(None);
         site.go_back_to(backup).await;
-        for _ in 0..2 {
-            _ = tablet.try_sync(MINUTE).await;
-        }
-        assert_eq!(site.feed("r").await, [100], "{mode}");
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Forked(_))), "{mode}");
+        assert!(site.feed("r").await.is_empty(), "{mode}");
 
         site.restore_after(lost).await;
         old.sync().await;

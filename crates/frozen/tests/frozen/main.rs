@@ -10,6 +10,7 @@ mod owed;
 mod v0_1_0 {
     const RELEASE: crate::Release = crate::Release("0.1.0");
     mod both_upgraded;
+    mod conversion;
     mod files;
 }
 
@@ -20,6 +21,7 @@ mod c35b7ec {
     const BUILD: &str = "0.1.0";
     mod both_upgraded;
     mod calibrated;
+    mod conversion;
     mod files;
     mod recovery;
     mod sync;
@@ -32,6 +34,7 @@ mod v0_2_0 {
     const BUILD: &str = "0.2.0";
     mod both_upgraded;
     mod calibrated;
+    mod conversion;
     mod files;
     mod recovery;
     mod sync;

@@ -1,0 +1,191 @@
+//! Ledgers that no frozen folder has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellsync_codec::Key;
+use cellsync_protocol::v2::{self, Standing, StreamStatus, Timestamp};
+use cellsync_protocol::{Position, Receipt, Receipts, StreamId, seal};
+
+use super::files::OldLog;
+use super::ledger::{Ledger, Skip, State};
+use crate::log::{Line, Segment, Stream};
+use crate::table::{Staged, Table, WriteState};
+
+const FIRST: Stream = Stream { id: StreamId([1; 12]), base: 0 };
+const SECOND: Stream = Stream { id: StreamId([2; 12]), base: 4 };
+const FLOOR: u64 = 1 << 50;
+
+/// The first stream has four writes, and the second the rest.
+fn add(number: u64, key: u64) -> Line {
+    let (stream, location) = (if number <= 4 { FIRST } else { SECOND }, Default::default());
+    Line {
+        number,
+        stream,
+        time: number,
+        key: Key(key),
+        content_hash: number,
+        location,
+        deleted_key: None,
+    }
+}
+
+fn delete(number: u64, key: u64) -> Line {
+    Line { deleted_key: Some(key.to_string()), ..add(number, key) }
+}
+
+fn ledger(states: &[(u64, Option<State>)], confirmed: u64) -> Ledger {
+    let mut ledger = Ledger::default();
+    (ledger.states, ledger.confirmed, ledger.offered) = (states.into(), confirmed, true);
+    ledger
+}
+
+fn converted(ledger: Ledger, lines: impl IntoIterator<Item = Line>) -> Table {
+    let old = OldLog {
+        ledger,
+        has_ledger: true,
+        lines: lines.into_iter().map(|line| (line.number, line)).collect(),
+        segments: [(Segment { first: 1, serial: 1 }, Some(1))].into(),
+        has_unread_end: false,
+        written_meanwhile: Some(BTreeMap::new()),
+        damage: Vec::new(),
+    };
+    let mut table = Table::default();
+    super::rows::entries("r", &old, false).into_iter().for_each(|entry| table.replay(entry));
+    table.finish_replay();
+    table
+}
+
+/// Surveys a cloud that has the two streams' writes up to these marks.
+fn survey(table: &mut Table, marks: [u64; 2], highest_time: u64, former_regions: &[&str]) {
+    let statuses = table.streams().into_iter().map(|stream| {
+        let mark =
+            [FIRST.id, SECOND.id].iter().position(|&id| id == stream.id).map_or(0, |at| marks[at]);
+        (
+            stream.id,
+            StreamStatus { logged: std::iter::once(1..mark + 1).collect(), announced: mark },
+        )
+    });
+    let former_regions = former_regions.iter().map(|&name| name.into()).collect();
+    let standing =
+        Standing { regions: vec!["r".into()], former_regions, highest_time, ..Standing::default() };
+    table.take_survey(&standing, &Vec::from_iter(statuses), Duration::from_secs(60));
+}
+
+/// The number and time of each write to `r` that is yet to be sent.
+fn unsent(table: &Table) -> Vec<(u64, u64)> {
+    let home = table.home("r");
+    let unsent = [&home.adds, &home.deletes]
+        .into_iter()
+        .flat_map(|writes| writes.all().iter().filter(|slot| !writes.is_confirmed(slot.number)));
+    Vec::from_iter(BTreeMap::from_iter(unsent.map(|slot| (slot.number, slot.time))))
+}
+
+fn install(table: &mut Table, old: &[Receipt], receipts: &[v2::Receipt], restart: bool) {
+    let of_format_1 = Some(seal(&Receipts(old.into())));
+    let receipts = v2::Receipts { receipts: receipts.into(), of_format_1 };
+    *table.home_mut("r").staged.edit() = Some(Staged { from: None, through: 9, receipts, restart });
+    table.apply_staged("r");
+}
+
+#[test]
+fn adds_that_an_open_dropped_are_sent_if_they_are_above_their_streams_mark() {
+    for expired in [0, 5] {
+        let mut ledger = ledger(&[(4, None), (1, Some(State::Live))], 5);
+        ledger.ages.expired = expired;
+        let mut table = converted(ledger, (1..=5).map(|n| add(n, n)));
+        survey(&mut table, [2, 1], 0, &[]);
+        assert_eq!(unsent(&table), [(3, 3), (4, 4)], "{expired} had expired");
+    }
+}
+
+#[test]
+fn adds_that_an_open_dropped_in_the_middle_of_a_stream_are_sent_under_new_ids() {
+    let mut table =
+        converted(ledger(&[(3, None), (2, Some(State::Live))], 5), (1..=5).map(|n| add(n, n)));
+    survey(&mut table, [4, 1], 0, &[]);
+    assert_eq!(unsent(&table), [(1, 1), (2, 2), (3, 3)]);
+}
+
+#[test]
+fn adds_that_were_confirmed_before_an_open_dropped_them_are_not_sent_again() {
+    let mut ledger = ledger(&[(3, None), (2, Some(State::Live))], 5);
+    ledger.ages.stamps = vec![(2, 10), (5, 30)];
+    ledger.damage = vec![(20, "the capture log of region r has lost 3 writes".into())];
+    let mut table = converted(ledger, (1..=5).map(|n| add(n, n)));
+    survey(&mut table, [4, 1], 0, &[]);
+    assert_eq!(unsent(&table), [(3, 3)]);
+}
+
+#[test]
+fn a_dropped_add_only_joins_the_feed_if_a_write_that_may_have_deleted_it_is_gone() {
+    let mut table =
+        converted(ledger(&[(4, None), (1, Some(State::Live))], 5), [1, 2, 4, 5].map(|n| add(n, n)));
+    survey(&mut table, [0, 1], 0, &[]);
+    assert_eq!(unsent(&table), [(1, 0), (2, 0), (4, 4)]);
+}
+
+#[test]
+fn writes_that_uploads_stepped_over_are_sent_and_undo_no_later_write() {
+    let mut ledger = ledger(&[(7, Some(State::Live))], 7);
+    ledger.is_of_0_2 = true;
+    ledger.skipped = (1..=4).map(|number| (number, Skip::Damaged)).collect();
+    let retry = Line { content_hash: 4, ..add(7, 4) };
+    let lines = [add(1, 1), add(2, 2), delete(3, 3), add(4, 4), delete(5, 2), add(6, 3), retry];
+    let mut table = converted(ledger, lines);
+    survey(&mut table, [4, 3], 0, &[]);
+    assert_eq!(unsent(&table), [(1, 1), (2, 0)]);
+    let adds = &table.home("r").adds;
+    let overtaken = Position { stream: FIRST.id, seq: 2 }.overtaken();
+    assert_eq!(adds.write_id(&adds.all()[1]).stream, overtaken.stream);
+}
+
+#[test]
+fn a_delete_that_is_unsent_at_the_upgrade_is_lifted_above_an_add_that_got_a_restores_floor() {
+    let mut table =
+        converted(ledger(&[(3, Some(State::Live))], 1), [add(1, 1), delete(2, 1), add(3, 1)]);
+    survey(&mut table, [1, 0], FLOOR, &[]);
+    assert_eq!(unsent(&table), [(2, FLOOR + 1), (3, FLOOR + 2)]);
+}
+
+#[test]
+fn only_a_delete_that_the_cloud_lacks_gets_a_twin_for_the_other_write_regions() {
+    let mut table = converted(ledger(&[(2, Some(State::Live))], 0), [delete(1, 1), delete(2, 2)]);
+    for _ in 0..2 {
+        survey(&mut table, [1, 0], 0, &["s"]);
+        assert_eq!([1, 2].map(|key| table.has_delete_of(Key(key))), [false, true]);
+        table.show_confirmed();
+        assert_eq!(table.pending(), 2);
+    }
+}
+
+#[test]
+fn a_held_add_of_format_1_is_ended_by_a_later_delete_and_by_no_earlier_one() {
+    let state = |table: &Table| table.home("r").adds.all()[0].state;
+    let logged = Receipt::Logged { upto: Position { stream: FIRST.id, seq: 1 }, shared: false };
+    let touched = Receipt::Touched(Key(1));
+    let deleted =
+        [v2::Receipt::Winner { key: 1, timestamp: Timestamp::of_cloud(FLOOR), vector: None }];
+    // The add's own receipt comes only with the version after the earlier delete's.
+    for confirmed in [0, 1] {
+        let mut table = converted(ledger(&[(1, Some(State::Live))], confirmed), [add(1, 1)]);
+        survey(&mut table, [1, 0], FLOOR, &[]);
+        install(&mut table, &[touched], &deleted, false);
+        assert!(confirmed == 0 || state(&table) == WriteState::Live);
+        install(&mut table, &[logged], &[], false);
+        assert_eq!(state(&table), WriteState::Live);
+        install(&mut table, &[touched, logged], &deleted, true);
+        assert_eq!(state(&table), WriteState::Live);
+        install(&mut table, &[touched], &deleted, false);
+        assert_eq!(state(&table), WriteState::EndedByCloud);
+    }
+}
+
+#[test]
+fn an_old_add_that_a_restore_has_lost_retires_by_receipts_of_format_2() {
+    let mut table = converted(ledger(&[(1, Some(State::Live))], 1), [add(1, 1)]);
+    survey(&mut table, [0, 0], 0, &[]);
+    let timestamp = Timestamp::of_cloud(FLOOR);
+    install(&mut table, &[], &[v2::Receipt::Winner { key: 1, timestamp, vector: None }], true);
+    assert_eq!(table.home("r").adds.all()[0].state, WriteState::EndedByCloud);
+}

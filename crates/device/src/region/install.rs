@@ -121,7 +121,7 @@ impl Region {
         let is_plain_pack =
             step.route != Route::Compare && from.is_some_and(|it| it.version >= through);
         let candidates = if is_plain_pack && !step.restored {
-            Candidates::Known(part.inserted_keys(&capture_id(&self.context.device, "")), u64::MAX)
+            Candidates::Keys(part.inserted_keys(&capture_id(&self.context.device, "")))
         } else {
             Candidates::All
         };

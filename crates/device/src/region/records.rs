@@ -41,8 +41,10 @@ pub(super) struct Shown {
 
 /// Which writes may hide records of a replica that has changed, beside those that hid some before.
 pub(super) enum Candidates {
-    /// The writes to these keys, and those later than this time.
-    Known(Vec<Key>, u64),
+    /// The writes to these keys.
+    Keys(Vec<Key>),
+    /// The writes to these keys, and all that are later than this time.
+    KeysAndLater(Vec<Key>, u64),
     All,
 }
 
@@ -80,9 +82,8 @@ impl State<'_> {
         let Some(Shown { view, whole, hidden, .. }) = &self.records.shown else { return };
         let Some(manifest) = view.manifest.as_ref().filter(|_| view.complete) else { return };
         let is_known = self.home().hidden.as_ref().is_some_and(|it| it.content == manifest.content);
-        let unknown =
-            if is_known { self.records.touched_since_noted } else { self.adds().all().len() };
-        if unknown > lookups && whole.may_have_ids_of(&self.region.context.device) {
+        let is_due = !is_known || self.records.touched_since_noted > lookups;
+        if is_due && whole.may_have_ids_of(&self.region.context.device) {
             let keys = hidden.iter().map(|key| key.0).collect();
             let (content, time) = (manifest.content, self.table.latest_time(&self.region.name));
             *self.home_mut().hidden.edit() = Some(HiddenKeys { content, time, keys });
@@ -99,7 +100,7 @@ impl Region {
         state.home_mut().set_left(false);
         let candidates = match (&*state.home().hidden, replica.view().manifest) {
             (Some(known), Some(manifest)) if known.content == manifest.content => {
-                Candidates::Known(known.keys.iter().copied().map(Key).collect(), known.time)
+                Candidates::KeysAndLater(known.keys.iter().copied().map(Key).collect(), known.time)
             }
             _ => Candidates::All,
         };
@@ -112,12 +113,17 @@ impl Region {
         let view = replica.view();
         let mut state = self.state();
         state.records.touched_meanwhile = Some(Vec::new());
-        let (mut keys, time) = match candidates {
-            Candidates::Known(keys, time) => (keys, Some(time)),
-            Candidates::All => (Vec::new(), None),
+        let (mut keys, later_than) = match candidates {
+            Candidates::Keys(keys) => (keys, None),
+            Candidates::KeysAndLater(keys, time) => (keys, Some(Some(time))),
+            Candidates::All => (Vec::new(), Some(None)),
         };
-        if view.snapshot.may_have_ids_of(&self.context.device) && time != Some(u64::MAX) {
-            keys.extend(state.table.hiding_keys(&self.name, time));
+        if let Some(time) =
+            later_than.filter(|_| view.snapshot.may_have_ids_of(&self.context.device))
+        {
+            let later = state.table.hiding_keys(&self.name, time);
+            state.records.touched_since_noted += later.len();
+            keys.extend(later);
         }
         keys.extend(state.records.shown.iter().flat_map(|records| &records.hidden));
         drop(state);

@@ -213,9 +213,13 @@ impl Table {
 
         let mut missing = BTreeSet::from_iter(home.places_in(segment).map(|(number, _)| number));
         missing.split_off(&span.end);
-        for line in lines.iter().filter(|line| missing.remove(&line.number)) {
-            home.relocate(line.number, line.location);
-            home.note_readable(line.number);
+        for line in lines {
+            // A file from another copy of the folder may have other adds under the same numbers.
+            let is_known = home.adds.slot(line.number).is_some_and(|slot| slot.key == line.key);
+            if is_known && missing.remove(&line.number) {
+                home.relocate(line.number, line.location);
+                home.note_readable(line.number);
+            }
         }
         missing.retain(|&number| home.note_fault(number, fault, age_ms));
         self.adopt(region, lines, &unseen, &tail);

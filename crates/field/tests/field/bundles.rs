@@ -343,7 +343,10 @@ async fn a_bundle_shows_that_a_forgetful_disk_needs_receipts_however_its_capture
         }
         tablet.sync().await;
         old.engine.seed(&bundle(&site).await).await.unwrap();
-        assert!(old.engine.status().versions.is_empty(), "{mode} {end}");
+        // A rollback leaves a held capture as it is, so that one has no receipt.
+        let is_untouched = (mode, end) == ("hold", 1);
+        assert_eq!(old.engine.status().versions.is_empty(), !is_untouched, "{mode} {end}");
+        assert!(!is_untouched || old.found().contains(&100));
     }
 }
 

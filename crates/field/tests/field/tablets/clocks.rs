@@ -160,6 +160,7 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
     for (mode, deletes) in [("share", false), ("share", true), ("hold", true)] {
         let site = Site::new(mode).await;
         let (behind, _) = start_on(site.tablet().await, TODAY);
+        behind.add([99]);
         behind.sync().await;
         let (ahead, _) = start_on(behind.copy(1), TODAY + 1);
         ahead.try_add("k", 101).unwrap();
@@ -174,7 +175,7 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
         for _ in 0..2 {
             assert_eq!(behind.sync().await.overruled_writes, 1, "{mode}, {deletes}");
         }
-        assert_eq!(behind.found(), set((0..50).chain([101])));
+        assert_eq!(behind.found(), set((0..50).chain([99, 101])));
         assert_eq!(ahead.sync().await.overruled_writes, 0);
         assert_eq!(start_on(behind, TODAY).0.engine.status().overruled_writes, 1);
     }

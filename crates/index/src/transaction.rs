@@ -156,6 +156,7 @@ impl<'a> Transaction<'a> {
 
     /// Commits upkeep, which leaves the note alone.
     pub(crate) fn commit_upkeep(self) -> Result<()> {
+        self.store.spare_failed_files()?;
         let note = self.last.note.clone();
         self.commit_with(note).map(drop)
     }

@@ -84,7 +84,7 @@ impl Index {
         Transaction::new(&mut self.store, &mut self.last)
     }
 
-    /// Whether the open dropped records because the disk refused some files. Those are left as they
+    /// Whether records were dropped because the disk refused some files. Those are left as they
     /// are until the next [change](Index::begin), so another open may find the records again.
     pub fn is_provisional(&self) -> bool {
         self.store.is_provisional()
@@ -103,7 +103,7 @@ impl Index {
         }
     }
 
-    /// Takes the files that the open couldn't read for lost.
+    /// Takes the files that couldn't be read for lost.
     pub fn give_up_refused_files(&mut self) {
         self.store.give_up_refused_files();
     }

@@ -163,12 +163,17 @@ impl Region {
             return Err(Error::DiskFull);
         }
         part.allow_reserve();
-        let wanted = match was_short || self.replica_reserve().size() == 0 {
+        let (reserve, replicas) = (&self.context.reserve, self.replica_reserve());
+        let held_back = replicas.size();
+        let wanted = match was_short || held_back == 0 {
             true => u64::MAX,
             false => pack_bytes(step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE),
         };
-        let outcome = self.context.reserve.lend(wanted, || self.install(step, part, true));
+        let outcome = reserve.lend(wanted, || self.install(step, part, true));
         self.admission.lock().was_short = !matches!(outcome, Ok(Ok(())));
+        // Only the replica's own reserve pays for its compaction, which wins the room back.
+        let spent = held_back.saturating_sub(replicas.size());
+        _ = reserve.lend(spent, || Ok(replicas.grow_to(held_back)?));
         self.context.take_back_reserve();
         outcome
     }

@@ -16,7 +16,7 @@ mod scrub;
 mod segment_files;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -162,8 +162,8 @@ pub(crate) struct BlobStore {
     written_bytes: usize,
     /// Whether it gives up data that it couldn't read.
     has_loss: bool,
-    /// The files that the open couldn't read, for as long as the store is provisional.
-    refused_files: Vec<String>,
+    /// The files that couldn't be read, for as long as the store is provisional.
+    refused_files: BTreeSet<String>,
     cache: Cache,
 }
 
@@ -195,7 +195,7 @@ impl BlobStore {
             scrubbed: None,
             written_bytes: 0,
             has_loss: false,
-            refused_files: Vec::new(),
+            refused_files: BTreeSet::new(),
             cache: Cache::default(),
         })
     }
@@ -356,7 +356,6 @@ impl BlobStore {
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
-        self.spare_failed_files();
         if !self.is_provisional() {
             let outcome = self.log(&label);
             self.tolerate(outcome)?;

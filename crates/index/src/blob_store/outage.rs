@@ -3,8 +3,8 @@
 //! A mapped page that fails once stays zeros. So a change starts from new mappings of any file that
 //! has failed, and one that drops records is committed only if its own failures last.
 //!
-//! An open can't wait for that. If it drops records because the disk refuses some files, the store is
-//! *provisional*: the last commit stays on the disk as it is, and a later open may find them again.
+//! Even that may pass. So if an open or upkeep drops records because the disk refuses some files, the
+//! store is *provisional*: the last commit stays on the disk as it is, and a later open may find them again.
 
 use std::io;
 
@@ -42,11 +42,16 @@ impl BlobStore {
         }
     }
 
-    /// Makes the store provisional if the open is about to commit a repair of records after failed reads.
-    pub(super) fn spare_failed_files(&mut self) {
-        if self.purpose == Purpose::Opening && self.replaced.keys().any(|id| !id.is_of_leaves()) {
+    /// Makes the store provisional if the upkeep that is about to be committed drops records after failed reads.
+    pub fn spare_failed_files(&mut self) -> io::Result<()> {
+        // An open may lose the very list of its records, and then notes no loss.
+        let has_repaired = || self.replaced.keys().any(|id| !id.is_of_leaves());
+        if self.has_loss || self.purpose == Purpose::Opening && has_repaired() {
+            self.confirm_loss()?;
+            self.has_loss = false;
             self.spare(self.segments.failed_names().collect());
         }
+        Ok(())
     }
 
     fn spare(&mut self, refused: Vec<String>) {

@@ -19,6 +19,14 @@ impl ReserveHandle {
         self.0.upgrade().map_or(0, |file| file.size())
     }
 
+    /// Holds `bytes` again, after it has been spent from.
+    pub fn grow_to(&self, bytes: u64) -> io::Result<()> {
+        self.0
+            .upgrade()
+            .filter(|file| file.size() < bytes)
+            .map_or(Ok(()), |file| file.resize(bytes))
+    }
+
     /// Gives up as much as it takes for the disk to have `bytes` free, or else all.
     pub fn release_for(&self, bytes: u64) -> io::Result<()> {
         self.0.upgrade().map_or(Ok(()), |file| file.release_for(bytes))

@@ -22,10 +22,17 @@ fn scrub(index: &mut Index) {
     settle(index).unwrap();
 }
 
+/// Does what the download of lost records begins with.
+fn give_up_refused_files(index: &mut Index) {
+    index.give_up_refused_files();
+    settle(index).unwrap();
+}
+
 /// Checks that the index has only records of `model`, says truly which, and can go on. Returns
 /// how many it has lost.
 fn recover(disk: &Arc<MemoryDisk>, mut index: Index, model: &Model) -> usize {
     scrub(&mut index);
+    give_up_refused_files(&mut index);
     let mut kept = model.within(&index.snapshot());
     let lost = model.records.len() - kept.records.len();
     kept.check(&index.snapshot());
@@ -74,9 +81,7 @@ fn an_unreadable_sector_anywhere_is_survived_and_its_file_is_given_up() {
             let disk = base.copy(0);
             let early = rng.random_bool(0.5).then(|| open(&disk));
             disk.break_sector(&path, offset).unwrap();
-            let mut index = early.unwrap_or_else(|| open(&disk));
-            index.give_up_refused_files();
-            let lost = recover(&disk, index, &model);
+            let lost = recover(&disk, early.unwrap_or_else(|| open(&disk)), &model);
             assert!(lost == 0 || !path.to_string_lossy().contains("journal"));
         }
     }
@@ -128,6 +133,7 @@ fn a_sector_that_a_reader_found_unreadable_is_mended_without_a_scrub() {
         disk.break_sector(&path, size - 1).unwrap();
         settle(&mut index).unwrap();
         model.within(&index.snapshot()).check(&index.snapshot());
+        give_up_refused_files(&mut index);
         assert_eq!(faults(&disk), [""; 0]);
     }
 }

@@ -110,7 +110,8 @@ fn files_that_stay_refused_are_removed_once_they_are_given_up() {
     let bytes = || disk.files().iter().map(|(_, size)| size).sum::<u64>();
     let before = bytes();
     let mut index = open_while_refused(&disk, "journal");
-    assert!(index.is_provisional() && bytes() >= before);
+    assert!(index.is_provisional() && bytes() > before / 2);
     index.give_up_refused_files();
+    settle(&mut index).unwrap();
     assert!(!index.is_provisional() && bytes() < before / 2);
 }

@@ -107,11 +107,13 @@ fn records_outlast_an_open_at_which_every_page_is_refused() {
 #[test]
 fn files_that_stay_refused_are_removed_once_they_are_given_up() {
     let (disk, _) = used_disk(2300);
-    let bytes = || disk.files().iter().map(|(_, size)| size).sum::<u64>();
+    let bytes = || {
+        let segments = disk.files().into_iter().filter(|(path, _)| path.extension().is_some());
+        segments.map(|(_, size)| size).sum::<u64>()
+    };
     let before = bytes();
     let mut index = open_while_refused(&disk, "journal");
-    assert!(index.is_provisional() && bytes() > before / 2);
+    assert!(index.is_provisional() && bytes() >= before);
     index.give_up_refused_files();
-    settle(&mut index).unwrap();
-    assert!(!index.is_provisional() && bytes() < before / 2);
+    assert!(!index.is_provisional() && bytes() == 0);
 }

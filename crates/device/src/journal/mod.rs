@@ -157,6 +157,7 @@ impl Journal {
         if if_found(self.host.disk.list(&self.dir))?.is_none() && self.end == 0 {
             self.host.disk.create_dir_all(&self.dir)?;
         }
+        if_found(self.host.disk.remove_file(&self.dir.join(TEMPORARY)))?;
         let mut replace_next = || {
             let path = &self.paths[0];
             let file = match self
@@ -180,7 +181,6 @@ impl Journal {
     /// Renames a new file over the old, so that there are two good copies at every moment.
     fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let (disk, temporary) = (&self.host.disk, self.dir.join(TEMPORARY));
-        if_found(disk.remove_file(&temporary))?;
         let file = disk.create(&temporary)?;
         let write = || {
             file.allocate(with_slack(bytes.len() as u64))?;

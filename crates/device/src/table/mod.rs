@@ -196,6 +196,8 @@ impl Table {
         let numbers = first.slot.number..last.slot.number + 1;
         deletes.iter().for_each(|delete| self.insert_delete(None, stream, delete.clone()));
         self.deletes.unsaved.remove(numbers);
+        // Earlier deletes may have become final since these entries were made.
+        self.deletes.is_end_unsaved = true;
     }
 
     /// Whether a delete of this key is kept that belongs in every write region.

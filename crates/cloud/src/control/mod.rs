@@ -10,6 +10,8 @@ mod devices;
 mod edit;
 mod history;
 mod keys;
+mod moves;
+mod old_layout;
 mod witness;
 
 use cellsync_protocol::Digest;
@@ -21,13 +23,14 @@ use crate::audit::{Author, KeyId};
 use crate::context::{Context, Era};
 use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
-use crate::store::stored::same_layout;
 pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
 use deletions::Deletion;
+pub(crate) use devices::Device;
 use devices::RetiredToken;
-pub(crate) use devices::{Device, LACKED_TOKENS};
 pub(crate) use history::History;
+use moves::Move;
+pub(crate) use moves::MoveEdit;
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;
@@ -53,6 +56,13 @@ pub(crate) struct Control {
     /// There is none before store format 4.
     #[serde(default)]
     history: Option<History>,
+    /// Whether a restore may have lost tokens that were issued before 0.2.0. From then on a wipe
+    /// reaches only known tokens, as an unknown one may be a healthy tablet's.
+    #[serde(default)]
+    may_lack_tokens: bool,
+    /// By device. There are none before store format 4.
+    #[serde(default)]
+    moves: OrdMap<String, Move>,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -93,6 +103,10 @@ pub(crate) enum Edit {
     DefaultCaptures(CaptureMode),
     /// It needs store format 4.
     History(History),
+    /// It needs store format 4.
+    MayLackTokens,
+    /// It needs store format 4.
+    Move(String, MoveEdit),
 }
 
 impl Edit {
@@ -101,8 +115,6 @@ impl Edit {
         if let Edit::Device(name, _) = self { Some(name) } else { None }
     }
 }
-
-same_layout!(Control, Entry);
 
 impl State for Control {
     type Entry = Entry;
@@ -118,7 +130,11 @@ impl State for Control {
                     (self.collection_id, self.embedding.dim) = (Some(*id), Some(*dim));
                 }
                 Edit::Region(name) => _ = self.regions.insert(name.clone()),
-                Edit::Device(name, device) => self.replace_device(name, device),
+                Edit::Device(name, device) => {
+                    self.follow_reassignment(name, device);
+                    self.replace_device(name, device);
+                }
+                Edit::Move(name, edit) => self.edit_move(name, edit),
                 Edit::Key(hash, role) => _ = self.keys.insert(*hash, *role),
                 Edit::RetiredTokens(name, tokens) => {
                     self.retired_tokens.insert(name.clone(), tokens.clone());
@@ -126,6 +142,7 @@ impl State for Control {
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
                 Edit::History(history) => self.history = Some(*history),
+                Edit::MayLackTokens => self.may_lack_tokens = true,
             }
         }
     }

@@ -5,7 +5,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use super::{Cloud, Release};
+use super::{Node, Release, Tablet};
 use crate::harness::*;
 
 /// Capture `n` has the payload `n` and this vector.
@@ -15,32 +15,33 @@ fn vector(n: u64) -> [f32; DIM] {
 
 /// The tablet `t`, whose folder outlives each of its processes.
 struct Story<'a> {
-    cloud: Cloud<'a>,
+    cloud: Node<'a>,
     token: String,
 }
 
 impl Story<'_> {
     /// The tablet is in the region `r`. That and `s` share or hold their `captures`.
     fn new<'a>(site: &'a Site, captures: &str) -> Story<'a> {
-        let cloud = Cloud::start(site, Release::New);
-        cloud.node.call("PUT /v1/collection", json!({"dim": DIM}));
+        let cloud = Node::start(site, Release::New, "cache");
+        cloud.server.call("PUT /v1/collection", json!({"dim": DIM}));
         for region in ["r", "s"] {
-            cloud.node.call(&format!("PUT /v1/regions/{region}"), json!({"captures": captures}));
+            cloud.server.call(&format!("PUT /v1/regions/{region}"), json!({"captures": captures}));
         }
         Story { token: cloud.run("enroll t --region r"), cloud }
     }
 
     fn open(&self, release: Release) -> Server {
-        self.cloud.tablet(release, "t", &self.token, "--manual-sync")
+        let (name, token, options) = ("t".into(), self.token.trim().into(), "--manual-sync".into());
+        self.cloud.start_tablet(&Tablet { release, name, token, options })
     }
 
     fn change(&self, region: &str, changes: Value) {
-        self.cloud.node.call(&format!("POST /v1/regions/{region}/changes"), changes);
+        self.cloud.server.call(&format!("POST /v1/regions/{region}/changes"), changes);
     }
 
     /// The payloads in the feed of `r`, sorted.
     fn feed(&self) -> Vec<u64> {
-        let page = self.cloud.node.get("/v1/regions/r/captures?limit=1000");
+        let page = self.cloud.server.get("/v1/regions/r/captures?limit=1000");
         let captures = page["captures"].as_array().unwrap().iter();
         let mut feed = Vec::from_iter(captures.map(|it| it["payload"].as_u64().unwrap()));
         feed.sort_unstable();
@@ -48,7 +49,7 @@ impl Story<'_> {
     }
 
     fn records(&self, region: &str) -> BTreeMap<String, u64> {
-        found(&self.cloud.node, &format!("POST /v1/regions/{region}/search"))
+        found(&self.cloud.server, &format!("POST /v1/regions/{region}/search"))
     }
 }
 
@@ -77,7 +78,7 @@ fn by_id(captures: &[(&str, u64)]) -> BTreeMap<String, u64> {
 }
 
 #[test]
-#[ignore = "it needs the binary of an earlier release"]
+#[ignore = "it needs the binary of the release before"]
 fn a_tablet_is_upgraded_with_captures_and_deletes_pending() {
     for captures in ["share", "hold"] {
         let site = Site::offline();
@@ -111,14 +112,15 @@ fn a_tablet_is_upgraded_with_captures_and_deletes_pending() {
         drop(tablet);
         let mut old = Release::Old.command(&site, "device --dir t --listen 127.0.0.1:0");
         fails(
-            old.env("CELLSYNC_TOKEN", story.token.trim()).args(["--cloud", &story.cloud.node.url]),
+            old.env("CELLSYNC_TOKEN", story.token.trim())
+                .args(["--cloud", &story.cloud.server.url]),
             &["format"],
         );
     }
 }
 
 #[test]
-#[ignore = "it needs the binary of an earlier release"]
+#[ignore = "it needs the binary of the release before"]
 fn a_delete_that_is_unsent_at_the_upgrade_follows_a_tablet_that_has_been_moved() {
     let site = Site::offline();
     let story = Story::new(&site, "share");
@@ -129,7 +131,7 @@ fn a_delete_that_is_unsent_at_the_upgrade_follows_a_tablet_that_has_been_moved()
     drop(tablet);
     let copy = |key: &str, n| json!({"id": format!("t/{key}"), "vector": vector(n), "payload": n});
     story.change("s", json!({"upsert": [copy("kept", 1), copy("deleted", 2)]}));
-    story.cloud.node.call("PUT /v1/devices/t", json!({"regions": ["s"]}));
+    story.cloud.server.call("PUT /v1/devices/t", json!({"regions": ["s"]}));
 
     let tablet = story.open(Release::New);
     tablet.sync();
@@ -138,7 +140,7 @@ fn a_delete_that_is_unsent_at_the_upgrade_follows_a_tablet_that_has_been_moved()
 }
 
 #[test]
-#[ignore = "it needs the binary of an earlier release"]
+#[ignore = "it needs the binary of the release before"]
 fn a_segment_that_is_missing_at_the_upgrade_is_sent_once_it_returns_and_undoes_nothing() {
     let site = Site::offline();
     let story = Story::new(&site, "share");
@@ -170,4 +172,27 @@ fn a_segment_that_is_missing_at_the_upgrade_is_sent_once_it_returns_and_undoes_n
     let left = [("kept", 1), ("reused", 6), ("retried", 4)];
     assert_searches(&tablet, &left);
     assert_eq!((story.records("r"), story.feed()), (by_id(&left), Vec::from_iter(1..=6)));
+}
+
+#[test]
+#[ignore = "it needs the binary of the release before"]
+fn writes_that_are_unsent_at_the_upgrade_beat_those_that_followed_a_restore() {
+    let site = Site::offline();
+    let Story { cloud, token } = Story::new(&site, "share");
+    assert!(cloud.server.terminate().success());
+    site.run("restore --store store --accept-loss");
+    let story = Story { cloud: Node::start(&site, Release::New, "cache"), token };
+    let tablet = story.open(Release::Old);
+    add(&tablet, &[("kept", 1), ("deleted", 2), ("corrected", 3)]);
+    tablet.sync();
+    delete(&tablet, "deleted");
+    delete(&tablet, "corrected");
+    add(&tablet, &[("corrected", 4)]);
+    drop(tablet);
+
+    let tablet = story.open(Release::New);
+    tablet.sync();
+    let left = [("kept", 1), ("corrected", 4)];
+    assert_searches(&tablet, &left);
+    assert_eq!(story.records("r"), by_id(&left));
 }

@@ -369,7 +369,7 @@ impl<T: Tablet> Syncer<T> {
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;
         let was_sent = !matches!(answer, Err(Failure::Budget));
         if (hold.is_none() && was_sent) || matches!(answer, Ok(Answer::Reply(_))) {
-            *self.polled_at.lock() = Some(Instant::now());
+            self.polled_at.lock().insert(region.name().clone(), Instant::now());
         }
         match &answer {
             Ok(Answer::Reply(reply)) => {

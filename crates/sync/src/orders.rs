@@ -16,7 +16,7 @@ use crate::download::PollKind;
 use crate::failure::Failure;
 use crate::{Region, Syncer, Tablet};
 
-/// The longest that a device which is downloading goes without a poll.
+/// The longest that a region which is being downloaded goes without a poll.
 const ORDER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What can't wait for the end of a step.
@@ -32,7 +32,7 @@ pub enum Order {
 impl<T: Tablet> Syncer<T> {
     /// Polls now and then, until the cloud has an order.
     pub(crate) async fn until_order(&self, region: &Arc<T::Region>, budget: &Budget) -> Order {
-        let mut due = self.orders_due();
+        let mut due = self.orders_due(region);
         loop {
             sleep_until(due).await;
             if let Some(order) = self.ask_for_order(region, false, budget).await {
@@ -51,10 +51,10 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Option<Order> {
         let is_due = match failure {
-            Failure::Local(_) => *self.polled_at.lock() <= Some(began),
+            Failure::Local(_) => self.last_poll(region) <= Some(began),
             // The next turn polls anyway, unless a survey has to come first.
             Failure::Gone if !self.surveyed.lock().is_void() => false,
-            _ => self.orders_due() <= Instant::now(),
+            _ => self.orders_due(region) <= Instant::now(),
         };
         let is_stuck = matches!(
             failure,
@@ -63,8 +63,13 @@ impl<T: Tablet> Syncer<T> {
         if is_due { self.ask_for_order(region, is_stuck, budget).await } else { None }
     }
 
-    fn orders_due(&self) -> Instant {
-        self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
+    fn last_poll(&self, region: &T::Region) -> Option<Instant> {
+        self.polled_at.lock().get(region.name()).copied()
+    }
+
+    /// Each region has its own time, as its polls also tell the cloud how far its download has got.
+    fn orders_due(&self, region: &T::Region) -> Instant {
+        self.last_poll(region).map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
     }
 
     async fn ask_for_order(

@@ -113,8 +113,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) unserved: Mutex<BTreeSet<Arc<str>>>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
-    /// When a poll was last answered, or one that wasn't held last failed.
-    pub(crate) polled_at: Mutex<Option<Instant>>,
+    /// By region, when a poll was last answered, or one that wasn't held last failed.
+    pub(crate) polled_at: Mutex<BTreeMap<Arc<str>, Instant>>,
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,

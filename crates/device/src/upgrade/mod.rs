@@ -9,6 +9,7 @@
 
 mod deletes;
 mod files;
+mod knowledge;
 mod ledger;
 mod receipts;
 mod remains;

@@ -8,156 +8,14 @@ use cellsync_protocol::{Receipts, seal};
 use rangemap::{RangeMap, RangeSet};
 
 use super::files::OldLog;
-use super::ledger::{self, Evidence, Ledger, Skip, State, Unanswered};
-use super::remains::{OutOfTurn, Remains};
+use super::knowledge::{Knowledge, only};
+use super::ledger::{self, Evidence, Ledger, Skip, State};
+use super::remains::Remains;
 use crate::log::{Fault, Line, Segment};
 use crate::table::{
     Deletion, Entry, Failure, HomeFacts, LogName, Moment, Refusal, Reread, Row, Slot, Staged,
     UNSEEN_WRITES, Unseen, WriteState,
 };
-
-/// What a ledger knew of a write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Known {
-    state: State,
-    is_confirmed: bool,
-    /// Whether later writes may have reached the cloud, or receipts the device, without it.
-    is_out_of_turn: bool,
-}
-
-/// The ledger's word on each write that is still needed.
-struct Knowledge {
-    writes: RangeMap<u64, Known>,
-    out_of_turn: OutOfTurn,
-    /// The highest number that was given out or left free.
-    last: u64,
-}
-
-fn only(number: u64) -> Range<u64> {
-    number..number + 1
-}
-
-impl Knowledge {
-    fn of(old: &OldLog) -> Knowledge {
-        let (ledger, last_line) = (&old.ledger, old.lines.keys().next_back().copied());
-        let begun = old.segments.keys().next_back().map_or(0, |it| it.first.saturating_sub(1));
-        let last = ledger.written().max(begun).max(last_line.unwrap_or(0));
-        let mut this =
-            Knowledge { writes: RangeMap::new(), out_of_turn: OutOfTurn::default(), last };
-
-        let kept = ledger.runs().filter_map(|(numbers, state)| Some((numbers, state?)));
-        // Without its ledger, a log's gaps may be of writes that it has forgotten.
-        let unsaved = match old.has_ledger {
-            true => Vec::from_iter(std::iter::once(ledger.written() + 1..last + 1)),
-            false => old.lines.keys().copied().map(only).collect(),
-        };
-        for (Range { start, end }, state) in
-            kept.chain(unsaved.into_iter().map(|it| (it, State::Live)))
-        {
-            let unconfirmed = ledger.confirmed.saturating_add(1).clamp(start, end.max(start));
-            for (numbers, is_confirmed) in [(start..unconfirmed, true), (unconfirmed..end, false)] {
-                this.note(numbers, Known { state, is_confirmed, is_out_of_turn: false });
-            }
-        }
-        for run in ledger.absence.runs.iter().filter(|run| run.evidence != Evidence::Expired) {
-            let known =
-                Known { state: run.state, is_confirmed: run.is_confirmed, is_out_of_turn: true };
-            this.note(run.numbers.clone(), known);
-            if let Some(base) = run.hidden_after.filter(|_| !run.is_confirmed) {
-                this.out_of_turn
-                    .stepped_over
-                    .insert(run.numbers.start.max(base + 1)..run.numbers.end);
-            }
-        }
-        if !ledger.is_of_0_2 {
-            this.take_back_dropped(old);
-        }
-        ledger.skipped.iter().for_each(|(&number, skip)| this.take_skip(number, skip));
-        this.note_endings(old);
-        this
-    }
-
-    fn note(&mut self, numbers: Range<u64>, known: Known) {
-        if !numbers.is_empty() {
-            self.writes.insert(numbers, known);
-        }
-    }
-
-    /// Releases before 0.2.0 forgot the writes that an open couldn't read, just as they did those that
-    /// had expired. So every forgotten write that the log still has is taken back, and a survey tells.
-    fn take_back_dropped(&mut self, OldLog { ledger, lines, .. }: &OldLog) {
-        let forgotten = Vec::from_iter(ledger.runs().filter(|it| it.1.is_none()).map(|it| it.0));
-        let last_gone = forgotten.iter().cloned().flatten().rfind(|it| !lines.contains_key(it));
-        let last_sure = ledger.confirmed_before_damage();
-        for numbers in forgotten {
-            let next = lines.get(&numbers.end).filter(|next| next.number <= ledger.confirmed);
-            for (&number, line) in lines.range(numbers) {
-                let state = match number {
-                    _ if number <= ledger.ages.expired && !ledger.offered => continue,
-                    // A write that has left the log may have deleted it.
-                    _ if Some(number) < last_gone => State::Deleted,
-                    _ if number <= ledger.ages.expired => State::EndedByCloud,
-                    _ if number <= ledger.confirmed => State::Evicted,
-                    _ => State::Live,
-                };
-                let is_confirmed = number <= last_sure;
-                // One that has expired is searched no more, and so needs no receipts.
-                let is_out_of_turn = state != State::EndedByCloud;
-                self.note(only(number), Known { state, is_confirmed, is_out_of_turn });
-                // Its stream's mark has passed it, whether or not it had arrived. A capture that
-                // arrives twice does less harm than one that is lost.
-                if state == State::Evicted
-                    && !is_confirmed
-                    && next.is_some_and(|it| it.stream == line.stream)
-                {
-                    self.out_of_turn.stepped_over.insert(only(number));
-                }
-            }
-        }
-    }
-
-    fn take_skip(&mut self, number: u64, skip: &Skip) {
-        let Some(&Known { state, .. }) = self.writes.get(&number) else { return };
-        let (is_confirmed, is_stepped_over) = match skip {
-            Skip::Repeated => return self.writes.remove(only(number)),
-            Skip::Refused { .. } | Skip::Damaged | Skip::Passed => (false, true),
-            Skip::WrittenOff(Unanswered::Send) => (false, true),
-            Skip::InDoubt => (false, false),
-            Skip::InFeed { .. } => (true, true),
-            Skip::DamagedAfterConfirmation => return,
-            Skip::Unchecked | Skip::WrittenOff(_) => (true, false),
-        };
-        let may_be_deleted =
-            matches!(skip, Skip::InFeed { .. } | Skip::WrittenOff(Unanswered::Wait));
-        let state = match state {
-            _ if may_be_deleted => State::Deleted,
-            // Before 0.2.0, a receipt covered the writes that uploads had left out too.
-            State::Shared | State::Evicted if !is_confirmed => State::Live,
-            state => state,
-        };
-        self.note(only(number), Known { state, is_confirmed, is_out_of_turn: true });
-        if is_stepped_over {
-            self.out_of_turn.stepped_over.insert(only(number));
-        }
-    }
-
-    /// Notes which writes that are out of turn have been overtaken by ones that the log may not show.
-    fn note_endings(&mut self, old: &OldLog) {
-        let OutOfTurn { ended, unkept_writes, .. } = &mut self.out_of_turn;
-        for (numbers, known) in self.writes.iter() {
-            let is_absent = || numbers.clone().any(|number| !old.lines.contains_key(&number));
-            let is_unsure = old.written_meanwhile.is_none() && known.is_out_of_turn && is_absent();
-            let has_ended = matches!(known.state, State::Deleted | State::EndedByCloud);
-            if is_unsure || (has_ended && known.is_out_of_turn) {
-                ended.insert(numbers.clone());
-            }
-        }
-        let is_kept =
-            |number: &u64| old.lines.contains_key(number) && self.writes.contains_key(number);
-        let written = old.written_meanwhile.iter().flatten();
-        unkept_writes.extend(written.filter(|(_, number)| !is_kept(number)));
-    }
-}
 
 /// The writes of one log, on their way into entries.
 struct Converter<'a> {
@@ -186,6 +44,8 @@ impl Converter<'_> {
     fn take(&mut self, line: &Line) {
         let Some(&known) = self.knowledge.writes.get(&line.number) else { return };
         let (number, is_delete) = (line.number, line.deleted_key.is_some());
+        let stream = self.knowledge.retries.get(&number).copied().unwrap_or(line.stream);
+        let line = &Line { stream, ..line.clone() };
         let later = self.later.get(&line.key.0).copied();
         let own_name = line.stream.write_id(number);
         let line = if known.is_out_of_turn {

@@ -141,6 +141,17 @@ fn writes_that_uploads_stepped_over_are_sent_and_undo_no_later_write() {
 }
 
 #[test]
+fn a_retry_of_an_add_that_was_absent_is_sent_only_if_the_cloud_lacks_that_add() {
+    for (mark, expected) in [(4, &[][..]), (3, &[(5, 5)])] {
+        let retry = Line { content_hash: 4, ..add(5, 4) };
+        let lines = (1..=4).map(|n| add(n, n)).chain([retry]);
+        let mut table = converted(ledger(&[(5, Some(State::Live))], 3), lines);
+        survey(&mut table, [mark, 0], 0, &[]);
+        assert_eq!((&unsent(&table)[..], table.home("r").live_upto(5).count), (expected, 4));
+    }
+}
+
+#[test]
 fn a_delete_that_is_unsent_at_the_upgrade_is_lifted_above_an_add_that_got_a_restores_floor() {
     let mut table =
         converted(ledger(&[(3, Some(State::Live))], 1), [add(1, 1), delete(2, 1), add(3, 1)]);

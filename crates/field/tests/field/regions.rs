@@ -269,3 +269,31 @@ async fn a_former_regions_confirmed_captures_stay_so_after_a_new_token_or_its_de
         assert_eq!(tablet.found(), set(500..520));
     }
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_region_gets_its_deletes_for_as_long_as_a_moved_tablet_searches_it() {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("s", 1000..9000).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.link.throttle();
+    tablet.run_in_background();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    let old_records = || tablet.found_in(cellsync::Scope::Region("r"));
+    for number in 0..3 {
+        tokio::time::sleep(4 * SECOND).await;
+        site.delete(&[&format!("r{number}")]).await;
+        tokio::time::sleep(20 * SECOND).await;
+        assert_eq!(old_records(), set(number + 1..50));
+    }
+    let device = site.call("GET", "status", Value::Null).await["devices"][0].to_string();
+    assert!(device.contains("8000"), "the download's progress is not shown: {device}");
+
+    tokio::time::sleep(10 * MINUTE).await;
+    tablet.link.requests.lock().clear();
+    tokio::time::sleep(30 * MINUTE).await;
+    assert!(tablet.link.requests.lock().iter().all(|(_, url)| !url.contains("/regions/r/")));
+    let status = tablet.engine.status();
+    assert_eq!((status.count, status.complete, status.last_error), (8000, true, None));
+}

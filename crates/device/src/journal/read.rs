@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cellsync_host::files::lone_difference;
-use cellsync_host::{File, Host};
+use cellsync_host::{File, Host, fetch};
 
 use super::record::{Batch, Generation, Record};
-use super::{Journal, NAMES};
+use super::{Journal, NAMES, PAGE_BYTES, SLACK_SHARE};
 use crate::files::{if_found, if_readable, insist};
 use crate::sealed::ALIGN;
 use crate::table::Table;
@@ -136,6 +136,11 @@ impl Journal {
     pub fn load(host: &Host, dir: &Path, thorough: bool) -> Result<Loaded> {
         let mut paths = NAMES.map(|name| dir.join(name));
         let halves = [Half::open(host, &paths[0])?, Half::open(host, &paths[1])?];
+        let [first, second] = halves.each_ref().map(Half::bytes);
+        // Of the second file, only the slack and the batches before it are sure to be read.
+        let slack = second.len() / SLACK_SHARE as usize + PAGE_BYTES as usize;
+        fetch(first);
+        fetch(&second[if thorough { 0 } else { second.len().saturating_sub(slack) }..]);
         let generations = [halves[0].generation()?, halves[1].generation()?];
         let mut distinct = Vec::from_iter(generations.into_iter().flatten());
         distinct.dedup();

@@ -22,6 +22,8 @@ const PLAIN_SIZE_FACTOR: usize = 16;
 /// A commit takes in at most this many full memtables, so that an app which runs for seconds at a
 /// time gets through any backlog.
 const COMMIT_MEMTABLES: usize = 32;
+/// An open looks up this many of the last deletes in the index, before it reads all of its keys.
+const MAX_UNFLUSHED_DELETES: usize = 256;
 /// The fewest vectors that are worth another thread.
 const THREAD_POINTS: usize = 256;
 /// How long an add waits for upkeep to let go of the index. Upkeep runs at a low priority, so on a
@@ -101,14 +103,26 @@ impl State<'_> {
     fn recover_index(&mut self, whole: Snapshot) -> Result<()> {
         // All that the open has changed in the table is found here.
         self.take_news();
-        let (home, captures) = self.home_and_captures();
-        (captures.missing, captures.is_behind) = (Vec::new(), false);
-        let mut keys = Note::of(&whole)?.keys;
+        let (table, home, flushed) = (&self.table, self.home(), self.captures.flushed);
+        let (mut keys, live) = (Note::of(&whole)?.keys, home.live_upto(flushed));
         let is_whole = whole.count() == keys.count as usize;
-        let later = BTreeSet::from_iter(home.adds.after(captures.flushed).iter().map(|it| it.key));
-        captures.stale = later.into_iter().filter(|&key| whole.contains(key)).collect();
-        captures.stale.iter().for_each(|key| keys.remove(key.0));
-        if is_whole && keys == home.live_upto(captures.flushed) {
+        let is_live =
+            |key| home.adds.newest(key).is_some_and(|it| it.is_live() && it.number <= flushed);
+        let later_adds = home.adds.after(flushed).iter().map(|slot| slot.key);
+        let deletes = table.latest_deletes().take(MAX_UNFLUSHED_DELETES);
+        let (mut stale, mut candidates) = (BTreeSet::new(), deletes.chain(later_adds));
+        while keys.count > live.count
+            && let Some(key) = candidates.next()
+        {
+            if !is_live(key) && whole.contains(key) && stale.insert(key) {
+                keys.remove(key.0);
+            }
+        }
+        drop(candidates);
+        let captures = &mut *self.captures;
+        (captures.stale, captures.missing, captures.is_behind) =
+            (Vec::from_iter(stale), Vec::new(), false);
+        if is_whole && keys == live {
             captures.snapshot = whole.without(captures.stale.iter().copied());
         } else {
             self.compare_index(whole);

@@ -120,6 +120,11 @@ impl Table {
         self.deletes.last
     }
 
+    /// The keys of the deletes, the last first.
+    pub fn latest_deletes(&self) -> impl Iterator<Item = Key> {
+        self.deletes.slots.iter().rev().map(|slot| slot.key)
+    }
+
     /// The time for a new write.
     pub fn tick(&mut self, calendar_ms: u64) -> u64 {
         // The write's own entry saves its time.

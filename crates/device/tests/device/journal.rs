@@ -61,9 +61,10 @@ fn damage_to_both_files_in_different_records_loses_no_delete() {
 
 #[test]
 fn a_batch_that_is_cut_at_any_byte_of_the_first_file_is_no_fault_and_counts_whole_or_not_at_all() {
-    let (before, [a, _]) = (with_deletes(), halves());
-    let after = before.copy(2);
-    delete(&reopen(&after), 3..9).unwrap();
+    let (after, [a, _]) = (with_deletes(), halves());
+    let engine = reopen(&after);
+    let before = after.copy(2);
+    delete(&engine, 3..9).unwrap();
     let (bytes, end) = (read(&*after, &a).unwrap().unwrap(), end_of(&after, &a));
     for cut in end_of(&before, &a)..=end {
         let disk = before.copy(1);

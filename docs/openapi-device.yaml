@@ -124,8 +124,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/records/{id}:
     get:
-      summary: A record, from the first of the device's regions that has the id
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      summary: The record with an id
+      description: Without `region`, it is 409 if two regions have different records of that id.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
       responses:
         "200":
           description: Only the device's own captures have a vector. Of the rest it holds codes.
@@ -245,7 +248,13 @@ components:
                 description: Writes that the cloud will never take. Each stays until its id is deleted.
                 type: array
                 items: {type: object, properties: {id: {type: string}, reason: {type: string}}}
-              damage: {type: array, items: {type: string}, description: Found lately in the capture log.}
+              damage: {type: array, items: {type: string}, description: Found lately in the capture log or the journal.}
+              overruled_writes:
+                type: integer
+                description: How many of the device's writes have lost to a write that it didn't know of.
+              clock_ahead_ms:
+                type: integer
+                description: How far the clock that orders its writes is ahead of its calendar.
               estimated_recall: {type: [number, "null"]}
               last_sync_ms:
                 type: [integer, "null"]

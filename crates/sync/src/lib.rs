@@ -5,6 +5,7 @@
 //! [`Region`]s, and the network through a [`Transport`]. So the same code drives a real device, a
 //! simulated one, and a load test's clients that have no index and no disk.
 
+mod backoff;
 mod batch;
 mod budget;
 mod decide;
@@ -17,10 +18,11 @@ mod link;
 mod orders;
 mod pace;
 mod probe;
-mod refusal;
+mod queue;
 mod remote;
 mod reply;
 mod session;
+mod survey;
 mod syncer;
 mod tablet;
 mod transport;
@@ -28,11 +30,10 @@ mod turns;
 mod upload;
 mod urls;
 
-pub use batch::{Backlog, Batch, BatchPlan, FRAME_WRITES};
 pub use decide::Cursor;
 pub use error::{Error, LocalError};
 pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};
 pub use syncer::{Settings, Syncer, Traffic};
-pub use tablet::{Contact, Region, Regions, Tablet};
+pub use tablet::{Contact, FRAME_WRITES, Region, Regions, Statuses, Stream, Tablet};
 pub use transport::{Body, Transport};

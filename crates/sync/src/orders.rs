@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_protocol::v2::Standing;
 use http::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
@@ -15,15 +16,15 @@ use crate::download::PollKind;
 use crate::failure::Failure;
 use crate::{Region, Syncer, Tablet};
 
-/// The longest that a device which is downloading goes without a poll.
+/// The longest that a region which is being downloaded goes without a poll.
 const ORDER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What can't wait for the end of a step.
 #[derive(Debug)]
 pub enum Order {
     Wipe,
-    /// These are the device's regions now.
-    Assign(Vec<String>),
+    /// The device has other regions now, or must let go of its former ones.
+    Assign(Standing),
     /// The step is no longer worth finishing.
     Abandon,
 }
@@ -31,7 +32,7 @@ pub enum Order {
 impl<T: Tablet> Syncer<T> {
     /// Polls now and then, until the cloud has an order.
     pub(crate) async fn until_order(&self, region: &Arc<T::Region>, budget: &Budget) -> Order {
-        let mut due = self.orders_due();
+        let mut due = self.orders_due(region);
         loop {
             sleep_until(due).await;
             if let Some(order) = self.ask_for_order(region, false, budget).await {
@@ -50,10 +51,10 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Option<Order> {
         let is_due = match failure {
-            Failure::Local(_) => *self.polled_at.lock() <= Some(began),
-            // The next turn polls anyway.
-            Failure::Gone => false,
-            _ => self.orders_due() <= Instant::now(),
+            Failure::Local(_) => self.last_poll(region) <= Some(began),
+            // The next turn polls anyway, unless a survey has to come first.
+            Failure::Gone if !self.surveyed.lock().is_void() => false,
+            _ => self.orders_due(region) <= Instant::now(),
         };
         let is_stuck = matches!(
             failure,
@@ -62,11 +63,16 @@ impl<T: Tablet> Syncer<T> {
         if is_due { self.ask_for_order(region, is_stuck, budget).await } else { None }
     }
 
-    fn orders_due(&self) -> Instant {
-        self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
+    fn last_poll(&self, region: &T::Region) -> Option<Instant> {
+        self.polled_at.lock().get(region.name()).copied()
     }
 
-    pub(crate) async fn ask_for_order(
+    /// Each region has its own time, as its polls also tell the cloud how far its download has got.
+    fn orders_due(&self, region: &T::Region) -> Instant {
+        self.last_poll(region).map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
+    }
+
+    async fn ask_for_order(
         &self,
         region: &Arc<T::Region>,
         is_stuck: bool,
@@ -76,24 +82,23 @@ impl<T: Tablet> Syncer<T> {
         let (cursor, health) =
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
         let cursor = cursor.unwrap_or_default();
-        let poll = self.poll_with(&cursor, health.unwrap_or_default());
+        let poll = self.poll_with(region, &cursor, health.unwrap_or_default());
         let pending = cursor.pending.as_ref().map(|step| step.target.version);
         let kind = pending.map_or(PollKind::Plain, |pending| PollKind::Beside { pending });
         let Answer::Reply(reply) = self.poll(region, &poll, kind, budget).await.ok()? else {
             return Some(Order::Wipe);
         };
-        if reply.lost_writes {
-            self.recheck_marks(region);
-        }
-        if !self.is_assigned_to(&reply.assigned) {
-            return Some(Order::Assign(reply.assigned));
+        if self.calls_for_assigning(&reply.standing) {
+            return Some(Order::Assign(reply.standing));
         }
         let is_in_the_way = is_stuck && cursor.has_other_route(&reply.next);
         (is_in_the_way || cursor.is_overtaken_by(&reply.next)).then_some(Order::Abandon)
     }
 
-    /// Whether the device's regions are exactly these.
-    pub(crate) fn is_assigned_to(&self, names: &[String]) -> bool {
-        self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(names)
+    /// Whether the device has other regions than the cloud says, or searches any that it should drop.
+    pub(crate) fn calls_for_assigning(&self, standing: &Standing) -> bool {
+        let regions = self.tablet.regions();
+        !regions.assigned().iter().map(|region| &**region.name()).eq(&standing.regions)
+            || (standing.drop_first && regions.former().iter().any(|region| region.is_searched()))
     }
 }

@@ -3,74 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use cellsync_protocol::{Gap, Route, Step, UploadReply};
+use cellsync_protocol::{Step, v2};
 use cellsync_replica::{Download, Part, Source};
-use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
+use cellsync_sync::{Cursor, LocalError};
 
-use super::{Region, State};
-use crate::Error;
-use crate::table::WriteState;
-
-/// A pack lies on the disk while it is staged, and again as records and leaves.
-const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
-/// About what staging a step takes beside its pack: a folder, the receipts, and a commit.
-const STAGING_BYTES: u64 = 64 << 10;
-/// The same without the commit, for which the replica has its own reserve.
-const LEAST_STAGING_BYTES: u64 = 16 << 10;
-
-/// How downloads are let onto a full disk. A delete must reach it, so a step that fits the reserve is
-/// downloaded even then. It is installed unless it only adds records, and no later step waits behind it.
-#[derive(Debug, Default)]
-pub(super) struct Admission {
-    /// The cloud's newest version, as far as is known.
-    head: u64,
-    /// Whether the step under way was let in on those terms.
-    uses_reserve: bool,
-    /// The head for which a step was last turned down. It isn't downloaded again.
-    refused_head: Option<u64>,
-}
-
-impl Region {
-    /// Whether a step under way needs the space that the reserve has given up.
-    pub fn is_using_reserve(&self) -> bool {
-        self.state().admission.uses_reserve
-    }
-
-    fn make_room(&self, step: &Step) -> crate::Result<()> {
-        let (reserve, lender) = (&self.context.reserve, self.replica_reserve());
-        let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
-        let bytes = pack_bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE);
-        // An empty index takes its own reserve with its first record, and fails without room for that.
-        let admitted =
-            reserve.admit(bytes.saturating_add(if lender.size() == 0 { STAGING_BYTES } else { 0 }));
-        let fits_reserve = matches!(admitted, Err(Error::DiskFull))
-            && step.route != Route::Compare
-            && reserve.could_hold(bytes, &lender)?;
-        let mut state = self.state();
-        let Admission { head, uses_reserve, refused_head } = &mut state.admission;
-        *uses_reserve = fits_reserve && *refused_head != Some(*head);
-        if !*uses_reserve {
-            return admitted;
-        }
-        drop(state);
-        reserve.release_for(pack_bytes + STAGING_BYTES)?;
-        Ok(lender.release_for(pack_bytes + LEAST_STAGING_BYTES)?)
-    }
-
-    /// Gives the reserves to a step that deserves it, and turns down any other.
-    fn spend_reserve_on(&self, step: &Step, part: &mut Part) -> crate::Result<()> {
-        let head = self.state().admission.head;
-        let held = self.cursor()?.manifest.map_or(0, |manifest| manifest.count);
-        if step.target.count > held && step.target.version >= head && !part.removes_records() {
-            self.state().admission.refused_head = Some(head);
-            // The next poll may name a step that has deletes too.
-            self.abandon();
-            return Err(Error::DiskFull);
-        }
-        part.allow_reserve();
-        self.context.reserve.release_for(u64::MAX)
-    }
-}
+use super::Region;
+use crate::{Error, ErrorKind};
 
 #[async_trait::async_trait]
 impl cellsync_sync::Region for Region {
@@ -81,43 +19,15 @@ impl cellsync_sync::Region for Region {
         &self.name
     }
 
-    fn has_only_deletes(&self) -> bool {
-        let table = &self.state().table;
-        !table.has_absent(&(0..u64::MAX))
-            && table.after(0).iter().all(|slot| slot.state == WriteState::Delete)
+    fn is_searched(&self) -> bool {
+        self.records.lock().shown.is_some()
     }
 
-    fn backlog(&self) -> Backlog {
-        let table = &self.state().table;
-        Backlog {
-            last: table.last(),
-            confirmed: table.ledger().confirmed,
-            has_confirmed: table.last_confirmed().is_some(),
-            first_unsent: table.unsent().next().map(|slot| slot.number),
-        }
-    }
-
-    fn last_unsent_delete(&self) -> Option<u64> {
-        let table = &self.state().table;
-        let unsent = table.sendable_after(table.ledger().confirmed);
-        unsent.filter(|slot| slot.state == WriteState::Delete).last().map(|slot| slot.number)
-    }
-
-    fn last_delete_before(&self, other: &Region) -> Option<u64> {
-        Region::last_delete_before(self, other)
-    }
-
-    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {
-        Ok(self.read_batch(plan)?)
-    }
-
-    fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
-        Ok(self.take_reply(batch, reply)?)
-    }
-
-    fn take_gaps(&self, gaps: &[Gap]) {
-        self.state().table.take_gaps(gaps);
-        self.context.upload_is_due.notify_one();
+    fn first_download(&self) -> Option<v2::Download> {
+        let of_records = self.target_count()?;
+        let records = self.records.lock();
+        let view = records.shown.as_ref().map(|it| &it.view).filter(|it| it.manifest.is_none())?;
+        Some(v2::Download { records: view.snapshot.count() as u64, of_records })
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {
@@ -131,22 +41,26 @@ impl cellsync_sync::Region for Region {
     }
 
     fn needs_settling(&self) -> bool {
-        let State { table, keep_captures, .. } = &*self.state();
+        let state = self.state();
         // A tablet at its limit would otherwise poll after every capture.
-        let most = table.limit(*keep_captures).saturating_add(keep_captures / 100);
-        table.live() as u64 > most && table.evictable(u64::MAX) as u64 > most
+        let most = state.home().facts.keep_captures.map(|keep| keep.saturating_add(keep / 100));
+        most.is_some_and(|most| state.home().holds_more_than(most))
     }
 
     fn note_head(&self, head: u64) {
-        self.state().admission.head = head;
+        self.admission.lock().note_head(head);
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
-        self.make_room(&step).map_err(|error| match error {
-            Error::Io(error) => error,
-            _ => io::Error::new(io::ErrorKind::StorageFull, error),
-        })?;
-        Region::begin(self, step)
+        self.begin_if_room(step).unwrap_or_else(|error| {
+            Err(match error {
+                Error::Io(error) => error.into(),
+                _ if error.kind() == ErrorKind::DiskFull => {
+                    io::Error::new(io::ErrorKind::StorageFull, error).into()
+                }
+                _ => io::Error::other(error).into(),
+            })
+        })
     }
 
     async fn download(
@@ -158,27 +72,19 @@ impl cellsync_sync::Region for Region {
     }
 
     fn admit(&self, bytes: u64) -> Result<(), LocalError> {
-        if self.state().admission.uses_reserve {
-            Ok(())
-        } else {
-            Ok(self.context.reserve.admit(bytes)?)
-        }
+        Ok(self.admit_download(bytes)?)
     }
 
     fn install(
         &self,
         step: &Step,
-        mut part: Part,
+        part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
-        let (uses_reserve, is_last) = (self.state().admission.uses_reserve, part.is_last());
-        let admitted = if uses_reserve { self.spend_reserve_on(step, &mut part) } else { Ok(()) };
-        let outcome = admitted.and_then(|()| Region::install(self, step, part, true));
-        self.state().admission.uses_reserve &= !is_last && matches!(outcome, Ok(Ok(())));
-        Ok(outcome?.map(|()| is_last))
+        let is_last = part.is_last();
+        Ok(self.install_if_room(step, part)?.map(|()| is_last))
     }
 
     fn abandon(&self) {
-        self.state().admission.uses_reserve = false;
         Region::abandon(self);
     }
 

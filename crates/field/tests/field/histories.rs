@@ -5,7 +5,8 @@ use std::path::Path;
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
 use cellsync_host::Disk;
-use cellsync_protocol::{Action, Frame, Receipts, open, seal, sealed_len};
+use cellsync_protocol::v2::{Frame, open, seal};
+use cellsync_protocol::{Receipts, sealed_len};
 use serde_json::json;
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -50,8 +51,10 @@ async fn a_capture_deleted_after_its_reply_was_lost_stays_deleted() {
                 Delivery::Ignored
             }
         });
-        let status = tablet.sync().await;
-        assert_eq!((status.versions["r"], status.last_error), (version, None));
+        // Only the reply to an upload confirms a write.
+        assert_eq!(tablet.try_sync(MINUTE).await.is_ok(), uploads_again);
+        let status = tablet.engine.status();
+        assert_eq!((status.versions["r"], status.last_error.is_none()), (version, uploads_again));
         let tablet = tablet.restart(|disk, _| disk.lose_power());
         assert_eq!(tablet.found(), set((0..50).chain([100, 102])));
         tablet.link.heal();
@@ -147,9 +150,7 @@ async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
                 while let Ok(len) = sealed_len(&rest) {
                     let mut frame: Frame = open(&rest.split_to(len)).unwrap();
                     for write in frame.writes.iter_mut().filter(|write| write.key == "103") {
-                        if let Action::Add { payload } = &mut write.action {
-                            *payload = "{".into();
-                        }
+                        write.payload.iter_mut().for_each(|payload| *payload = "{".into());
                     }
                     body.extend(seal(&frame));
                 }
@@ -199,10 +200,10 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
             (status.versions, tablet.found()),
             (before.versions.clone(), set((1..50).chain(101..120)))
         );
-        assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
 
         site.call("POST", "restore", json!({"accept_loss": true})).await;
         assert!(tablet.sync().await.versions["r"] > before.versions["r"]);
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
         assert_eq!(tablet.found(), set((0..51).chain(100..120)));
         assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));
     }
@@ -268,7 +269,7 @@ async fn a_full_disk_keeps_promoted_and_overwritten_captures_for_a_cloud_from_a_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
+async fn an_old_disk_revives_no_deleted_capture_after_a_restore() {
     for mode in MODES {
         let mut site = Site::new(mode).await;
         let tablet = site.tablet().await;
@@ -279,15 +280,13 @@ async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
         let tablet = tablet.restart(|_, _| {});
         tablet.engine.delete(&["t/101"]).unwrap();
         tablet.sync().await;
-        // It erases the add, and so sends the restored store only the delete.
+        // It erases the add, and so has only the delete to send again.
         tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
         (0..10).for_each(|_| _ = tablet.engine.maintain());
         tablet.disk.set_capacity(None);
         site.go_back_to(backup).await;
-        for _ in 0..2 {
-            _ = tablet.try_sync(MINUTE).await;
-        }
-        assert_eq!(site.feed("r").await, [100], "{mode}");
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Forked(_))), "{mode}");
+        assert!(site.feed("r").await.is_empty(), "{mode}");
 
         site.restore_after(lost).await;
         old.sync().await;

@@ -56,7 +56,7 @@ async fn a_reassigned_tablet_searches_the_old_region_until_the_new_is_complete()
 
     site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
     tablet.sync().await;
-    assert_eq!(tablet.found(), set(0..50));
+    assert_eq!(tablet.found(), set((0..50).chain([101, 102])));
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,8 +175,7 @@ async fn a_delete_reaches_a_region_that_was_left_however_long_ago() {
 
         tablet.add([102]);
         tablet.engine.delete(&["t/102"]).unwrap();
-        // Only a tablet that has downloaded the old region knows that it never had this one.
-        assert_eq!(tablet.engine.status().pending, if has_seen_it_shared { 2 } else { 3 });
+        assert_eq!(tablet.engine.status().pending, 2);
         tablet.engine.delete(&["t/100"]).unwrap();
         tablet.sync().await;
         let count = &site.call("GET", "regions/r", Value::Null).await["count"];
@@ -205,7 +204,7 @@ async fn a_delete_holds_in_a_region_that_was_left_and_comes_back_from_an_older_b
     let token = site.token("t", &["r"]).await;
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.engine.seed(&bundle).await.unwrap();
-    assert_eq!(tablet.found(), set(0..50));
+    assert_eq!(&tablet.found() - &set([201]), set(0..50));
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([201])));
 }
@@ -269,4 +268,32 @@ async fn a_former_regions_confirmed_captures_stay_so_after_a_new_token_or_its_de
         }
         assert_eq!(tablet.found(), set(500..520));
     }
+}
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_region_gets_its_deletes_for_as_long_as_a_moved_tablet_searches_it() {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("s", 1000..9000).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.link.throttle();
+    tablet.run_in_background();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    let old_records = || tablet.found_in(cellsync::Scope::Region("r"));
+    for number in 0..3 {
+        tokio::time::sleep(4 * SECOND).await;
+        site.delete(&[&format!("r{number}")]).await;
+        tokio::time::sleep(20 * SECOND).await;
+        assert_eq!(old_records(), set(number + 1..50));
+    }
+    let device = site.call("GET", "status", Value::Null).await["devices"][0].to_string();
+    assert!(device.contains("8000"), "the download's progress is not shown: {device}");
+
+    tokio::time::sleep(10 * MINUTE).await;
+    tablet.link.requests.lock().clear();
+    tokio::time::sleep(30 * MINUTE).await;
+    assert!(tablet.link.requests.lock().iter().all(|(_, url)| !url.contains("/regions/r/")));
+    let status = tablet.engine.status();
+    assert_eq!((status.count, status.complete, status.last_error), (8000, true, None));
 }

@@ -64,7 +64,9 @@ impl Source for Edited<'_> {
         let digests = records().iter().map(|record| record.digest().to_le_bytes()).collect();
         let (kind, sealed) = match resource {
             Resource::Pack(_) => (0, pack()),
-            Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => (1, seal(&Receipts(vec![Receipt::Touched(Key(1))]))),
+            Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => {
+                (1, seal(&Receipts(vec![Receipt::Touched(Key(1))])))
+            }
             Resource::Table { .. } => (2, seal(&table())),
             Resource::Anchors { .. } => (3, seal(&AnchorList(anchors()))),
             Resource::Members { .. } => {

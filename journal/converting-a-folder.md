@@ -29,6 +29,7 @@ A throwaway script drove the real binary of 0.2.0 through random adds, deletes, 
 
 ## What is left
 
-FUZZ
+In 900 such histories nothing was lost, revived or wrongly searched. In 14, a capture reached the feed twice. Each had an add that the app repeated while its segment was missing.
+0.2.0 alone doubles 5 of those too. One more is mended by giving the retry the first add's id. The other 8 have two missing segments as well as the retry and the upgrade.
 
 Inquiries are gone, so a write that 0.1.0 or c35b7ec dropped over a week before the upgrade is sent only if it is above its stream's mark.

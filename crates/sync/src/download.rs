@@ -305,7 +305,7 @@ impl<T: Tablet> Syncer<T> {
         Ok(())
     }
 
-    /// Polls only so that the fleet page shows the versions that the device has reached.
+    /// Polls only so that the fleet page shows how far the device has got.
     pub(crate) async fn show_versions(&self, budget: &Budget) -> Attempt<()> {
         for region in self.tablet.regions().assigned() {
             self.poll(region, &self.next_poll(region).await?.1, PollKind::Plain, budget).await?;

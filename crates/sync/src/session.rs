@@ -20,7 +20,7 @@ use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 
 /// The least time between two calls of a watcher.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
-/// The most that a finished sync waits to tell the cloud so.
+/// The most that a sync waits at its end to tell the cloud how far it has got.
 const LAST_POLL_TIME: Duration = Duration::from_secs(1);
 
 /// How far a sync has got.
@@ -99,7 +99,13 @@ impl<T: Tablet> Syncer<T> {
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
-        if outcome.is_ok() && self.versions() != versions_before {
+        let is_downloading = || self.followed().iter().any(|it| it.first_download().is_some());
+        let has_news = match outcome {
+            Ok(()) => self.versions() != versions_before,
+            Err(Error::Budget) => is_downloading() && !session.is_over_budget(),
+            Err(_) => false,
+        };
+        if has_news {
             _ = timeout(LAST_POLL_TIME, self.show_versions(&session.budget)).await;
         }
         session.tell_watcher();
@@ -217,14 +223,18 @@ impl<T: Tablet> Session<'_, T> {
         Traffic { sent: sent - self.start.sent, received: received - self.start.received }
     }
 
+    fn is_over_budget(&self) -> bool {
+        let Traffic { sent, received } = self.traffic();
+        self.options.max_bytes.is_some_and(|most| sent + received > most)
+    }
+
     /// Keeps the watcher informed. It returns if more than the bytes allowed have moved all the same,
     /// as by the background loops.
     async fn watch(&self) {
         let mut told = Instant::now();
         loop {
             let moved = self.syncer.link.moved.notified();
-            let Traffic { sent, received } = self.traffic();
-            if self.options.max_bytes.is_some_and(|most| sent + received > most) {
+            if self.is_over_budget() {
                 return;
             }
             moved.await;

@@ -98,7 +98,8 @@ async fn a_region_that_was_left_comes_back_empty_whatever_cut_the_leaving_short(
                     Delivery::Ignored
                 }
             });
-            tablet.try_sync(MINUTE).await.unwrap_err();
+            // A region that it hasn't left may have been kept in step meanwhile.
+            assert!(tablet.try_sync(MINUTE).await.is_err() || !has_left);
             let found = tablet.found();
             let has_returned = has_left && found.contains(&1);
             assert!(!has_returned && !found.is_empty(), "{fault:?} after {after} changes");
@@ -296,4 +297,15 @@ async fn a_region_gets_its_deletes_for_as_long_as_a_moved_tablet_searches_it() {
     assert!(tablet.link.requests.lock().iter().all(|(_, url)| !url.contains("/regions/r/")));
     let status = tablet.engine.status();
     assert_eq!((status.count, status.complete, status.last_error), (8000, true, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cloud_hears_how_far_a_first_download_has_got_when_a_sync_ends_on_its_budget() {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("r", 50..8000).await;
+    let tablet = site.tablet().await;
+    let options = cellsync::SyncOptions { max_bytes: Some(1_500_000), ..Default::default() };
+    tablet.engine.sync(options).await.unwrap_err();
+    let device = &site.call("GET", "status", Value::Null).await["devices"][0];
+    assert_eq!(device["downloads"]["r"]["records"], tablet.engine.status().count, "{device}");
 }

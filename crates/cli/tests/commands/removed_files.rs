@@ -304,7 +304,7 @@ fn a_former_regions_log_that_is_away_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
-fn nor_is_one_whose_mount_point_is_empty() {
+fn a_log_whose_mount_point_is_empty_is_not_taken_for_an_empty_one() {
     for in_its_place in [Some(""), Some("lost+found"), None] {
         let (site, rows) = (Site::with_cloud(), vectors(10, 1));
         site.write("rows.npy", npy(&rows));
@@ -324,9 +324,12 @@ fn nor_is_one_whose_mount_point_is_empty() {
         site.refuses("verify t", &["captures/north is missing or empty"]);
 
         let tablet = site.tablet("t", &token, "");
-        assert!(tablet.sync()["damage"].to_string().contains("north was missing"));
+        assert_eq!(request(&tablet.url, "POST /v1/sync", KEY, "{}".into()).unwrap().0, 500);
+        let status = tablet.sync();
+        assert!(status["damage"].to_string().contains("north has lost 1 writes"), "{status}");
+        assert_eq!(status["pending"], 1);
         tablet.terminate();
-        site.refuses("export --device t out", &["north was missing"]);
+        site.refuses("export --device t out", &["captures/north is missing or empty"]);
         assert!(!site.command("verify t").output().unwrap().status.success());
 
         fs::remove_dir_all(&log).and_then(|()| fs::rename(&card, &log)).unwrap();

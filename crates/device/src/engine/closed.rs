@@ -45,6 +45,10 @@ fn read_table(
     for name in &regions {
         let log = log_of(host, folder, &identity.device, name);
         let had_files = (is_new && !is_converted) || !table.home(name).segments().is_empty();
+        let is_named = host.disk.list(&folder.logs()).is_ok_and(|names| names.contains(name));
+        if is_named && if_found(host.disk.list(&log.dir))?.is_none() {
+            return Err(Error::Damaged(format!("{} leads nowhere", log.dir.display())));
+        }
         if had_files && log.list()?.is_empty() && host.disk.list(&folder.indexes(name)).is_ok() {
             return Err(Error::Damaged(format!(
                 "{} is missing or empty. If its log is gone for good, remove {}",

@@ -178,7 +178,7 @@ impl Writes {
         if !is_due {
             return;
         }
-        let everything = RangeSet::from_iter([0..u64::MAX]);
+        let everything = RangeSet::from_iter(std::iter::once(0..u64::MAX));
         for numbers in if all { everything } else { unsaved } {
             let slots = self.within(numbers.clone());
             if !all && (slots.len() as u64) < numbers.end - numbers.start {

@@ -175,7 +175,7 @@ impl Table {
         for region in regions {
             self.add_home(region);
             let home = self.home_mut(region);
-            let mut lacking = RangeSet::from_iter([1..u64::MAX]);
+            let mut lacking = RangeSet::from_iter(std::iter::once(1..u64::MAX));
             let known = [runs(&home.adds.slots), runs(&home.deletes.slots)].concat();
             let unseen = home.facts.unseen.iter().map(|unseen| unseen.numbers.clone());
             known.into_iter().chain(unseen).for_each(|numbers| lacking.remove(numbers));

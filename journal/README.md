@@ -9,6 +9,8 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | --- | --- |
 | [codes](codes.md) | Records are trellis-coded, with no trained codebook. |
 | [code-widths](code-widths.md) | A record gets as many bits as its neighbourhood needs, measured from an anchor. |
+| [batch-check](batch-check.md) | Each batch of new records is checked, so that a few odd ones get finer codes. |
+| [near-ties](near-ties.md) | What no code of this size can rank, and how little that costs. |
 | [leaves](leaves.md) | A device makes its own IVF leaves, with spilled copies, apart from the cells. |
 | [scan](scan.md) | One block layout and six-bit tables serve every processor. |
 | [blocks](blocks.md) | A code for each block's centroid lets a search skip most of a leaf. |
@@ -30,12 +32,18 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [page-cache](page-cache.md) | The writer decides what stays in memory under a cap. |
 | [bad-sectors](bad-sectors.md) | An unreadable sector becomes noted damage, and never ends the process. |
 | [capture-log](capture-log.md) | Captures go to a log of their own, with one `fsync` an add. |
+| [device-journal](device-journal.md) | One journal holds a device's table of writes. |
+| [converting-a-folder](converting-a-folder.md) | An old folder is converted once, and its writes keep their ids. |
+| [room-for-downloads](room-for-downloads.md) | A download leaves room for captures, and spends little of the reserve. |
 | [bulk-loading](bulk-loading.md) | How a plain index takes in millions of vectors. |
 
 ## Sync
 
 | File | Decision |
 | --- | --- |
+| [write-order](write-order.md) | A write has one id and one timestamp, so it may arrive at any time. |
+| [one-sender](one-sender.md) | One sender serves the whole device. |
+| [leaving-a-region](leaving-a-region.md) | A tablet that is leaving a region is still served. |
 | [sync-protocol](sync-protocol.md) | Receipts tell a tablet when its own writes end. |
 | [steps](steps.md) | A tablet takes a few merged packs, which others share. |
 | [epochs](epochs.md) | A retrain sends only who moves where. |
@@ -51,6 +59,14 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | File | Decision |
 | --- | --- |
 | [region-log](region-log.md) | Writes are ordered by create-if-absent on an object store. |
+| [sets-of-write-ids](sets-of-write-ids.md) | A region keeps the set of write ids that it has. |
+| [last-writer-in-the-publisher](last-writer-in-the-publisher.md) | The publisher keeps each id's highest timestamp. |
+| [one-live-format](one-live-format.md) | Nodes mix only with the release before, and stored fields have names. |
+| [a-store-that-has-gone-back](a-store-that-has-gone-back.md) | Signed witnesses close a cloud whose store has gone back. |
+| [grafting-a-lost-store](grafting-a-lost-store.md) | A restore grafts the lost logs, and uses no date. |
+| [damaged-blobs](damaged-blobs.md) | A damaged blob is made again, and stops no region. |
+| [tls-under-overload](tls-under-overload.md) | TLS on a cloud that is short of processor time. |
+| [own-http-under-s3](own-http-under-s3.md) | The S3 library runs on an HTTP client of our own. |
 | [stored-uploads](stored-uploads.md) | Any node stores an upload, and the region's writer only orders it. |
 | [promotion](promotion.md) | A promotion is checked inside its commit, so a deleted capture never returns. |
 | [failover](failover.md) | How a dead node is told from a slow one. |
@@ -215,6 +231,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 ### Syncing, bundles and wipes
 
+- [Read errors that lasted through an open cost hours of download](refused-reads-at-an-open.md)
+- [`get` gave another region's record](get-gave-another-regions-record.md)
 - [A bundle gave a version to a tablet that had forgotten its uploads](bundle-and-forgotten-uploads.md)
 - [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
 - [A bundle from a restore drill took over a live tablet](bundle-of-a-drill.md)
@@ -321,6 +339,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 ### Repeats, the store and the calendar
 
+- [An object that was cut short passed for an outage](cut-object-passed-for-an-outage.md)
+- [A bucket's URL with one slash became a local folder](bucket-url-became-a-folder.md)
 - [A wrong calendar shuffled the audit](audit-out-of-order.md)
 - [A region that had shared many captures could not be deleted](busy-region-never-deleted.md)
 - [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)

@@ -99,14 +99,17 @@ impl<T: Tablet> Syncer<T> {
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
-        let is_downloading = || self.followed().iter().any(|it| it.first_download().is_some());
         let has_news = match outcome {
             Ok(()) => self.versions() != versions_before,
-            Err(Error::Budget) => is_downloading() && !session.is_over_budget(),
+            Err(Error::Budget) => self.followed().iter().any(|it| it.first_download().is_some()),
             Err(_) => false,
         };
         if has_news {
-            _ = timeout(LAST_POLL_TIME, self.show_versions(&session.budget)).await;
+            // An upload of an earlier sync may have been answered in this one.
+            let Traffic { sent, received } = session.traffic();
+            let left = options.max_bytes.map(|most| most.saturating_sub(sent + received));
+            let budget = Budget::new(left.min(session.budget.left()));
+            _ = timeout(LAST_POLL_TIME, self.show_versions(&budget)).await;
         }
         session.tell_watcher();
         outcome
@@ -223,18 +226,14 @@ impl<T: Tablet> Session<'_, T> {
         Traffic { sent: sent - self.start.sent, received: received - self.start.received }
     }
 
-    fn is_over_budget(&self) -> bool {
-        let Traffic { sent, received } = self.traffic();
-        self.options.max_bytes.is_some_and(|most| sent + received > most)
-    }
-
     /// Keeps the watcher informed. It returns if more than the bytes allowed have moved all the same,
     /// as by the background loops.
     async fn watch(&self) {
         let mut told = Instant::now();
         loop {
             let moved = self.syncer.link.moved.notified();
-            if self.is_over_budget() {
+            let Traffic { sent, received } = self.traffic();
+            if self.options.max_bytes.is_some_and(|most| sent + received > most) {
                 return;
             }
             moved.await;

@@ -55,6 +55,13 @@ fn pack() -> Vec<u8> {
     })
 }
 
+fn receipts() -> v2::Receipts {
+    let (timestamp, vector) = (v2::Timestamp::of_cloud(1), Some(v2::VectorHash(2)));
+    let receipts = vec![v2::Receipt::Winner { key: 1, timestamp, vector }];
+    let of_format_1 = Some(seal(&Receipts(vec![Receipt::Touched(Key(1))])));
+    v2::Receipts { receipts, of_format_1 }
+}
+
 /// Serves a region, with edits to the messages of one kind.
 struct Edited<'a>(u8, &'a [Edit]);
 
@@ -64,9 +71,8 @@ impl Source for Edited<'_> {
         let digests = records().iter().map(|record| record.digest().to_le_bytes()).collect();
         let (kind, sealed) = match resource {
             Resource::Pack(_) => (0, pack()),
-            Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => {
-                (1, seal(&Receipts(vec![Receipt::Touched(Key(1))])))
-            }
+            Resource::Receipts { .. } => unreachable!("a replica asks for receipts of format 2"),
+            Resource::ReceiptsV2 { .. } => (1, v2::seal(&receipts())),
             Resource::Table { .. } => (2, seal(&table())),
             Resource::Anchors { .. } => (3, seal(&AnchorList(anchors()))),
             Resource::Members { .. } => {

@@ -4,10 +4,14 @@
 use super::{Home, Slot, WriteState};
 
 impl Home {
-    /// The number of the last add that is confirmed.
+    /// The number of the last add before any that is yet to be sent. An earlier add that is confirmed
+    /// after a poll may be shared with the next version, and mustn't be taken for held.
     pub fn last_confirmed(&self) -> u64 {
-        let unconfirmed_end = self.adds.unconfirmed.get(&self.adds.last);
-        unconfirmed_end.map_or(self.adds.last, |numbers| numbers.start - 1)
+        let is_sendable = |number: &u64| {
+            !self.adds.failures.contains_key(number) && !self.adds.refusals.contains_key(number)
+        };
+        let first_unsent = self.adds.unconfirmed.iter().cloned().flatten().find(is_sendable);
+        first_unsent.map_or(self.adds.last, |number| number - 1)
     }
 
     /// How many held captures up to the number `through` the cloud has.

@@ -420,3 +420,30 @@ async fn a_step_that_is_cut_by_the_loss_of_the_store_takes_no_receipts_of_anothe
         assert!(!tablet.found().contains(&100));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn shared_captures_that_are_sent_again_during_a_restored_step_are_not_taken_for_held() {
+    let mut site = Site::new("share").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 2})).await;
+    let tablet = site.tablet().await;
+    let backup = site.store.fork();
+    tablet.add(100..110);
+    tablet.sync().await;
+    site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+
+    // The step's downloads are slow, and no later poll is answered.
+    let (link, mut polls) = (std::sync::Arc::downgrade(&tablet.link), 0);
+    tablet.link.intercept(move |request| {
+        let path = request.uri().path();
+        link.upgrade().unwrap().pace.lock().1 =
+            if path.ends_with("/fetch") { SECOND } else { SECOND / 100 };
+        polls += usize::from(path.ends_with("/poll"));
+        if path.ends_with("/poll") && polls > 1 { Delivery::Ignored } else { Delivery::Passes }
+    });
+    let tablet = tablet.restart(|_, _| {});
+    tablet.run_in_background();
+    tokio::time::sleep(MINUTE).await;
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..110));
+    assert_eq!(tablet.found(), set((0..50).chain(100..110)));
+}

@@ -46,7 +46,11 @@ impl Budget {
     /// Sets `bytes` aside for one purpose.
     pub fn reserve(&self, bytes: u64) -> Attempt<Share> {
         self.spend(bytes)?;
-        Ok(Share { own: Budget::new(self.left().map(|_| bytes)), whole: self.clone() })
+        Ok(Share {
+            own: Budget::new(self.left().map(|_| bytes)),
+            whole: self.clone(),
+            is_forfeit: false,
+        })
     }
 
     /// Sets half of it aside.
@@ -68,6 +72,8 @@ impl Budget {
 pub struct Share {
     pub own: Budget,
     whole: Budget,
+    /// Whether nothing goes back, as the bytes may be on their way with nobody to count them.
+    pub is_forfeit: bool,
 }
 
 impl Share {
@@ -79,7 +85,9 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        if let (Some(own), Some(whole)) = (&self.own.0, &self.whole.0) {
+        if let (Some(own), Some(whole)) = (&self.own.0, &self.whole.0)
+            && !self.is_forfeit
+        {
             whole.fetch_add(own.swap(0, Relaxed), Relaxed);
         }
     }

@@ -105,11 +105,7 @@ impl<T: Tablet> Syncer<T> {
             Err(_) => false,
         };
         if has_news {
-            // An upload of an earlier sync may have been answered in this one.
-            let Traffic { sent, received } = session.traffic();
-            let left = options.max_bytes.map(|most| most.saturating_sub(sent + received));
-            let budget = Budget::new(left.min(session.budget.left()));
-            _ = timeout(LAST_POLL_TIME, self.show_versions(&budget)).await;
+            _ = timeout(LAST_POLL_TIME, self.show_versions(&session.budget)).await;
         }
         session.tell_watcher();
         outcome

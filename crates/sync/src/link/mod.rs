@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::budget::{Budget, MESSAGE_BYTES};
+use crate::budget::{Budget, MESSAGE_BYTES, Share};
 use crate::failure::{Attempt, Failure};
 use crate::probe::{Allowance, Prober};
 use crate::reply::{MessageBytes, Reply};
@@ -217,7 +217,11 @@ impl Link {
     ) -> Attempt<()> {
         let (mut visit, mut hint) = (self.urls(request.purpose).current(), None);
         let reconnects = self.reconnects.load(Relaxed);
-        let outcome = self.exchange(&mut visit, &request, &mut hint, sink).await;
+        let mut share = request.budget.reserve(request.limit.unwrap_or(MESSAGE_BYTES))?;
+        // A message's reply arrives whole even if this future is dropped.
+        share.is_forfeit = request.limit.is_none();
+        let outcome = self.exchange(&mut visit, &request, &share, &mut hint, sink).await;
+        share.is_forfeit = false;
         let mut urls = self.urls(request.purpose);
         if let Some(pause) = outcome.as_ref().err().and_then(Failure::retry_after) {
             urls.rest(&visit, pause);
@@ -259,11 +263,11 @@ impl Link {
         &self,
         visit: &mut Visit,
         request: &Request,
+        share: &Share,
         hint: &mut Option<String>,
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
         let patience = self.patience();
-        let share = request.budget.reserve(request.limit.unwrap_or(MESSAGE_BYTES))?;
         let reply = match request.purpose.hold() {
             Some(hold) => {
                 let (silence, end) = (hold.min(routes::KEEP_ALIVE_INTERVAL), Instant::now() + hold);

@@ -46,6 +46,8 @@ impl HttpTransport {
             .with_custom_certificate_verifier(Arc::new(verifier))
             .with_no_client_auth();
         tls.max_fragment_size = Some(TLS_RECORD_BYTES);
+        // A busy node makes clients that name no protocol wait, as 0.2.0 floods it with handshakes.
+        tls.alpn_protocols = vec![b"http/1.1".into()];
         Ok(HttpTransport { tls, client: Mutex::default() })
     }
 

@@ -58,7 +58,8 @@ impl Destinations {
         let crypto = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let tls =
             ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
-        let tls = tls.with_root_certificates(roots).with_no_client_auth();
+        let mut tls = tls.with_root_certificates(roots).with_no_client_auth();
+        tls.alpn_protocols = vec![b"http/1.1".into()];
         Ok(Destinations { endpoints: endpoints.to_vec(), tls })
     }
 

@@ -14,15 +14,16 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::time::timeout;
 
-use crate::context::Metrics;
-use crate::store::{IDENTITY, Store};
-use crate::{Error, Result, Tuning};
+use crate::store::IDENTITY;
+use crate::{Error, Result};
 pub(super) use settings::Settings;
 use transport::Connector;
 
-#[derive(Clone)]
+const REGION_PATIENCE: Duration = Duration::from_secs(20);
+
 pub(super) struct Bucket {
     pub client: AmazonS3,
     pub prefix: Path,
@@ -43,12 +44,11 @@ impl Bucket {
             Ok(Bucket { client, prefix: prefix.clone() })
         };
         let bucket = build(builder.clone())?;
-        let metrics = Arc::new(Metrics::new());
-        let store = Store::new(bucket.objects(), Tuning::default().store_timeout, metrics);
-        match (store.get(&IDENTITY.into()).await, connector.region_named_in_refusal()) {
-            (Ok(_), _) => Ok(bucket),
-            (Err(_), Some(region)) => build(builder.with_region(region)),
-            (Err(error), None) => Err(error),
+        // Any other failure is for the first real call to report.
+        _ = timeout(REGION_PATIENCE, bucket.objects().get(&IDENTITY.into())).await;
+        match connector.region_named_in_refusal() {
+            Some(region) => build(builder.with_region(region)),
+            None => Ok(bucket),
         }
     }
 

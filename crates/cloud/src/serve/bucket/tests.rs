@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::mock::{Mock, header, refusal};
 use super::*;
 use crate::log::Floor;
+use crate::store::Store;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);

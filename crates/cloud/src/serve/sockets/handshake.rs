@@ -1,4 +1,4 @@
-//! TLS handshakes, whose costly step waits for its turn.
+//! TLS handshakes, whose costly step may have to wait for its turn.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -34,9 +34,10 @@ impl Handshakes {
         socket.set_nodelay(true)?;
         let hello =
             timeout(PATIENCE, LazyConfigAcceptor::new(Acceptor::default(), socket)).await??;
-        // Tablets name no protocol. Nodes, commands and browsers do, and are few.
-        let is_tablet = hello.client_hello().alpn().is_none();
-        let turn = match is_tablet {
+        // Tablets of 0.2.0 name no protocol, and answer each late reply with more connections. Later
+        // ones hold back by themselves, and get more done if they don't wait here.
+        let must_queue = hello.client_hello().alpn().is_none();
+        let turn = match must_queue {
             true => tokio::select! {
                 biased;
                 () = closed(&hello.io) => return Err(ErrorKind::ConnectionAborted.into()),

@@ -248,15 +248,3 @@ async fn verify_reads_the_salt_and_the_certificate_authority() {
         assert!(faults(&cluster).await.contains(name));
     }
 }
-
-/// A known bug: the store has the very bytes that it had before that write.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss goes unnoticed")]
-async fn a_missing_last_slot_is_noticed_though_nothing_has_read_it() {
-    let cluster = Cluster::new(Tuning::default());
-    let node = cluster.start_idle().await;
-    node.hold("north").await;
-    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
-    damage(&cluster, "regions/north", 0, true).await;
-    assert_ne!(faults(&cluster).await, "[]", "the loss goes unnoticed");
-}

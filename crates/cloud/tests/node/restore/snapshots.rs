@@ -40,7 +40,7 @@ async fn the_writes_that_a_snapshot_has_taken_are_kept_and_listed() {
     restored.upsert("south", &["d"]).await;
     restored.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
     let kept = restore(&restored, &lost, false).await.unwrap().kept;
-    let listed = ["2 ids of north, such as b, c", "1 ids of south, such as d", "the device t"];
+    let listed = ["north: b, c", "south: d", "the device t"];
     assert!(
         kept.len() == 3 && kept.iter().zip(listed).all(|(it, end)| it.ends_with(end)),
         "{kept:?}"

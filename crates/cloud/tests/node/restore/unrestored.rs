@@ -104,6 +104,32 @@ async fn a_backup_takes_no_write_until_a_node_on_it_is_asked_to_restore_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_capture_that_is_sent_again_undoes_no_upsert_import_or_delete_after_the_restore() {
+    let (lost, node, tablet, copy) = backed_up(Tuning::default()).await;
+    let frames = [Tablet::frame((1, 1), None, &["upserted", "imported", "deleted"].map(add))];
+    tablet.upload(&node, &[], &frames).await;
+
+    let restored = copy.start_idle().await;
+    restored.calendar.set_error_days(-1);
+    assert_refused(&restored, CHANGE, upserts(&["t/upserted"])).await;
+    assert!(is_refused(&tablet, &restored).await);
+    restore(&restored, &lost, false).await.unwrap();
+    let mut change = upserts(&["t/upserted"]);
+    change["delete"] = json!(["t/deleted"]);
+    restored.ok(CHANGE, change).await;
+    let mut part = cellsync_cloud::ImportPart::new();
+    part.push("t/imported", "7", &vector("imported"));
+    let staged = restored.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    restored.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
+
+    tablet.upload(&restored, &[], &frames).await;
+    let mut records = super::random::records(&restored).await;
+    records.retain(|id, _| id.starts_with("t/"));
+    assert_eq!(json!(records), json!({"t/imported": 7, "t/upserted": {"of": "t/upserted"}}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drill_serves_no_token_that_either_store_has_issued() {
     for has_lost_store in [false, true] {
         let (live, node, tablet, copy) = backed_up(Tuning::default()).await;

@@ -99,6 +99,9 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
     for (cursor, status) in [(common, 200), (later, 410)] {
         let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
         assert_eq!(restored.ask(&line, Value::Null).await.0, status);
+        // A release before 0.2.0 gave cursors that name no history.
+        let (unchecked, _) = line.rsplit_once('-').unwrap();
+        assert_eq!(restored.ask(unchecked, Value::Null).await.0, 410);
     }
 }
 

@@ -121,9 +121,9 @@ impl Cloud {
                 "the deletion of {name}, so none of its lost writes is carried over"
             ));
         } else if is_snapshot && count > 0 {
-            carried
-                .kept
-                .push(format!("the writes to {count} ids of {name}, such as {}", ids.join(", ")));
+            let more = (count > ids.len()).then(|| format!("and {} more", count - ids.len()));
+            let listed = Vec::from_iter(ids.into_iter().chain(more.as_deref()));
+            carried.kept.push(format!("the writes to these ids of {name}: {}", listed.join(", ")));
         }
         Ok(())
     }

@@ -23,3 +23,5 @@ A rollback that keeps deletes was designed for restores, and dropped: a restore 
 
 `records_and_receipts_do_not_depend_on_the_order_of_arrival` plays each random history twice, once with devices' writes delayed, and holds both to a plain model.
 Payloads may differ between the two, since a patch goes to whichever record has arrived.
+Its seed 150 found that an entry must be stored even if a snapshot's writes leave it as it was. After a region's deletion, an upsert and a delete with the
+deletion's own timestamp made no entry, so a rollback to between them brought the record back with no receipt.

@@ -133,9 +133,8 @@ impl Draft<'_> {
             self.receipts.push(device, state.receipt(id));
             wins.push(has_won);
         }
-        for (key, state) in after.into_iter().filter(|(key, state)| before[key] != *state) {
-            self.set_state(key, state);
-        }
+        // Even an id that ends as it began needs its entry, as a rollback may stop between its writes.
+        after.into_iter().for_each(|(key, state)| self.set_state(key, state));
         Ok(wins)
     }
 }

@@ -369,6 +369,16 @@ async fn timestamps_and_receipts_that_are_lost_for_good_are_made_from_each_other
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rollback_to_between_an_upsert_and_its_delete_makes_a_receipt_in_a_deleted_region() {
+    let (mut run, clouds) = (Run::new(1), Timestamp::of_cloud(5));
+    run.log(Event::Clear([("ada".into(), 5)].into())).await;
+    let upsert = Change::Upsert(run.world.record("ada/0".into()));
+    run.log(Event::ByBackOffice(clouds, upsert)).await;
+    run.log(Event::ByBackOffice(clouds, Change::Delete("ada/0".into()))).await;
+    run.play(vec![Event::Rollback(2)]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_receipts_of_an_id_that_is_written_often_are_kept_and_sent_once() {
     let mut run = Run::new(1);
     for time in 1..=50 {

@@ -123,7 +123,6 @@ async fn promoting_an_add_that_came_in_order_reads_no_earlier_part_of_the_log() 
 #[tokio::test(start_paused = true)]
 async fn a_late_add_is_not_promoted_over_a_delete_or_a_deletion_of_its_region() {
     let node = Cluster::lone().await;
-    node.hold("north").await;
     let device = Device::enroll(&node, "north").await;
     device.upload(&node, &[home((1, 1), &[add("first", 20)])]).await;
     device.move_to(&node, "south").await;

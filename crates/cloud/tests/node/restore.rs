@@ -13,6 +13,7 @@ mod settings;
 mod snapshots;
 mod unrestored;
 mod versions;
+mod written_snapshots;
 
 use std::time::Duration;
 

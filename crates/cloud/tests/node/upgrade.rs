@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::Digest;
 use object_store::ObjectStoreExt;
+use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::rig::*;
@@ -143,4 +144,29 @@ async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     assert_eq!(newest_format(&cluster).await, 3);
     wait(2 * 3600).await;
     assert_eq!(newest_format(&cluster).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_of_an_enrolment_give_one_token_though_the_format_switches_between_them() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = start_old_node(&cluster, 3, seconds(1)).await;
+    let (paused, node) = (cluster.start_idle().await, cluster.start_idle().await);
+    old.abort();
+    wait(150).await;
+    node.upsert("north", &["a"]).await;
+    let enroll = async |node: &Member| {
+        let body = json!({"devices": [{"name": "t", "regions": ["north"]}]}).to_string();
+        let request = node.request("POST /v1/devices").header("idempotency-key", "1");
+        node.send(request.body(body.into()).unwrap()).await.into_body()
+    };
+    let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(25));
+    *paused.link.mishap.lock() = Some(("requests", pause));
+    let switch_and_enroll = async {
+        wait(1).await;
+        node.node.restore_after(cluster.backup().objects, Default::default()).await.unwrap();
+        enroll(&node).await
+    };
+    let (late, first) = tokio::join!(enroll(&paused), switch_and_enroll);
+    assert_eq!(newest_format(&cluster).await, 4);
+    assert_eq!(late, first);
 }

@@ -389,9 +389,12 @@ async fn an_unsent_delete_follows_a_second_move_unless_its_key_was_added_again()
         if is_added_again {
             tablet.try_add("100", 101).unwrap();
         }
-        if !is_added_again {
-            tablet.link.intercept(only_polls);
-        }
+        // Any region's URL takes a delete to all, so only a correction leaves something to copy then.
+        tablet.link.intercept(move |request| match is_added_again {
+            false => only_polls(request),
+            true if request.uri().path().contains("/regions/s/upload") => Delivery::Ignored,
+            true => Delivery::Passes,
+        });
         _ = tablet.try_sync(10 * MINUTE).await;
         site.upsert("u", [("t/100".into(), 100 + u64::from(is_added_again))]).await;
         assign(&site, &["u"]).await;

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::link::{Delivery, reply};
 use crate::site::*;
+use crate::tablets::pass;
 
 #[tokio::test(start_paused = true)]
 async fn a_tablet_searches_all_its_regions_and_writes_to_the_first() {
@@ -170,8 +171,7 @@ async fn a_delete_reaches_a_region_that_was_left_however_long_ago() {
             tablet.sync().await;
             tablet.finish_upkeep();
         }
-        tokio::time::advance(days * DAY).await;
-        tablet.finish_upkeep();
+        pass(&tablet, days * DAY).await;
 
         tablet.add([102]);
         tablet.engine.delete(&["t/102"]).unwrap();
@@ -198,13 +198,13 @@ async fn a_delete_holds_in_a_region_that_was_left_and_comes_back_from_an_older_b
         tablet.sync().await;
         tablet.finish_upkeep();
     }
-    tokio::time::advance(10 * DAY).await;
-    tablet.finish_upkeep();
+    pass(&tablet, 10 * DAY).await;
 
     let token = site.token("t", &["r"]).await;
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.engine.seed(&bundle).await.unwrap();
-    assert_eq!(&tablet.found() - &set([201]), set(0..50));
+    // The bundle is older than the correction, so the tablet searches its own.
+    assert_eq!(tablet.found(), set((0..50).chain([201])));
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([201])));
 }

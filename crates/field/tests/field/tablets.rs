@@ -35,7 +35,7 @@ async fn rest(tablet: &Tablet) {
 }
 
 /// Lets time pass, both on a tablet and by what it hears from the cloud.
-async fn pass(tablet: &Tablet, time: Duration) {
+pub async fn pass(tablet: &Tablet, time: Duration) {
     tokio::time::advance(time).await;
     // It ends in a held poll, and reports no unreadable write as a sync does.
     _ = tokio::time::timeout(SECOND, tablet.engine.download_forever()).await;

@@ -205,3 +205,16 @@ async fn only_the_odd_records_of_a_batch_get_finer_codes() {
     let ([ordinary, odd], [checked_ordinary, checked_odd]) = (bytes[0], bytes[1]);
     assert!(checked_ordinary == ordinary && checked_odd > odd, "{bytes:?}");
 }
+
+/// A known bug: no batch has enough of them to show, and they are too few for the region's own check.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "recall is only")]
+async fn odd_records_that_come_a_few_at_a_time_among_ordinary_ones_keep_recall() {
+    let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
+    let (ordinary, (odd, queries)) = (region.ordinary(8000), region.dominated(110));
+    for (many, few) in ordinary.chunks(800).zip(odd.chunks(11)) {
+        region.write(&[many, few].concat()).await;
+    }
+    let recall = region.recall(&queries).await;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}

@@ -212,27 +212,41 @@ async fn a_starved_writer_loses_its_regions_unless_all_are_starved() {
     assert_eq!(named_writers(&tablet, &nodes).await, writer);
 }
 
+/// Checks writes on a store that delays each node's reads, writes and transfers by so many milliseconds.
+async fn assert_no_region_moves(tuning: Tuning, case: (u64, u64, u64)) {
+    let (nodes, (read_ms, write_ms, wire_ms)) = (writer_first(&Cluster::new(tuning)).await, case);
+    for node in &nodes {
+        *node.link.read_delay.lock() = Duration::from_millis(read_ms);
+        *node.link.write_delay.lock() = Duration::from_millis(write_ms);
+        *node.link.wire.lock().await = Duration::from_millis(wire_ms);
+    }
+    for _ in 0..5 {
+        tokio::join!(nodes[1].upsert("north", &["a"]), nodes[2].upsert("north", &["b"]));
+        upsert_many(&nodes[1]).await;
+    }
+    let commits = metrics(&nodes[1..], "cellsync_commits_total").await;
+    assert_eq!(commits, [0.0; 2], "another node commits: {case:?}");
+    assert_eq!(metrics(&nodes, "cellsync_failovers_total").await, [0.0; 3], "{case:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_slow_for_all_moves_no_region_and_repeats_no_request() {
-    for (read_ms, write_ms, wire_ms) in
-        [(0, 0, 1000), (400, 400, 0), (0, 1500, 0), (0, 5000, 0), (1200, 1200, 0)]
-    {
-        // At 500 bytes a second the store must be slow, and yet fail no call.
-        let tuning = Tuning { store_timeout: seconds(90), ..Tuning::default() };
-        let nodes = writer_first(&Cluster::new(tuning)).await;
-        for node in &nodes {
-            *node.link.read_delay.lock() = Duration::from_millis(read_ms);
-            *node.link.write_delay.lock() = Duration::from_millis(write_ms);
-            *node.link.wire.lock().await = Duration::from_millis(wire_ms);
-        }
-        for _ in 0..5 {
-            tokio::join!(nodes[1].upsert("north", &["a"]), nodes[2].upsert("north", &["b"]));
-            upsert_many(&nodes[1]).await;
-        }
-        let case = (read_ms, write_ms, wire_ms);
-        assert_eq!(metrics(&nodes[1..], "cellsync_commits_total").await, [0.0; 2], "{case:?}");
-        assert_eq!(metrics(&nodes, "cellsync_failovers_total").await, [0.0; 3], "{case:?}");
+    for case in [(400, 400, 0), (0, 1500, 0), (0, 5000, 0), (1200, 1200, 0)] {
+        assert_no_region_moves(Tuning::default(), case).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_at_500_bytes_a_second_moves_no_region_if_no_call_times_out() {
+    let patient = Tuning { store_timeout: seconds(90), ..Tuning::default() };
+    assert_no_region_moves(patient, (0, 0, 1000)).await;
+}
+
+/// A known bug: format 4's objects are larger than format 3's, and some now outlast the timeout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another node commits")]
+async fn a_store_at_500_bytes_a_second_moves_no_region_on_default_settings() {
+    assert_no_region_moves(Tuning::default(), (0, 0, 1000)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cellsync_host::{Disk, MemoryDisk};
+use cellsync_protocol::sealed_len;
+use cellsync_protocol::v2::{self, Frame, Scope};
 use serde_json::{Value, json};
 
 use super::unreadable::{Outage, files, sorted_feed, sync_past};
-use super::{lose_journal, rest};
+use super::{journal_files, lose_journal, rest};
 use crate::handover::only_polls;
 use crate::link::Delivery;
 use crate::site::*;
@@ -23,6 +25,20 @@ async fn step_over(tablet: &Tablet, numbers: Range<u64>) -> (Arc<MemoryDisk>, Pa
     Outage::Away.begin(&tablet.disk, &segment);
     sync_past(tablet).await;
     (backup, segment)
+}
+
+/// Syncs for a while, in which every upload of deletes is lost, so that later adds overtake those.
+async fn sync_without_deletes(tablet: &Tablet) {
+    tablet.link.intercept(|request| {
+        let body = request.body();
+        let frames = &body[sealed_len(body).unwrap_or(0)..];
+        match sealed_len(frames).map(|len| v2::open::<Frame>(&frames[..len])) {
+            Ok(Ok(Frame { scope: Scope::WriteRegions, .. })) => Delivery::Ignored,
+            _ => Delivery::Passes,
+        }
+    });
+    _ = tablet.try_sync(10 * MINUTE).await;
+    tablet.link.heal();
 }
 
 async fn poll_first(tablet: Tablet) -> Tablet {
@@ -133,7 +149,11 @@ async fn an_old_disk_sends_a_passed_delete_unless_that_would_end_a_later_capture
         tablet.finish_upkeep();
         let (backup, (segment, _)) = (tablet.disk.copy(7), files(&tablet.disk, "log").remove(0));
         Outage::ReadError.begin(&tablet.disk, &segment);
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
+        assert_eq!(
+            site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"],
+            100
+        );
         if is_added_again {
             tablet = tablet.restart(|disk, _| Outage::ReadError.end(disk, &segment));
             tablet.sync().await;
@@ -236,7 +256,7 @@ async fn an_old_disk_sends_its_delete_of_a_record_that_the_back_office_had_writt
     for (path, _) in files(&tablet.disk, "log") {
         Outage::ReadError.begin(&tablet.disk, &path);
     }
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
     let tablet = Tablet::on(backup, tablet.link, tablet.options);
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));
@@ -323,9 +343,10 @@ async fn an_old_disks_add_stays_deleted_though_it_was_the_only_one_of_its_stream
     assert!(!found_with_a_stream_of_its_own(false).await, "it is back");
 }
 
-/// The newest segment, if there is one.
+/// The newest segment, if there is one, and the file of the journal that a delete goes to first.
 fn newest_files(tablet: &Tablet) -> Vec<PathBuf> {
-    Vec::from_iter(files(&tablet.disk, "log").pop().map(|(path, _)| path))
+    let ([journal, _], segment) = (journal_files(), files(&tablet.disk, "log").pop());
+    Vec::from_iter(segment.map(|(path, _)| path).into_iter().chain([journal]))
 }
 
 fn restart_without(tablet: Tablet, paths: &[PathBuf]) -> Tablet {
@@ -439,10 +460,11 @@ async fn owing_a_delete(site: &Site) -> Tablet {
     let paths = newest_files(&tablet);
     let tablet = restart_without(tablet, &paths);
     tablet.add([101]);
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
     let backup = tablet.disk.copy(7);
     tablet.add([100]);
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
+    assert_eq!(site.feed("r").await, [101, 100], "the adds have overtaken the delete");
     restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths)
 }
 
@@ -485,7 +507,7 @@ async fn a_backups_delete_ends_the_capture_that_it_was_meant_for_and_no_later_on
         if goes_on {
             tablet.add([101]);
         }
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
         if is_owed {
             backup = tablet.disk.copy(7);
             for path in &paths {
@@ -500,7 +522,7 @@ async fn a_backups_delete_ends_the_capture_that_it_was_meant_for_and_no_later_on
         let later = later.filter(|&later| later != 100 || is_sent_late);
         if let Some(later) = later {
             tablet.try_add("100", later).unwrap();
-            sync_past(&tablet).await;
+            sync_without_deletes(&tablet).await;
         }
 
         let tablet = Tablet::on(backup, tablet.link, tablet.options);
@@ -531,7 +553,7 @@ async fn a_delete_that_is_sent_late_ends_a_capture_from_before_an_imaging() {
         if goes_on {
             tablet.add([101]);
         }
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
         site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
         let tablet = restart_with(tablet, &paths);
         tablet.sync().await;
@@ -575,7 +597,7 @@ async fn an_old_disk_repeats_no_delete_that_was_sent_late_though_its_stream_is_u
     let (backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
     let tablet = restart_without(tablet, &paths);
     tablet.add([101]);
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
     let tablet = restart_with(tablet, &paths);
     tablet.sync().await;
     tablet.try_add("100", 200).unwrap();
@@ -647,7 +669,7 @@ async fn an_old_disk_leaves_the_last_of_several_corrections_that_was_sent_late()
         let (backup, paths) = (tablet.disk.copy(7), newest_files(&tablet));
         let tablet = restart_without(tablet, &paths);
         tablet.add([101]);
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
         let tablet = restart_with(tablet, &paths);
         tablet.sync().await;
         let feed = site.feed("r").await;
@@ -667,7 +689,7 @@ async fn an_owed_delete_ends_no_correction_that_is_absent_in_its_turn() {
         let first = newest_files(&tablet);
         let tablet = restart_without(tablet, &first);
         tablet.add([101]);
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
         let tablet = restart_with(tablet, &first);
         tablet.engine.delete(&["t/100"]).unwrap();
         tablet.try_add("100", 200).unwrap();
@@ -688,12 +710,12 @@ async fn a_backups_delete_ends_no_later_held_capture_after_many_opens() {
     let paths = newest_files(&tablet);
     let mut tablet = restart_without(tablet, &paths);
     tablet.add([101]);
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
     let backup = tablet.disk.copy(7);
     for number in [100].into_iter().chain(102..140) {
         tablet = tablet.restart(|_, _| {});
         tablet.add([number]);
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
     }
     restart_with(Tablet::on(backup, tablet.link, tablet.options), &paths).sync().await;
     assert!(has_capture(&site, 100).await);
@@ -714,7 +736,7 @@ async fn a_backup_doubles_no_correction_that_it_owes_and_no_capture_that_was_ove
         let paths = newest_files(&tablet);
         let tablet = restart_without(tablet, &paths);
         tablet.add([101]);
-        sync_past(&tablet).await;
+        sync_without_deletes(&tablet).await;
         let backup = tablet.disk.copy(7);
         if !corrects {
             tablet.engine.delete(&["t/100"]).unwrap();
@@ -741,7 +763,7 @@ async fn a_backup_doubles_no_correction_though_its_first_uploads_get_no_answer()
     let paths = newest_files(&tablet);
     let tablet = restart_without(tablet, &paths);
     tablet.add([101]);
-    sync_past(&tablet).await;
+    sync_without_deletes(&tablet).await;
     let backup = tablet.disk.copy(7);
     let tablet = restart_with(tablet, &paths);
     tablet.sync().await;

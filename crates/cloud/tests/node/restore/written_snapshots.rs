@@ -1,0 +1,90 @@
+//! Known bugs of a snapshot that has taken writes before its restore. The lost store has all that a
+//! right answer needs, as `journal/grafting-a-lost-store.md` explains.
+
+use super::*;
+
+const RECORD: &str = "/v1/regions/north/records/t%2F1";
+
+/// A cloud that is about to be lost, its node, and its tablet `t` in a region with this `mode`.
+async fn cloud(mode: &str) -> (Cluster, Member, Tablet) {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    (lost, node, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the patch is undone")]
+async fn a_patch_that_a_snapshot_has_taken_outlasts_a_lost_capture() {
+    let (lost, node, tablet) = cloud("share").await;
+    tablet.capture(&node, 1).await;
+    let snapshot = lost.backup().start_idle().await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
+
+    snapshot.ok(CHANGE, json!({"patch": [{"id": "t/1", "payload": "patched"}]})).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    assert_eq!(snapshot.get(RECORD).await["payload"], "patched", "the patch is undone");
+}
+
+/// A restored snapshot that took this `change` of `t/1`, and was then sent that lost capture again.
+async fn sent_again_after(change: Value) -> Member {
+    let (lost, node, tablet) = cloud("share").await;
+    let snapshot = lost.backup().start_idle().await;
+    tablet.capture(&node, 1).await;
+    snapshot.ok(CHANGE, change).await;
+    tablet.capture(&snapshot, 1).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    snapshot
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the upsert is undone")]
+async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_upsert() {
+    let record = sent_again_after(upserts(&["t/1"])).await.get(RECORD).await;
+    assert_eq!(record["payload"], json!({"of": "t/1"}), "the upsert is undone");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_delete() {
+    let restored = sent_again_after(json!({"delete": ["t/1"]})).await;
+    assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
+}
+
+/// Checks a capture that was confirmed in the mode `after`, and sent again to a snapshot from `before`.
+async fn assert_mode_is_kept(before: &str, after: &str) {
+    let (lost, node, tablet) = cloud(before).await;
+    let snapshot = lost.backup().start_idle().await;
+    node.ok("PUT /v1/regions/north", json!({"captures": after})).await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&snapshot, 1).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    let (found, confirmed) = (present(&snapshot, "t%2F1").await, present(&node, "t%2F1").await);
+    assert_eq!(found, confirmed, "it has the snapshot's mode");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has the snapshot's mode")]
+async fn a_shared_capture_that_is_sent_again_to_a_snapshot_that_holds_stays_shared() {
+    assert_mode_is_kept("hold", "share").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has the snapshot's mode")]
+async fn a_held_capture_that_is_sent_again_to_a_snapshot_that_shares_stays_held() {
+    assert_mode_is_kept("share", "hold").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "--accept-loss")]
+async fn a_lost_deletion_of_a_region_is_carried_over_to_a_snapshot_that_was_written_to() {
+    let (lost, node, _) = cloud("share").await;
+    node.upsert("south", &["old"]).await;
+    let snapshot = lost.backup().start_idle().await;
+    node.ok("DELETE /v1/regions/south", Value::Null).await;
+    snapshot.upsert("south", &["new"]).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    assert_eq!(snapshot.region("south").await.1, 1);
+    snapshot.get("/v1/regions/south/records/new").await;
+}

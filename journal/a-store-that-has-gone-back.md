@@ -38,3 +38,15 @@ A snapshot from before the last restore is of another history, and so closes not
 ## Tests
 
 `gone_back` in `cellsync-cloud`. `a_node_notices_that_the_store_was_put_back_under_it` asserted the silent rewind, and now asserts the refusal.
+
+## An attempt to refute those limits
+
+**The snapshot before any witness holds.** With empty caches, the nodes have only bytes that were once the live store's. Only a record outside the store could tell, and that is what a witness is. A tablet of 0.2.0 that is ahead knows as much,
+but can't be told from one that lies.
+
+**The last slot holds for one commit a write.** A second object, stored before the confirmation, would show the loss of either. It would add a round trip to every write, and still miss the loss of both. The window is narrow: a reply to an upload carries a
+witness, so it mostly takes a write of the back office and the loss of its node's cache.
+
+**The snapshot from before the last restore does not hold, and is an open bug.** No witness ever closes it, so it serves tablets that were revoked since, and records that were deleted. The information is there. A node that has run in the later history
+knows that it replaced the snapshot's. A restore also has the old secret in hand, and could sign word of the succession for tablets to carry. A drill would sign none.
+`a_running_node_confirms_no_write_on_a_snapshot_from_before_the_last_restore` is expected to fail.

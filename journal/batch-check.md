@@ -48,4 +48,5 @@ eighth of each batch looked at first, for about 6. A full region's import was no
 ## What is left
 
 Odd records that no batch shows, because they come a few at a time among many others, keep ordinary codes. The moves cover their shells, down to 0.945 for three clusters under cosine. Records that huge directions
-dominate have no such cover, and fall under the bound on [near-ties](near-ties.md), which for them is relative to their great length.
+dominate have no such cover. With 11 of them in each of ten writes of 800 others, recall is 0.79. That is an open bug, since such records get 0.96 when they come in one write.
+`odd_records_that_come_a_few_at_a_time_among_ordinary_ones_keep_recall` is expected to fail.

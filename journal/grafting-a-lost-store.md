@@ -34,3 +34,20 @@ Nodes now close the cloud when they learn that its store has gone back, which le
 
 At first salvage listed every rollback and deleted region. The simulator then refused sound restores in 2 of its first 100 seeds that mix operations:
 a node that merely starts on a snapshot may log an epoch or padding, and that is a fork too. Both are now repeated if they undo nothing of the snapshot's own.
+
+## Could no design do better?
+
+**What salvage gives up are open bugs.** The lost store has all that a right answer needs: it shows that a capture came before the snapshot's write, and in which mode it was confirmed. The replay used that, and 0.2.0 passed tests of all
+these cases but that of a held capture which a snapshot shares. Closing the cloud doesn't cover them either, as a tablet of 0.2.0 shows no witness. `restore::written_snapshots` has them as expected failures.
+
+| On a snapshot that was written to | The operator is |
+| --- | --- |
+| A capture that is sent again undoes an upsert, or brings a deleted record back | given no error |
+| A capture that is sent again takes the snapshot's mode | given no error |
+| A lost capture undoes a patch | given no error |
+| A lost rollback or deleted region is not carried over | stopped until `--accept-loss`, which leaves the records that it had removed |
+
+**The collection's id is not really gone** when a backup is older than a first write that a release before 0.2.0 took. The backup lacks it, but every tablet's token has it, and a restore could be given one. That was not built: the
+tablets refuse clearly, nothing is lost, and such a backup has no records. It is a limit of upgrades.
+
+**A region that such a release named and never wrote to** does leave the same bytes as one whose log was lost before anything was published. Reporting it is all that can be done.

@@ -60,3 +60,26 @@ The gain would be a mean shortfall of 0.000008, or less for closer duplicates: a
 ## Tests
 
 `crates/codec/tests/codec/near_ties.rs` has the data of the five tests that were expected to fail, and the means of 5,000 that had none. Each asserts the bound.
+
+## An attempt to refute this
+
+**The claim holds for hidden hits.** Step 2 is loose about a code that is uneven, but a shorter argument needs no such step. Suppose that a tablet kept its recall however many hits were hidden. Paging through a region would then give each
+record's rank for a query to within a few places, and so its score to about 0.00001 of a deviation. Doing that for 384 directions rebuilds most records hundreds of times more exactly than step 1 allows. A second, finer code on the disk
+doesn't escape that, since the 350 bytes are a limit of the link.
+
+**For the other kinds it doesn't hold.** A weighted category, a few weak directions and near-duplicates in several regions could each be mended, as the sections above admit. So could a hundred hidden hits, with a bit or two more. Those are
+limits that were chosen for their cost. The exception to the promise must also name its kinds: every miss of any code is a tie within that code's error, so an exception for near-ties as such would excuse any recall at all.
+
+**The mean of 0.002 is not shown for a full tablet, and probably fails there.** More records put more rivals within an error of the tenth place. A model with Gaussian scores of 384 dimensions, Gaussian errors and 40 queries a case gives these mean shortfalls.
+
+| Records | Hidden | Errors of 0.0005 | Of 0.00066 | Measured on text |
+| ---: | ---: | ---: | ---: | ---: |
+| 20,000 | 1,000 | 0.0009 | 0.0012 | 0.0014, in a full tablet's codes |
+| 20,000 | 10,000 | 0.0011 | 0.0018 | 0.0015 |
+| 2,000,000 | 1,000 | 0.0011 | 0.0016 | |
+| 2,000,000 | 10,000 | 0.0015 | 0.0021 | |
+| 2,000,000 | 1,000,000 | 0.0021 | 0.0028 | |
+
+A full tablet's codes match the larger error or a little more. No single query of the model passed 0.0035.
+
+**Odd records that trickle in are an open bug, and no near-tie.** [The same records](batch-check.md#what-is-left) keep their recall when they come in one write.

@@ -30,3 +30,5 @@ That would delay every upgrade by `kill -9`, so a node whose URL a new one has t
 ## What the larger slots showed
 
 On a link of 500 bytes a second, a node took over from a slow writer after a trial write of the request's size, though a slot is longer than its request. The trial now includes an entry.
+
+On that link some calls now also outlast the store's timeout of 30 s, and another node takes the writes, which format 3 did not cause. `a_store_at_500_bytes_a_second_moves_no_region_on_default_settings` is expected to fail. With 90 s it passes.

@@ -18,6 +18,9 @@ Tools that fake a calendar often shift `clock_gettime`'s boot clock too, so that
 dates. It must erase in the first case and keep in the second, so one of the two has to be wrong, and keeping can be put right later.
 The same holds for a bucket when an outage and a wrong clock come together, as nothing says which of the two clocks is right.
 
+An attempt to refute that found only clocks outside the cloud. Tablets' calendars are often wrong and may lie, and an early erasure is a loss, so they can't count. An operator could vouch for the time, but no command takes that word yet.
+So the limit holds for what a node can know by itself. The nine days below are another matter: they are an open bug.
+
 **A wrong guess.** The first test wanted the record gone a day after a long outage. But a region is first written anew, and the snapshot that this replaces is kept for eight days, for rollbacks
 and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart. Dropping that snapshot early helps only an idle region: after the first
 upload, its version is one that a rollback may ask for during seven days, and it shares its blobs with the deleted record. Holding every region's sync until it is rewritten would turn a late erasure into a longer outage.

@@ -41,3 +41,8 @@ An enrolled device with 200,000 unsent captures of 384 values, in a release buil
 | Search, median | 100 to 157 µs | 101 to 153 µs |
 | Add, median | 4.9 ms | 4.9 ms |
 | Delete, median | 12 to 20 ms | 8 ms or less |
+
+## A newest segment that is missing
+
+The promises say that nothing can tell whether such a segment had adds that the journal never heard of. That holds for one sync an add. Syncing the journal before each add returned would tell, for two more syncs.
+It would bring none of those adds back, and only spare some answers their `complete: false`.

@@ -196,3 +196,27 @@ fn writes_that_are_unsent_at_the_upgrade_beat_those_that_followed_a_restore() {
     assert_searches(&tablet, &left);
     assert_eq!(story.records("r"), by_id(&left));
 }
+
+/// A known issue. Each segment is taken back by itself, so the first add isn't compared with its retry.
+#[test]
+#[ignore = "it needs the binary of the release before"]
+#[should_panic(expected = "it arrives twice")]
+fn a_retried_capture_arrives_once_though_both_its_segments_are_missing_at_the_upgrade() {
+    let site = Site::offline();
+    let story = Story::new(&site, "hold");
+    let mut away = Vec::new();
+    for round in 0..2 {
+        let tablet = story.open(Release::Old);
+        add(&tablet, &[("retried", 1)]);
+        assert!(tablet.terminate().success());
+        let files = site.path("t/captures/r").read_dir().unwrap().map(|it| it.unwrap().path());
+        let segment = files.filter(|it| it.extension() == Some("log".as_ref())).max().unwrap();
+        let elsewhere = site.path(format!("away-{round}"));
+        fs::rename(&segment, &elsewhere).unwrap();
+        away.push((segment, elsewhere));
+    }
+    drop(story.open(Release::New));
+    away.iter().for_each(|(segment, elsewhere)| fs::rename(elsewhere, segment).unwrap());
+    story.open(Release::New).sync();
+    assert_eq!(story.feed(), [1], "it arrives twice");
+}

@@ -274,6 +274,12 @@ impl Region {
     /// Takes a step of the index's own upkeep, and says whether there was one.
     pub(super) fn maintain_index(&self) -> Result<bool> {
         let Some(mut index) = self.index.try_lock() else { return Ok(false) };
+        // With every capture indexed, a file that the disk has refused can only be in the way.
+        let is_whole =
+            |state: State<'_>| state.captures.missing.is_empty() && !state.home().lacks_captures();
+        if index.is_provisional() && is_whole(self.state()) {
+            index.give_up_refused_files();
+        }
         let is_busy = index.is_busy();
         self.state().captures.is_busy = is_busy;
         if is_busy {

@@ -74,6 +74,23 @@ fn a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture() {
 }
 
 #[test]
+fn a_bad_sector_that_costs_the_index_no_capture_is_mended_without_another_add() {
+    let original = with_indexed_captures();
+    let engine = open(&original, &enrolled(tiny())).unwrap();
+    delete(&engine, 0..30).and_then(|()| finish_upkeep(&engine)).unwrap();
+    drop(engine);
+    for (path, _) in files(&original, "/own/").into_iter().filter(|(_, size)| *size > 0) {
+        let disk = original.copy(1);
+        disk.break_sector(&path, 0).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        while !engine.scrub(1 << 20).unwrap() {}
+        finish_upkeep(&engine).unwrap();
+        drop(engine);
+        assert_eq!(verify(&disk), [""; 0], "{path:?}");
+    }
+}
+
+#[test]
 fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
     let disk = with_indexed_captures();
     let kept = files(&disk, ".brief");

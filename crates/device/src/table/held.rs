@@ -44,6 +44,7 @@ impl Home {
     /// Takes a poll's word on `keep_captures`. The adds up to `through` have had their receipts, so
     /// those that are still live are held.
     pub fn keep(&mut self, through: u64, keep: u64) {
+        self.just_ended.retain(|&number| number > through);
         let before = self.facts.keep_captures;
         if before != Some(keep) {
             self.facts.edit().keep_captures = Some(keep);

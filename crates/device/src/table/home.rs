@@ -34,6 +34,8 @@ pub struct Home {
     pub(super) live: CellSum,
     /// How many adds are [held](WriteState::is_held).
     pub(super) held: usize,
+    /// The adds that the back office has just ended. A receipt may yet say that they came too late.
+    pub(super) just_ended: BTreeSet<u64>,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.

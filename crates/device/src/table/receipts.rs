@@ -109,6 +109,12 @@ impl Home {
 }
 
 impl Writes {
+    /// Whether `winner` is of the stream that has the last write to `key`.
+    fn has_won(&self, key: Key, winner: Timestamp) -> bool {
+        let stream = self.newest(key).map(|slot| self.write_id(slot).stream);
+        stream.is_some_and(|stream| winner == Timestamp::of_device(winner.time, stream))
+    }
+
     /// A delete hides a region's record for as long as the last winner is earlier. Returns the keys
     /// of the deletes for which that has changed, each with whether it is settled now.
     fn settle(
@@ -212,25 +218,37 @@ impl Table {
 
     /// How many of the writes that decide what `region` shows have lost to one that the device
     /// didn't know of when it made them.
-    fn count_overruled(&self, region: &str, receipts: &[Receipt]) -> u64 {
+    fn count_overruled(&mut self, region: &str, receipts: &[Receipt]) -> u64 {
+        let mut just_ended = std::mem::take(&mut self.home_mut(region).just_ended);
         let adds = &self.home(region).adds;
         let capture = |key| adds.newest(Key(key)).filter(|add| add.state.is_held());
-        let mut keys = BTreeSet::new();
+        let open_delete = |deletes: &Writes, key| {
+            let delete = deletes.newest(Key(key)).filter(|it| deletes.is_unsettled(it, region))?;
+            // A later add of the device's own may have got there first.
+            let is_last = adds.newest(Key(key)).is_none_or(|add| add.time < delete.time);
+            is_last.then(|| deletes.timestamp(delete))
+        };
+        let (mut keys, mut won) = (BTreeSet::new(), BTreeSet::new());
         for receipt in receipts {
             match *receipt {
                 Receipt::Lost { key, timestamp } => {
-                    let is_delete = |deletes: &Writes| {
-                        let delete = deletes.newest(Key(key));
-                        let delete = delete.filter(|it| deletes.is_unsettled(it, region));
-                        delete.is_some_and(|it| deletes.timestamp(it) == timestamp)
-                            // A later add of the device's own may have got there first.
-                            && adds.newest(Key(key)).is_none_or(|add| add.time < timestamp.time)
-                    };
-                    let is_add = capture(key).is_some_and(|add| adds.timestamp(add) == timestamp);
+                    let is_delete = |deletes| open_delete(deletes, key) == Some(timestamp);
+                    let add = adds.newest(Key(key)).filter(|add| adds.timestamp(add) == timestamp);
+                    let is_add = add
+                        .is_some_and(|add| just_ended.remove(&add.number) || add.state.is_held());
                     keys.extend((is_add || self.deletes_for(region).any(is_delete)).then_some(key));
                 }
-                // A held add makes no receipt of its own.
                 Receipt::Winner { key, timestamp: winner, .. } => {
+                    // A winner that overtakes a delete settles it before its own receipt can come.
+                    let delete = open_delete(&self.deletes, key);
+                    let delete = delete.filter(|it| *it <= winner && self.is_write_region(region));
+                    match delete {
+                        // A later copy of this folder may have lifted that very delete.
+                        Some(_) if self.deletes.has_won(Key(key), winner) => _ = won.insert(key),
+                        Some(_) if !won.contains(&key) => _ = keys.insert(key),
+                        _ => {}
+                    }
+                    // A held add makes no receipt of its own.
                     let Some(add) = capture(key).filter(|add| adds.timestamp(add) < winner) else {
                         continue;
                     };
@@ -239,15 +257,109 @@ impl Table {
                             winner.time == self.heard.time_floor || !adds.is_confirmed(add.number)
                         }
                         // A later copy of this folder may have lifted that very add.
-                        false => {
-                            winner != Timestamp::of_device(winner.time, adds.write_id(add).stream)
-                        }
+                        false => !adds.has_won(Key(key), winner),
                     };
                     keys.extend(is_unknown.then_some(key));
+                    just_ended.extend((!keys.contains(&key)).then_some(add.number));
                 }
                 Receipt::Cleared { .. } => {}
             }
         }
+        self.home_mut(region).just_ended = just_ended;
         keys.len() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cellsync_protocol::StreamId;
+    use cellsync_protocol::v2::Standing;
+
+    use super::*;
+    use crate::log::{Line, Stream};
+
+    const KEY: Key = Key(7);
+
+    fn stream(byte: u8) -> Stream {
+        Stream { id: StreamId([byte; 12]), base: 0 }
+    }
+
+    /// A device that has added a key. Gives the add's timestamp.
+    fn with_add() -> (Table, Timestamp) {
+        let mut table = Table::default();
+        table.add_home("r");
+        table.add_write_region("r");
+        let (time, location) = (table.tick(1000), Default::default());
+        let (stream_of_adds, content_hash, deleted_key) = (stream(1), 0, None);
+        let add = Line {
+            number: 1,
+            stream: stream_of_adds,
+            time,
+            key: KEY,
+            content_hash,
+            location,
+            deleted_key,
+        };
+        table.push_add("r", &add);
+        (table, Timestamp::of_device(time, stream_of_adds.id))
+    }
+
+    /// A device that has added a key and deleted it, and has sent neither. Gives the delete's timestamp.
+    fn with_unsent_delete() -> (Table, Timestamp) {
+        let (mut table, _) = with_add();
+        let deletes = table.plan_deletes(&[(KEY, "k")], 1000);
+        table.push_deletes(stream(2), &deletes);
+        let timestamp = Timestamp::of_device(table.clock.time, stream(2).id);
+        (table, timestamp)
+    }
+
+    fn of_another_copy_after(earlier: Timestamp) -> Timestamp {
+        Timestamp::of_device(earlier.time + 100, stream(3).id)
+    }
+
+    fn winner(timestamp: Timestamp) -> Receipt {
+        Receipt::Winner { key: KEY.0, timestamp, vector: None }
+    }
+
+    fn install(table: &mut Table, receipts: Vec<Receipt>) {
+        let receipts = Receipts { receipts, of_format_1: None };
+        *table.home_mut("r").staged.edit() =
+            Some(Staged { from: None, through: 1, receipts, restart: false });
+        table.apply_staged("r");
+    }
+
+    #[test]
+    fn a_delete_counts_as_overruled_if_its_winner_is_downloaded_before_it_is_logged() {
+        let (mut table, delete) = with_unsent_delete();
+        install(&mut table, vec![winner(of_another_copy_after(delete))]);
+        assert_eq!(table.heard.overruled_writes, 1);
+
+        let (mut table, delete) = with_unsent_delete();
+        install(&mut table, vec![winner(delete), winner(of_another_copy_after(delete))]);
+        assert_eq!(table.heard.overruled_writes, 0);
+    }
+
+    #[test]
+    fn an_add_counts_as_overruled_if_its_winner_comes_a_version_before_its_own_receipt() {
+        let (mut table, add) = with_add();
+        table.home_mut("r").adds.set_confirmed(only(1), Some(Default::default()));
+        let of_back_office = Timestamp::of_cloud(add.time + 100);
+        install(&mut table, vec![winner(of_back_office)]);
+        assert_eq!(table.heard.overruled_writes, 0);
+        let lost = Receipt::Lost { key: KEY.0, timestamp: add };
+        install(&mut table, vec![lost, winner(of_back_office)]);
+        assert_eq!(table.heard.overruled_writes, 1);
+    }
+
+    #[test]
+    fn an_add_is_not_lifted_above_its_delete_that_a_receipt_has_made_final() {
+        let (mut table, delete) = with_unsent_delete();
+        let later = of_another_copy_after(delete);
+        install(&mut table, vec![winner(later)]);
+        let standing = Standing { highest_time: later.time, ..Standing::default() };
+        table.take_survey(&standing, &[], Duration::from_secs(60));
+        assert!(table.home("r").adds.all()[0].time < table.deletes.all()[0].time);
     }
 }

@@ -188,8 +188,34 @@ impl Table {
         }
     }
 
+    /// Makes final each write whose key has a later one that is final, as a receipt may have made it.
+    /// Lifted alone, the earlier write would undo that one.
+    fn finalize_overtaken(&mut self) {
+        let mut last_final = BTreeMap::new();
+        for (_, writes) in self.logs() {
+            last_final.extend(writes.provisional_positions().map(|at| (writes.slots[at].key, 0)));
+        }
+        if last_final.is_empty() {
+            return;
+        }
+        // The times of an earlier release's writes don't compare with another log's.
+        let adds = self.homes.values().map(|home| (&home.adds, home.facts.converted_through));
+        for (writes, converted_through) in adds.chain([(&self.deletes, 0)]) {
+            let slots = writes.after(converted_through).iter();
+            for slot in slots.filter(|slot| !writes.is_provisional(slot.number)) {
+                last_final.entry(slot.key).and_modify(|time| *time = slot.time.max(*time));
+            }
+        }
+        for writes in self.logs_mut() {
+            let provisional = writes.provisional_positions().map(|at| &writes.slots[at]);
+            let overtaken = runs(provisional.filter(|slot| slot.time < last_final[&slot.key]));
+            overtaken.into_iter().for_each(|numbers| writes.make_final(numbers));
+        }
+    }
+
     /// Raises the provisional writes, in their order, above all that the cloud has of the device's.
     fn lift(&mut self, standing: &Standing) {
+        self.finalize_overtaken();
         let mut logs = Vec::from_iter(self.logs_mut());
         let mut provisional = Vec::new();
         for (log, writes) in logs.iter().enumerate() {

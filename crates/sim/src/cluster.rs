@@ -29,9 +29,14 @@ pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
     machines: Vec<Machine>,
-    /// With what is known of each region in it.
-    backup: Option<(InMemory, [Backup; REGIONS.len()])>,
+    backup: Option<(InMemory, StoreBackup)>,
     tuning: Tuning,
+}
+
+/// What is known of a copy of the store.
+pub(crate) struct StoreBackup {
+    pub taken_at: Duration,
+    pub regions: [Backup; REGIONS.len()],
 }
 
 struct Machine {
@@ -95,7 +100,8 @@ impl Cluster {
             sim.sleep_ms(0..3000).await;
             if self.backup.is_none() && sim.plans(Fault::CloudRestored, 0.05) {
                 let regions = REGIONS.map(|region| world.model(region).backup());
-                self.backup = Some((self.copy_store(), regions));
+                self.backup =
+                    Some((self.copy_store(), StoreBackup { taken_at: sim.elapsed(), regions }));
             }
             let mut partitions = world.network.partitions.lock().clone();
             if sim.plans(Fault::NodeCutOff, 0.1) {
@@ -184,19 +190,20 @@ impl Cluster {
     }
 
     /// Stops the nodes and puts the store back to its backup. Returns the store that is lost, and
-    /// what is known of each region in the backup.
-    pub fn go_back(&mut self) -> (Arc<InMemory>, [Backup; REGIONS.len()]) {
-        let (backup, regions) = self.backup.take().expect("there is a backup");
-        (self.go_back_to(backup), regions)
+    /// what is known of the backup.
+    pub fn go_back(&mut self) -> (Arc<InMemory>, StoreBackup) {
+        let (store, backup) = self.backup.take().expect("there is a backup");
+        (self.go_back_to(store), backup)
     }
 
-    /// The same for any `backup`.
+    /// Stops the nodes, and gives them `backup` as their store. Returns the store that is lost.
     pub fn go_back_to(&mut self, backup: InMemory) -> Arc<InMemory> {
-        self.world.sim.record(Fault::CloudRestored);
+        let sim = self.world.sim.clone();
+        sim.record(Fault::CloudRestored);
         self.stop();
-        // With their caches, the nodes would close the cloud before the snapshot had taken a write.
-        for machine in &mut self.machines {
-            (machine.disk, machine.old_disk) = (MemoryDisk::new(self.world.sim.seed()), None);
+        // A node that keeps its cache closes the cloud before the snapshot has taken a write.
+        for machine in self.machines.iter_mut().filter(|_| sim.chance(0.8)) {
+            (machine.disk, machine.old_disk) = (MemoryDisk::new(sim.seed()), None);
         }
         std::mem::replace(&mut self.objects, Arc::new(backup))
     }

@@ -48,6 +48,7 @@ faults! {
     IndexOld: "a tablet's indexes go back, and its captures don't",
     LogBitFlipped: "a bit flips in a tablet's capture log",
     LogSectorUnreadable: "a sector of a tablet's capture log can no longer be read",
+    JournalFileDamaged: "one file of a tablet's journal is removed, cut short or has a flipped bit",
     LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
     LogOutage: "a tablet works on while a file of its capture log is away or can't be read",
     ReadsFail: "a tablet's next reads fail, of whatever file",
@@ -94,7 +95,13 @@ faults! {
     IdleTabletOnline: "a delete or a revocation meets a tablet that is waiting for news",
     RegionDeleted: "a region is deleted, and its name is used again",
     CloudRestored: "the store goes back to a backup",
+    CloudClosed: "the cloud closes, as its store has gone back",
+    RestoreInterrupted: "the nodes are killed during a restore",
     LostStoreCarriedOver: "a restore carries over the revocations and deletes of the lost store",
+    WritersRaced: "a tablet's write meets one to the same id that it didn't know of",
+    RecordCopied: "the back office copies a tablet's record to another region",
+    CalendarFlat: "a re-imaged or restored tablet writes with a calendar that is years behind",
+    WriteOverruled: "a write loses to one from another copy of its tablet's folder",
     OperationsMixed: "restores, rollbacks, promotions, imports and deleted regions follow each other",
 }
 

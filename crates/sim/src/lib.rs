@@ -27,8 +27,8 @@ use world::World;
 
 /// In virtual time. A run that takes longer is stuck.
 const TIME_LIMIT: Duration = Duration::from_secs(1800);
-/// One seed in this many goes on to mix an operator's commands, in a cloud of their own.
-const MIXING_SEEDS: u64 = 4;
+/// Of this many seeds, one goes on to mix an operator's commands in a new cloud, and one to race writers.
+const SEQUEL_CYCLE: u64 = 4;
 
 /// How a run went.
 #[derive(Debug)]
@@ -58,10 +58,17 @@ pub fn simulate(seed: u64, mix: &Mix) -> Report {
     });
 
     let mut report = play(|| World::new(seed, mix), async |run| run.play().await);
-    let mixes = seed.is_multiple_of(MIXING_SEEDS) && !mix.without.contains(&Fault::OperationsMixed);
-    if mixes && report.verdict.is_ok() {
+    let sequel = match seed % SEQUEL_CYCLE {
+        0 => Some(Fault::OperationsMixed),
+        2 => Some(Fault::WritersRaced),
+        _ => None,
+    };
+    if let Some(sequel) = sequel.filter(|it| report.verdict.is_ok() && !mix.without.contains(it)) {
         let world = || World::with_long_memory(!seed, mix);
-        let Report { verdict, tally, trace } = play(world, async |run| run.mix_operations().await);
+        let Report { verdict, tally, trace } = play(world, async |run| match sequel {
+            Fault::OperationsMixed => run.mix_operations().await,
+            _ => run.race_writers().await,
+        });
         tally.into_iter().for_each(|(fault, n)| *report.tally.entry(fault).or_default() += n);
         (report.verdict, report.trace) = (verdict, report.trace ^ trace);
     }

@@ -23,10 +23,12 @@ use crate::model::{Mode, Model, Tag};
 use crate::payload::tag_in;
 use crate::sim::Sim;
 
-pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
+pub(crate) const REGIONS: [&str; 3] = ["east", "west", "north"];
 pub(crate) const ADMIN_KEY: &str = "the-admin-key-of-a-simulation";
 /// More than a region ever has, so one search shows all that a view holds.
 pub(crate) const EVERYTHING: usize = cellsync::MAX_K;
+/// How far a cosine may be from the true one.
+const SCORE_ERROR: f32 = 0.02;
 const NEVER: Duration = Duration::from_hours(3650 * 24);
 
 pub(crate) struct World {
@@ -56,6 +58,8 @@ pub(crate) struct World {
     /// For a write that changed only a payload, the tag that seeds its vector.
     vector_tags: Mutex<BTreeMap<Tag, Tag>>,
     have_faults_ended: AtomicBool,
+    /// The store is a backup that has yet to be restored.
+    pub is_unrestored: AtomicBool,
 }
 
 impl World {
@@ -84,6 +88,7 @@ impl World {
             tags: AtomicU64::new(1),
             vector_tags: Mutex::default(),
             have_faults_ended: AtomicBool::new(false),
+            is_unrestored: AtomicBool::new(false),
             sim,
         }
     }
@@ -118,14 +123,14 @@ impl World {
     }
 
     pub fn any_region(&self) -> &'static str {
-        // One is far busier than the other.
-        REGIONS[usize::from(self.sim.chance(0.25))]
+        // The first is far busier than the others.
+        REGIONS[self.sim.pick([0, 0, 0, 0, 0, 0, 0, 1, 1, 2]).unwrap_or_default()]
     }
 
     /// Regions for a tablet.
     pub fn any_assignment(&self) -> Vec<&'static str> {
         let home = self.any_region();
-        let others = REGIONS.into_iter().filter(|&other| other != home && self.sim.chance(0.3));
+        let others = REGIONS.into_iter().filter(|&other| other != home && self.sim.chance(0.2));
         [home].into_iter().chain(others).collect()
     }
 
@@ -187,12 +192,17 @@ impl World {
         }
     }
 
-    /// Checks that each hit carries its own score.
+    /// Checks that each hit carries its own score. Other metrics' errors grow with the vectors' lengths.
     pub fn check_scores(&self, query: &[f32], hits: &[Hit]) -> Result<()> {
-        let sign = if self.metric == Metric::L2 { -1. } else { 1. };
-        let slack = if self.metric == Metric::Cosine { 0.05 } else { 0.05 * self.dim as f32 };
+        let length = |vector: &[f32]| vector.iter().map(|it| it * it).sum::<f32>().sqrt();
         for Hit { id, score, payload, .. } in hits {
-            let exact = sign * self.similarity(query, tag_in(payload.as_deref())?);
+            let tag = tag_in(payload.as_deref())?;
+            let lengths = || length(query) * length(&self.vector(tag));
+            let (exact, slack) = match self.metric {
+                Metric::Cosine => (self.similarity(query, tag), SCORE_ERROR),
+                Metric::Dot => (self.similarity(query, tag), SCORE_ERROR * lengths()),
+                Metric::L2 => (-self.similarity(query, tag), 2. * SCORE_ERROR * lengths()),
+            };
             ensure!((score - exact).abs() <= slack, "{id} scores {score}, not {exact}");
         }
         Ok(())

@@ -113,12 +113,7 @@ impl Admin {
                 return Ok(tags);
             }
             for capture in &page.captures {
-                let is_excused = self.0.model(region).may_be_doubled.contains(&capture.payload.tag);
-                ensure!(
-                    tags.insert(capture.payload.tag) || is_excused,
-                    "the feed has {} twice",
-                    capture.id
-                );
+                ensure!(tags.insert(capture.payload.tag), "the feed has {} twice", capture.id);
             }
             cursor = Some(page.next);
         }

@@ -102,12 +102,18 @@ impl Admin {
         Reply::Unknown(failure.unwrap_or_default())
     }
 
-    pub async fn set_up(&self) -> Result<()> {
+    /// Creates the collection and its regions, all empty.
+    pub async fn create_collection(&self) -> Result<()> {
         let collection = json!({"dim": self.0.dim, "metric": self.0.metric});
         self.call::<Value>("PUT", "collection", collection).await.required()?;
         for region in REGIONS {
             self.create_region(region).await?;
         }
+        Ok(())
+    }
+
+    pub async fn set_up(&self) -> Result<()> {
+        self.create_collection().await?;
         // Some regions start big enough for several cells and leaves.
         let records = self.0.sim.pick([0, 20, 100, 300]).unwrap_or_default();
         if records > 0 { self.import(REGIONS[0], records).await } else { Ok(()) }

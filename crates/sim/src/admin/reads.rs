@@ -1,6 +1,6 @@
 //! Reads of the cloud, each checked against the model.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -52,7 +52,8 @@ impl Admin {
         if let Reply::Done((version, tags)) = &reply {
             let mut model = self.0.model(region);
             model.covers(sent, *version)?;
-            model.saw_all(None, *version, tags, &BTreeSet::new()).context("the cloud's search")?;
+            let doubtful = model.saw_doubtful(None, Some(*version), tags)?;
+            model.saw_all(None, *version, tags, &doubtful).context("the cloud's search")?;
         }
         Ok(reply)
     }

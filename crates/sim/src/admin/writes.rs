@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{Promoted, RegionInfo, Staged, Written};
+use cellsync_protocol::v2::codes;
 use http::StatusCode;
 use serde_json::{Value, json};
 
@@ -291,9 +292,19 @@ impl Admin {
         let path = format!("regions/{region}");
         let info: RegionInfo = self.call("GET", &path, Value::Null).await.required()?;
         for _ in 0..self.0.sim.pick([0, 3, 30]).unwrap_or_default() {
-            let body = json!({"delete": ["absent"]});
-            self.call::<Written>("POST", &format!("{path}/changes"), body).await.required()?;
+            if self.is_closed(region).await? {
+                break;
+            }
         }
         Ok(info.version)
+    }
+
+    /// Makes a write that changes no record, and says whether the cloud wants a restore first.
+    pub async fn is_closed(&self, region: &str) -> Result<bool> {
+        let (path, body) = (format!("regions/{region}/changes"), json!({"delete": ["absent"]}));
+        match self.call::<Written>("POST", &path, body).await {
+            Reply::Unknown(why) if why.contains(codes::RESTORE_NEEDED) => Ok(true),
+            reply => reply.required().map(|_| false),
+        }
     }
 }

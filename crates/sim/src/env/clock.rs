@@ -27,6 +27,11 @@ impl WallClock {
         *self.offset_ms.lock() += days * WallClock::DAY_MS;
     }
 
+    /// Sets the calendar back by years, as a flat battery does.
+    pub fn reset(&self) {
+        *self.offset_ms.lock() = self.sim.range(0..WallClock::START_MS / 2);
+    }
+
     pub fn maybe_jump(&self, odds: f64) {
         if self.sim.injects(Fault::ClockJumped, odds) {
             let reach = WallClock::MONTH_MS >> self.sim.range(0..20);

@@ -14,10 +14,7 @@ impl Model {
         else {
             bail!("the feed has {id} as {tag}, which no tablet added");
         };
-        ensure!(
-            self.feed.insert(tag) || self.may_be_doubled.contains(&tag),
-            "the feed has {id} twice"
-        );
+        ensure!(self.feed.insert(tag), "the feed has {id} twice");
         self.confirm(batch);
         Ok(())
     }

@@ -8,8 +8,10 @@
 
 mod feed;
 mod history;
+mod order;
 mod outcome;
 mod promotions;
+mod restores;
 mod searches;
 mod tablets;
 #[cfg(test)]
@@ -20,9 +22,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 pub(crate) use history::{Event, History};
+pub(crate) use order::{Order, WriteSet};
 pub(crate) use outcome::Saved;
 use outcome::{NEVER, Outcome};
-pub(crate) use undo::Backup;
+pub(crate) use restores::Backup;
 
 /// Names one upsert or add. It is in the record's payload, and seeds its vector.
 pub(crate) type Tag = u64;
@@ -59,8 +62,6 @@ pub(crate) enum Mode {
 pub(crate) struct Model {
     pub mode: Mode,
     pub keep_captures: usize,
-    /// The captures that a known issue may put in the feed twice.
-    pub may_be_doubled: BTreeSet<Tag>,
     outcomes: Vec<Outcome>,
     writes: BTreeMap<String, Vec<Write>>,
     /// In the order in which clients learned of it.
@@ -74,6 +75,11 @@ pub(crate) struct Model {
     /// The ids with a promotion whose outcome is unknown.
     being_promoted: BTreeSet<String>,
     rollbacks: Vec<Batch>,
+    /// The first version after a restore.
+    restored_version: u64,
+    /// The tablets' ids that a restore has left to whatever the tablets send again, each with the
+    /// record that it had then.
+    in_doubt: BTreeMap<String, Option<Tag>>,
 }
 
 impl Model {
@@ -153,9 +159,10 @@ impl Model {
     /// The ids, with their last values, that `writer` can write now and be sure to come last.
     pub fn writable(&self, writer: Option<&str>) -> Vec<(&str, Option<Tag>)> {
         let last = self.writes.iter().filter_map(|(id, writes)| Some((id, writes.last()?)));
-        let open = last.filter(|(_, (batch, _))| {
+        let open = last.filter(|(id, (batch, _))| {
             let outcome = &self.outcomes[batch.0];
-            outcome.is_settled() || outcome.saved_on(writer) == Saved::Yes
+            (outcome.is_settled() && !self.is_in_doubt(id))
+                || outcome.saved_on(writer) == Saved::Yes
         });
         open.map(|(id, &(_, tag))| (id.as_str(), tag)).collect()
     }
@@ -199,11 +206,6 @@ impl Model {
         };
         let writable = self.writable(None).into_iter();
         writable.filter_map(|(id, tag)| Some((id, tag.filter(|_| is_shared(id))?))).collect()
-    }
-
-    /// Whether `tag` was written to this region.
-    pub fn has_write(&self, tag: Tag) -> bool {
-        self.writes.values().flatten().any(|write| write.1 == Some(tag))
     }
 
     /// How many writes there have been to the ids that are `counted`.

@@ -60,12 +60,21 @@ impl Model {
     }
 
     /// Checks that a search shows the tablet's held and unsent captures, which no download affects.
-    pub fn saw_own(&self, tablet: &str, seen: &BTreeMap<String, Tag>) -> Result<()> {
+    /// It may lack those that are `unreadable`.
+    pub fn saw_own(
+        &self,
+        tablet: &str,
+        seen: &BTreeMap<String, Tag>,
+        unreadable: &BTreeSet<Tag>,
+    ) -> Result<()> {
         for (id, writes) in &self.writes {
             let Some(&(batch, tag)) = writes.last() else { continue };
             let outcome = &self.outcomes[batch.0];
             let is_local = outcome.mode == Mode::Holds || !outcome.is_sent();
-            if is_local && outcome.saved_on(Some(tablet)) == Saved::Yes && tag.is_some() {
+            if is_local
+                && outcome.saved_on(Some(tablet)) == Saved::Yes
+                && tag.is_some_and(|tag| !unreadable.contains(&tag))
+            {
                 ensure!(seen.get(id).copied() == tag, "the tablet's own {id} is not {tag:?}");
             }
         }

@@ -14,6 +14,15 @@ impl Model {
         self.outcomes[batch.0].upload = tag.map(Upload::Unsent);
     }
 
+    /// A retry has saved anew a capture that couldn't be read, which now counts among the newest held.
+    pub fn saved_again(&mut self, tablet: &str, id: &str) {
+        if self.writes.contains_key(id) && self.mode != Mode::Shares {
+            let batch = self.open(Some((tablet.to_owned(), Saved::No)), self.mode);
+            self.outcomes[batch.0].upload = Some(Upload::Sent);
+            self.release_held(tablet, self.keep_captures);
+        }
+    }
+
     /// A tablet's writes from `since` on.
     fn own(&mut self, tablet: &str, since: Batch) -> impl DoubleEndedIterator<Item = &mut Outcome> {
         let is_own = move |outcome: &&mut Outcome| {
@@ -72,9 +81,12 @@ impl Model {
         self.writes.get(id).into_iter().flatten().filter_map(|write| write.1).collect()
     }
 
-    /// A known issue may put those captures under `id` in the feed twice that are `at_risk`.
-    pub fn may_send_again(&mut self, id: &str, is_at_risk: impl Fn(Tag) -> bool) {
-        self.may_be_doubled.extend(self.tags_of(id).into_iter().filter(|&tag| is_at_risk(tag)));
+    /// Every capture that a tablet has made, on any of its disks.
+    pub fn captures_of(&self, tablet: &str) -> Vec<Tag> {
+        let is_own = |(batch, _): &&Write| {
+            self.outcomes[batch.0].author.as_ref().is_some_and(|(author, _)| author == tablet)
+        };
+        self.writes.values().flatten().filter(is_own).filter_map(|write| write.1).collect()
     }
 
     /// Damage may have destroyed these captures. No damage excuses the loss of a delete.
@@ -124,26 +136,12 @@ impl Model {
         later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
     }
 
-    /// The part of `seen` whose ids have no write of a tablet's but one of these `captures`, and
-    /// that shows something else.
-    pub fn uncovered(
-        &self,
-        captures: &BTreeSet<Tag>,
-        seen: &BTreeMap<String, Tag>,
-    ) -> BTreeMap<String, Tag> {
-        let mut uncovered = seen.clone();
-        uncovered.retain(|id, tag| {
-            let writes = self.writes.get(id).into_iter().flatten();
-            // A delete that failed may not have been saved, unless it has been seen to take effect.
-            let is_own = |(batch, tag): &&Write| {
-                let outcome = &self.outcomes[batch.0];
-                let counts = |saved| tag.is_some() || saved != Saved::Maybe || outcome.is_settled();
-                outcome.author.as_ref().is_some_and(|(_, saved)| counts(*saved))
-            };
-            let own = Vec::from_iter(writes.filter(is_own));
-            matches!(own[..], [&(_, Some(own))] if own != *tag && captures.contains(&own))
-        });
-        uncovered
+    /// Whether a tablet's disk has a delete of `id`.
+    pub fn has_deleted(&self, tablet: &str, id: &str) -> bool {
+        let mut writes = self.writes.get(id).into_iter().flatten();
+        writes.any(|(batch, tag)| {
+            tag.is_none() && self.outcomes[batch.0].saved_on(Some(tablet)) != Saved::No
+        })
     }
 
     /// Whether the only write to `id` is a capture.

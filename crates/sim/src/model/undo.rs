@@ -1,15 +1,8 @@
 //! Rolling a region back, and deleting it. Only the deletion touches the captures that tablets hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::{Batch, Mode, Model, Tag, Write};
-
-/// What one region in a copy of the store is sure to have.
-pub(crate) struct Backup {
-    /// The writes that it has replaced.
-    pub replaced: BTreeSet<Tag>,
-    rollbacks: Vec<Batch>,
-}
 
 impl Model {
     /// Records that the back office is about to delete the region, which has `records`.
@@ -79,34 +72,5 @@ impl Model {
             return is_certain.then_some(tag);
         }
         Some(None)
-    }
-
-    /// Whether a rollback may have been logged after the store was copied at `backup`.
-    pub fn has_rollbacks_after(&self, backup: &Backup) -> bool {
-        self.rollbacks.iter().any(|batch| !backup.rollbacks.contains(batch))
-    }
-
-    /// What is known of a copy of the store that is taken now.
-    pub fn backup(&self) -> Backup {
-        let is_logged = |batch: &Batch| self.outcomes[batch.0].is_settled();
-        let rollbacks = self.rollbacks.iter().copied().filter(is_logged).collect();
-        Backup { replaced: self.replaced(), rollbacks }
-    }
-
-    /// The writes that `backup` has replaced, and that no rollback since has written again.
-    pub fn still_replaced(&self, backup: &Backup) -> BTreeSet<Tag> {
-        let is_later = |batch| self.rollbacks.contains(batch) && !backup.rollbacks.contains(batch);
-        let later = self.writes.values().flatten().filter(|(batch, _)| is_later(batch));
-        &backup.replaced - &later.filter_map(|write| write.1).collect()
-    }
-
-    /// The back office's ids whose last write is a rollback that has taken their record away.
-    pub fn removed_by_rollbacks(&self) -> impl Iterator<Item = String> {
-        let is_removed = |(id, writes): &(&String, &Vec<Write>)| {
-            matches!(writes[..], [.., (batch, None)] if self.rollbacks.contains(&batch))
-                && self.is_settled(id)
-                && self.has_only_admin_writes(id)
-        };
-        self.writes.iter().filter(is_removed).map(|(id, _)| id.clone())
     }
 }

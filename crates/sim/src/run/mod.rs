@@ -1,6 +1,7 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
 mod operations;
+mod races;
 mod restore;
 mod scenarios;
 

@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::SyncOptions;
-use cellsync_cloud::api::{Carried, Promoted, Restore, Written};
+use cellsync_cloud::api::{Carried, Promoted, Written};
 use http::StatusCode;
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::Run;
+use super::restore::NEWS_OF_CLOSURE;
 use crate::admin::Reply;
 use crate::faults::Fault;
 use crate::model::{Event, History};
@@ -234,6 +236,9 @@ impl Operator<'_> {
         self.run.tablets.iter_mut().for_each(Tablet::stop);
         let lost = self.run.cluster.go_back_to(store.fork());
         self.run.cluster.heal().await?;
+        if self.run.interrupts(self.run.restore_after(&lost, false)).await {
+            self.run.restart_nodes().await?;
+        }
         self.carry_over(lost.clone()).await?;
         self.lost_stores.push(lost);
         self.history.restore(kept);
@@ -250,8 +255,8 @@ impl Operator<'_> {
     }
 
     async fn carry_over(&self, lost: Arc<InMemory>) -> Result<Carried> {
-        let node = self.run.cluster.node().context("no node is running")?;
-        let restored = node.restore_after(lost, Restore::default()).await?;
+        let restored = self.run.restore_after(&lost, false).await?;
+        sleep(NEWS_OF_CLOSURE).await;
         self.run.world.sim.trace(format_args!("{restored:?}"));
         restored.carried.context("a restore doesn't say what it has carried over")
     }

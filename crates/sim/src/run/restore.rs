@@ -1,29 +1,39 @@
 //! The end of some runs: the store goes back to a backup, and an operator restores it.
-//!
-//! The model describes the history that was lost, so here tablets are held to the cloud.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Error, SyncOptions};
-use cellsync_cloud::api::{Carried, Restore};
+use cellsync_cloud::api::{Carried, Restore, Restored};
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use crate::admin::Reply;
+use crate::cluster::StoreBackup;
 use crate::faults::Fault;
-use crate::model::{Backup, Mode, Tag};
+use crate::model::{Mode, Tag};
 use crate::run::{Run, SPARE};
 use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::REGIONS;
 
+/// Within this, every node knows that the cloud is closed, or that it is open again.
+pub(super) const NEWS_OF_CLOSURE: Duration = Duration::from_secs(1);
+/// How often an operator runs a restore that running nodes' collections keep overtaking.
+const RESTORE_ATTEMPTS: u32 = 3;
+
 /// Where the two histories part.
+#[derive(Default)]
 struct Fork {
+    backup_time: Duration,
     /// Tablets had had all their writes confirmed by then.
     time: Duration,
+    /// Every write after the fork has a higher tag.
+    last_tag: Tag,
     /// The writes that the backup has replaced, less those that a rollback which was carried over
     /// has brought back.
     ended: BTreeSet<Tag>,
@@ -38,82 +48,94 @@ struct Fork {
 impl Fork {
     fn check_deletes(&self, region: &str, shown: &BTreeMap<String, Tag>) -> Result<()> {
         let mut deleted = self.deleted.get(region).into_iter().flatten();
-        let revived = deleted.find(|id| shown.contains_key(*id));
+        let revived = deleted.find(|id| shown.get(*id).is_some_and(|&tag| tag < self.last_tag));
         ensure!(revived.is_none(), "{revived:?} is back, though its delete was carried over");
+        let ended = shown.iter().find(|(_, tag)| self.ended.contains(tag));
+        ensure!(ended.is_none(), "{ended:?} is back, though the backup had ended it");
         Ok(())
     }
 }
 
 impl Run {
     pub async fn restore(&mut self) -> Result<()> {
+        let (world, sim) = (self.world.clone(), self.world.sim.clone());
         self.admin.revoke(SPARE, false).await.required()?;
-        let (time, (lost, backups)) = (self.world.sim.elapsed(), self.cluster.go_back());
-        let issued = self.meet_old_store().await?;
-        // The operator repeats the assignments that were lost, so captures for them are taken.
-        for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
-            for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
-                self.admin.assign(&tablet.name, regions).await.required()?;
-            }
+        self.tablets.iter_mut().for_each(Tablet::stop);
+        let (lost, backup) = self.cluster.go_back();
+        let (backup_time, time, last_tag) = (backup.taken_at, sim.elapsed(), world.new_tag());
+        let mut fork = Fork { backup_time, time, last_tag, ..Fork::default() };
+        world.is_unrestored.store(true, Relaxed);
+        self.cluster.heal().await?;
+        if sim.chance(0.6) {
+            self.meet_old_store().await?;
         }
+        let versions = self.tablets.iter().flat_map(|tablet| tablet.acknowledged.values());
+        fork.issued = versions.max().copied().unwrap_or_default();
+
+        // Tablets keep out of the way, so that the cloud is seen as the restore has left it.
+        self.tablets.iter().for_each(|tablet| tablet.set_offline(true));
         let carried = self.run_restore_command(lost).await?;
-        let (ended, deleted, whole) = Default::default();
-        let mut fork = Fork { time, ended, deleted, whole, issued };
-        match carried {
-            Some(carried) => self.note_carried(&mut fork, &backups, carried)?,
-            None => fork.ended.extend(backups.into_iter().flat_map(|backup| backup.replaced)),
+        sleep(NEWS_OF_CLOSURE).await;
+        match &carried {
+            Some(carried) => self.note_carried(&mut fork, &backup, carried)?,
+            None => fork.ended.extend(backup.regions.iter().flat_map(|it| &it.replaced)),
         }
-        if self.world.sim.has_injected(Fault::RegionDeleted) && !fork.whole.contains(REGIONS[1]) {
+        if sim.has_injected(Fault::RegionDeleted) && !fork.whole.contains(REGIONS[1]) {
             self.admin.create_region(REGIONS[1]).await?;
         }
+        for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
+            let (version, records) = self.admin.search(region).await?.required()?;
+            ensure!(version > fork.issued, "a restore reused a version of {region}");
+            fork.check_deletes(region, &records)?;
+            world.model(region).restored(backup, fork.whole.contains(region), version, &records)?;
+            self.admin.everything(region).await?.required()?;
+        }
+        world.is_unrestored.store(false, Relaxed);
         self.check_carried_feeds(&fork).await?;
+        if carried.is_none() {
+            try_join_all(self.tablets.iter_mut().map(Tablet::enrol_again)).await?;
+        }
+        for tablet in &mut self.tablets {
+            tablet.is_reenrolled = false;
+            tablet.set_offline(false);
+        }
 
-        if self.world.sim.chance(0.5) {
+        if sim.chance(0.5) {
             tokio::try_join!(
                 biased;
-                self.world.fault_period(1000..15_000),
+                world.fault_period(1000..15_000),
                 self.cluster.inject_faults(),
-                try_join_all(self.tablets.iter_mut().map(Tablet::work_unmodelled)),
+                try_join_all(self.tablets.iter_mut().map(Tablet::work)),
             )?;
             self.heal().await?;
-            self.tablets.iter_mut().try_for_each(Tablet::end_bad_sector)?;
-        } else {
-            self.cluster.finish_upgrade().await;
         }
-        // The first round uploads what the second must find everywhere.
-        for _ in 0..2 {
-            for tablet in &mut self.tablets {
-                let engine = tablet.healthy_engine()?;
-                tablet.scrub(&engine)?;
-                engine.sync(SyncOptions::within(SYNC_TIME)).await?;
-            }
-        }
+        self.catch_up().await?;
         self.check_restored(&fork).await
     }
 
     /// Returns what it has carried over from the `lost` store, unless the operator did without that.
-    async fn run_restore_command(&self, lost: Arc<InMemory>) -> Result<Option<Carried>> {
-        let (admin, sim) = (&self.admin, &self.world.sim);
+    async fn run_restore_command(&mut self, lost: Arc<InMemory>) -> Result<Option<Carried>> {
+        let (admin, sim) = (self.admin.clone(), self.world.sim.clone());
         let reply = admin.call::<Value>("POST", "restore", json!({})).await;
         ensure!(
             matches!(reply, Reply::Refused(..)),
             "a restore undoes deletes without being told to"
         );
         if sim.chance(0.5) || !sim.allows(Fault::LostStoreCarriedOver) {
-            admin
-                .call::<Value>("POST", "restore", json!({"accept_loss": true}))
-                .await
-                .required()?;
-            return Ok(None);
+            let restore = || admin.call::<Value>("POST", "restore", json!({"accept_loss": true}));
+            if self.interrupts(restore()).await {
+                self.restart_nodes().await?;
+            }
+            return restore().await.required().map(|_| None);
         }
         sim.record(Fault::LostStoreCarriedOver);
-        let node = self.cluster.node().context("no node is running")?;
-        let restore = |accept_loss| {
-            node.restore_after(lost.clone(), Restore { accept_loss, ..Restore::default() })
-        };
+        if self.interrupts(self.restore_after(&lost, false)).await {
+            self.restart_nodes().await?;
+        }
         // What lies beyond a retention can't be carried over, and the operator must accept that.
-        let restored = match restore(false).await {
+        let restored = match self.restore_after(&lost, false).await {
             Err(cellsync_cloud::Error::Conflict(why)) if why.contains("can't all be carried") => {
-                let restored = restore(true).await?;
+                let restored = self.restore_after(&lost, true).await?;
                 let is_whole = restored.carried.iter().all(|carried| carried.faults.is_empty());
                 ensure!(!is_whole, "a restore was refused for nothing: {why}");
                 restored
@@ -125,20 +147,54 @@ impl Run {
             && !self.world.short_retention
             && sim.chance(0.5)
         {
-            let again = restore(false).await?.carried;
+            let again = self.restore_after(&lost, false).await?.carried;
+            let again = again.map(|again| Carried { kept: Vec::new(), ..again });
             ensure!(again == Some(Carried::default()), "a second restore carried {again:?}");
         }
+        sleep(NEWS_OF_CLOSURE).await;
         ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
         restored.carried.context("a restore doesn't say what it has carried over").map(Some)
     }
 
+    /// Restores the store from the `lost` one, and runs that again if it is told to.
+    pub(super) async fn restore_after(
+        &self,
+        lost: &Arc<InMemory>,
+        accept_loss: bool,
+    ) -> cellsync_cloud::Result<Restored> {
+        let node = self.cluster.node().expect("the cluster has healed");
+        let restore =
+            || node.restore_after(lost.clone(), Restore { accept_loss, ..Restore::default() });
+        for _ in 1..RESTORE_ATTEMPTS {
+            match restore().await {
+                Err(error) if error.to_string().contains("overtook") => {}
+                outcome => return outcome,
+            }
+        }
+        restore().await
+    }
+
+    /// In some runs, starts a `restore` and gives it up. Says whether it was still under way then.
+    pub(super) async fn interrupts(&self, restore: impl Future) -> bool {
+        let sim = &self.world.sim;
+        let is_planned = sim.allows(Fault::RestoreInterrupted) && sim.chance(0.3);
+        is_planned && timeout(sim.millis(0..4000), restore).await.is_err()
+    }
+
+    pub(super) async fn restart_nodes(&mut self) -> Result<()> {
+        self.world.sim.record(Fault::RestoreInterrupted);
+        self.cluster.stop();
+        self.cluster.heal().await
+    }
+
     /// Holds each region to all of the lost history's removals, except those that the restore says
-    /// it couldn't carry over. With a long retention, those can only be a lost rollback's or
-    /// deletion's.
-    fn note_carried(&self, fork: &mut Fork, backups: &[Backup], carried: Carried) -> Result<()> {
-        let mut faults = carried.faults;
-        for (region, backup) in REGIONS.into_iter().zip(backups) {
-            let model = self.world.model(region);
+    /// it couldn't carry over. Each of those needs one of the causes that the manual gives.
+    fn note_carried(&self, fork: &mut Fork, backup: &StoreBackup, carried: &Carried) -> Result<()> {
+        let (world, mut faults) = (&self.world, carried.faults.clone());
+        let has_expired = world.has_expired(backup.taken_at, world.sim.elapsed());
+        let is_too_old = |fault: &str| has_expired && fault.ends_with("the logs' retention");
+        for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
+            let model = world.model(region);
             let rollbacks = format!("the rollbacks of {region} ");
             let is_rollbacks = |fault: &mut String| {
                 fault.starts_with(&rollbacks) && model.has_rollbacks_after(backup)
@@ -150,124 +206,142 @@ impl Run {
                 fork.whole.insert(region);
                 fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
             }
-            // The snapshot has taken writes, so a deletion of the region is listed and not repeated.
-            let deletion =
-                format!("the writes to {region} can't all be carried over: the region was");
-            if self.world.sim.has_injected(Fault::RegionDeleted) {
-                faults.retain(|fault| !fault.starts_with(&deletion));
-            }
         }
-        ensure!(faults.is_empty() || self.world.short_retention, "a restore lost {faults:?}");
+        // If the snapshot has taken writes, a deletion of the region is listed and not repeated.
+        let deletion = format!("{} can't all be carried over: the region was deleted", REGIONS[1]);
+        let was_deleted = world.sim.has_injected(Fault::RegionDeleted);
+        faults.retain(|fault| !(is_too_old(fault) || (was_deleted && fault.contains(&deletion))));
+        ensure!(faults.is_empty(), "a restore lost {faults:?}");
         Ok(())
     }
 
     /// What the lost feed had is back at once, whatever has become of the tablets.
     async fn check_carried_feeds(&self, fork: &Fork) -> Result<()> {
-        for &region in fork.whole.iter().filter(|_| !self.world.short_retention) {
+        for &region in &fork.whole {
             let feed = self.admin.whole_feed(region).await?;
-            let dropped = &self.world.model(region).feed() - &feed;
+            let mut dropped = &self.world.model(region).feed() - &feed;
+            dropped.retain(|&tag| !self.may_have_left_feed(tag, fork.time));
             ensure!(dropped.is_empty(), "the restore dropped {dropped:?} from {region}'s feed");
         }
         Ok(())
     }
 
+    /// Whether a capture may have been logged before `time`, and have passed the retention since.
+    fn may_have_left_feed(&self, tag: Tag, time: Duration) -> bool {
+        let (world, now) = (&self.world, self.world.sim.elapsed());
+        let mut sent = self.tablets.iter().filter_map(|tablet| tablet.first_sent(tag));
+        sent.any(|sent| sent < time && world.has_expired(sent, now))
+    }
+
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
-    /// Returns the highest version that any has seen.
-    async fn meet_old_store(&mut self) -> Result<u64> {
-        self.tablets.iter_mut().for_each(Tablet::stop);
-        self.cluster.heal().await?;
+    /// Once one has been told, the cloud takes no write.
+    async fn meet_old_store(&mut self) -> Result<()> {
+        let (admin, sim) = (self.admin.clone(), self.world.sim.clone());
         let mut forks = BTreeMap::new();
         for region in REGIONS {
-            forks.insert(region, self.admin.reuse_versions(region).await?);
+            forks.insert(region, admin.reuse_versions(region).await?);
         }
-        try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
-        let mut issued = 0;
         for tablet in &mut self.tablets {
             let engine = tablet.healthy_engine()?;
-            let (before, was) = tablet.contents(&engine)?;
+            let (before, was) = (tablet.check_view(&engine)?, engine.status());
             let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
             let (after, is) = tablet.contents(&engine)?;
             match &outcome {
-                Ok(_) | Err(Error::Forked(_)) => {}
-                Err(Error::Unauthorized(_)) if tablet.is_reassigned => {}
+                Ok(_) => {}
+                Err(Error::Forked(_)) => {
+                    sleep(NEWS_OF_CLOSURE).await;
+                    if admin.is_closed(REGIONS[0]).await? {
+                        sim.record(Fault::CloudClosed);
+                    }
+                }
+                Err(Error::Unauthorized(_)) if tablet.is_reenrolled => {}
                 Err(error) => bail!("{} fails to sync: {error}", tablet.name),
             }
             for &region in &tablet.regions {
-                let (old, new) = (was.versions[region], is.versions[region]);
-                ensure!(new >= old, "{} went back", tablet.name);
+                let (old, new) = (was.versions[region], is.versions.get(region).copied());
+                let new = new.with_context(|| format!("{} has dropped {region}", tablet.name))?;
                 let has_followed = old > forks[region] && (new > old || outcome.is_ok());
                 ensure!(!has_followed, "{} follows a fork of {region}", tablet.name);
                 let is_changed = new == old && after[region] != before[region];
                 ensure!(!is_changed, "{}'s {region} changed within one version", tablet.name);
-                issued = issued.max(new);
             }
+            tablet.check_view(&engine)?;
         }
-        Ok(issued)
+        Ok(())
     }
 
     /// Each tablet has the new history, and that has what the tablets could send again.
     async fn check_restored(&mut self, fork: &Fork) -> Result<()> {
-        let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
+        let (mut feeds, mut clouds, mut lost) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for region in REGIONS {
-            owed.insert(region, self.world.model(region).standing_writes());
-            fork.check_deletes(region, &self.admin.search(region).await?.required()?.1)?;
+            let (_, cloud) = self.admin.everything(region).await?.required()?;
+            fork.check_deletes(region, &cloud)?;
+            let feed = self.admin.whole_feed(region).await?;
+            let model = self.world.model(region);
             let was_deleted =
                 region == REGIONS[1] && self.world.sim.has_injected(Fault::RegionDeleted);
-            if !self.world.short_retention && !was_deleted {
-                feeds.insert(region, self.admin.whole_feed(region).await?);
+            // Only an acknowledgement lets a held capture expire, and none has followed the fork.
+            let expiring_until = if model.mode == Mode::Holds { fork.time } else { Duration::MAX };
+            let is_lost = |&(_, tag): &(String, Tag)| {
+                !feed.contains(&tag)
+                    && !self.may_have_left_feed(tag, expiring_until)
+                    && (!was_deleted || tag > fork.last_tag)
+            };
+            lost.extend(model.kept_captures().filter(is_lost));
+            // A shared capture that nothing had replaced is a record again, once it is in the feed.
+            for (id, tag) in
+                model.standing_writes().into_iter().filter(|_| model.mode == Mode::Shares)
+            {
+                let is_missing = |tag| feed.contains(&tag) && cloud.get(&id) != Some(&tag);
+                ensure!(!tag.is_some_and(is_missing), "the restored {region} lacks {id}");
             }
-        }
-        let sent: BTreeSet<_> = self.tablets.iter().flat_map(Tablet::uploads).collect();
-        // A feed that forgets can't show what arrived, but nothing that never set off did.
-        let is_in_feed = |region, tag| feeds.get(region).unwrap_or(&sent).contains(&tag);
-        let mut lost = BTreeSet::new();
-        for region in REGIONS {
-            let model = self.world.model(region);
-            lost.extend(model.kept_captures().filter(|&(_, tag)| !is_in_feed(region, tag)));
+            feeds.insert(region, feed);
+            clouds.insert(region, cloud);
         }
 
-        for tablet in &mut self.tablets {
-            let engine = tablet.healthy_engine()?;
-            let (contents, status) = tablet.contents(&engine)?;
-            for region in &tablet.regions {
-                ensure!(status.versions[*region] > fork.issued, "a restore reused a version");
-                let (_, cloud) = self.admin.search(region).await?.required()?;
+        for number in 0..self.tablets.len() {
+            let engine = self.tablets[number].healthy_engine()?;
+            let contents = self.tablets[number].check_view(&engine)?;
+            let (tablet, status) = (&self.tablets[number], engine.status());
+            ensure!(status.regions == tablet.regions, "{} has other regions", tablet.name);
+            for &region in &tablet.regions {
+                let (cloud, model) = (&clouds[region], self.world.model(region));
+                let standing = model.standing_writes();
                 fork.check_deletes(region, &contents[region])?;
-                // A shared capture that nothing had replaced is a record again, once it is in the feed.
-                let mut standing = owed[region].iter().filter_map(|(id, tag)| Some((id, (*tag)?)));
-                let is_missing = |&(id, tag): &(&String, Tag)| {
-                    feeds.get(region).is_some_and(|feed| feed.contains(&tag))
-                        && cloud.get(id) != Some(&tag)
-                };
-                let missing = standing
-                    .find(is_missing)
-                    .filter(|_| self.world.model(region).mode == Mode::Shares);
-                ensure!(missing.is_none(), "the restored {region} lacks {missing:?}");
-                let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
+                // A delete that can no longer be sent again still holds on its own tablet.
+                let is_hidden =
+                    |id: &str| !tablet.keeps_writes() && model.has_deleted(&tablet.name, id);
+                let lacks =
+                    cloud.keys().find(|id| !contents[region].contains_key(*id) && !is_hidden(id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
-
-                let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
                     // Unless it is carried over, a delete that has outlived the tablet's retention,
                     // or a wipe, is lost with the store.
-                    let is_resent = !self.world.short_retention && !tablet.may_be_wiped();
-                    let standing =
-                        owed[region].get(id).filter(|_| is_resent || fork.whole.contains(*region));
-                    let is_deleted = is_own && standing == Some(&None);
-                    ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
+                    let is_kept = tablet.keeps_writes() || fork.whole.contains(region);
+                    ensure!(
+                        !(is_own && is_kept && standing.get(id) == Some(&None)),
+                        "{id} is back"
+                    );
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
-                        let is_held = holds && is_in_feed(region, tag);
-                        let is_replaced = self.world.model(region).is_replaced_by_tablet(id, tag);
+                        let acknowledged_until =
+                            if fork.whole.contains(region) { fork.time } else { fork.backup_time };
+                        let is_held = model.mode != Mode::Shares
+                            && (feeds[region].contains(&tag)
+                                || self.may_have_left_feed(tag, acknowledged_until));
+                        let is_replaced = model.is_replaced_by_tablet(id, tag);
                         if !is_held && !tablet.had_let_go(tag, fork, is_replaced) {
                             lost.insert((id.clone(), tag));
                         }
                     }
                 }
             }
-            let is_carried =
-                |tag| fork.whole.iter().any(|region| self.world.model(region).has_write(tag));
+            let is_carried = |tag| {
+                let mut whole = fork.whole.iter();
+                whole
+                    .any(|region| self.world.model(region).captures_of(&tablet.name).contains(&tag))
+            };
             lost.retain(|&(_, tag)| is_carried(tag) || !tablet.may_have_wiped(tag, fork));
             tablet.check_losses(&lost)?;
         }

@@ -111,7 +111,7 @@ impl Run {
     /// A region goes only once nothing depends on it. Then its name is used again, by tablets that
     /// may still have its old replica or bundle.
     async fn delete_a_region(&mut self) -> Result<()> {
-        let ([other, region], admin) = (REGIONS, self.admin.clone());
+        let ([other, region, ..], admin) = (REGIONS, self.admin.clone());
         self.world.sim.record(Fault::RegionDeleted);
         let mut assignments = Vec::new();
         for tablet in &mut self.tablets {

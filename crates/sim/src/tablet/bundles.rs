@@ -33,7 +33,7 @@ impl Tablet {
         let Err(error) = outcome else {
             let has_reason = is_foreign || self.has_small_disk || has_failing_disk || !is_sound;
             let is_shown = after.last_error != before.last_error;
-            let is_damaged = self.may_have_index_damage || self.log_damage.is_some();
+            let is_damaged = self.may_have_index_damage() || self.log_damage.is_some();
             ensure!(
                 !is_shown || has_reason || is_damaged,
                 "{} can't take its bundle: {:?}",

@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellsync::{Engine, ErrorKind, Filter, List, Scope, Search, Status, SyncOptions};
 
+use super::faults::INDEX_FOLDER;
+use super::outages::is_segment;
 use super::{FOLDER, LogDamage, Tablet};
 use crate::faults::Fault;
 use crate::model::Tag;
@@ -29,8 +31,6 @@ impl Tablet {
         time: Duration,
     ) -> Result<cellsync::Result<Status>> {
         let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
-        let may_be_in_old_format =
-            self.world.sim.has_injected(Fault::StoreInOldFormat) && !self.world.have_faults_ended();
         let outcome = engine.sync(SyncOptions::within(time)).await;
         let summary = outcome.as_ref().map(|status| &status.versions);
         self.world.sim.trace(format_args!("{} syncs: {summary:?}", self.name));
@@ -39,7 +39,7 @@ impl Tablet {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
                 self.rolled_back_at = None;
                 ensure!(
-                    status.pending <= self.most_writes_left_behind(may_be_in_old_format),
+                    status.pending <= self.most_writes_left_behind(),
                     "a sync of {} left {} writes pending",
                     self.name,
                     status.pending
@@ -146,15 +146,16 @@ impl Tablet {
 
     /// Whether a capture that it hasn't read since an outage may have this id, for all that it knows.
     fn may_lack_capture(&self, id: &str) -> bool {
+        let missed = self.missed_captures();
         let mut tags = REGIONS.iter().flat_map(|region| self.world.model(region).tags_of(id));
         self.may_miss_log
             && id.starts_with(&format!("{}/", self.name))
-            && (self.has_opened_in_outage || tags.any(|tag| self.may_have_missed(tag)))
+            && (self.has_opened_in_outage || tags.any(|tag| missed.contains(&tag)))
     }
 
     /// A call may come upon damage to an index, and from then on the tablet has fewer records.
     fn has_met_damage(&self, engine: &Engine) -> bool {
-        self.may_have_index_damage && !engine.status().complete
+        self.may_have_index_damage() && !engine.status().complete
     }
 
     /// Pages through a list, in which each record must come once. The result is by region and id,
@@ -166,7 +167,7 @@ impl Tablet {
             let page = match engine.list(List { after: after.as_deref(), limit, ..list }) {
                 Err(error)
                     if error.kind() == ErrorKind::Storage
-                        && (self.is_dead() || self.has_unreadable_log()) =>
+                        && (self.is_dead() || (self.may_miss_log && !engine.status().complete)) =>
                 {
                     return Ok(None);
                 }
@@ -206,15 +207,19 @@ impl Tablet {
     /// Searches for everything, and checks that against the model.
     pub fn check_view(&mut self, engine: &Engine) -> Result<Contents> {
         let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
-        let Status { versions, count, pending, complete, last_error, .. } = &status;
+        let Status { versions, regions, count, pending, complete, last_error, .. } = &status;
         let name = &self.name;
         self.world.sim.trace(format_args!(
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
         ));
         self.observer.note_departures();
         self.check_revocation(versions)?;
-        let is_in_repair = self.may_have_index_damage || self.may_miss_log || self.is_dead();
-        let may_lack_some = is_in_repair || self.is_reassigned || self.may_be_wiped();
+        let is_in_repair = self.may_have_index_damage() || self.may_miss_log || self.is_dead();
+        let mut departed = self.observer.departed.lock();
+        departed.retain(|&region| !versions.contains_key(region));
+        let may_lack_some = is_in_repair || regions.iter().any(|it| departed.contains(&**it));
+        drop(departed);
+        let (missed, keeps_writes) = (self.missed_captures(), self.keeps_writes());
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
         self.was_complete = *complete && !is_in_repair;
         for (&region, seen) in &contents {
@@ -226,26 +231,21 @@ impl Tablet {
                 "{name} went back from {acknowledged}"
             );
             *acknowledged = version.unwrap_or(*acknowledged);
-            let mut excused = BTreeSet::new();
-            if self.may_miss_log && !complete {
-                // A capture whose key can't be read can't hide the region's record of that id.
-                let uncovered = model.uncovered(&self.missed, seen);
-                model.saw_some("no tablet", *acknowledged, &uncovered, &excused)?;
-                excused.extend(uncovered.into_keys());
-            }
-            let saw_some = || model.saw_some(name, *acknowledged, seen, &excused);
-            match version {
-                Some(version) if *complete => model.saw_all(Some(name), version, seen, &excused),
-                _ if self.may_have_index_damage || self.may_miss_log => saw_some(),
-                _ => saw_some().and(model.saw_own(name, seen)),
+            let whole_version = version.filter(|_| *complete);
+            let keeper = keeps_writes.then_some(&**name);
+            let doubtful = model.saw_doubtful(keeper, whole_version, seen)?;
+            let own_index = Path::new(INDEX_FOLDER).join(region).join("own");
+            let lacks_index = self.damaged_indexes.iter().any(|it| own_index.starts_with(it));
+            let saw_some = || model.saw_some(name, *acknowledged, seen, &doubtful);
+            match whole_version {
+                Some(version) => model.saw_all(Some(name), version, seen, &doubtful),
+                None if lacks_index => saw_some(),
+                None => saw_some().and(model.saw_own(name, seen, &missed)),
             }
             .with_context(|| format!("{name}'s search of {region}"))?;
             if *pending == 0 && (*complete || !self.may_miss_log) {
                 model.drained(name);
             }
-        }
-        if *pending == 0 && !self.may_miss_log {
-            self.stepped_over.clear();
         }
         Ok(contents)
     }
@@ -299,7 +299,12 @@ impl Tablet {
     pub(super) fn folder_faults(&mut self) -> Result<Vec<String>> {
         self.stop();
         let mut faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
-        faults.retain(|fault| self.log_damage.is_none() || fault.starts_with("index/"));
+        // Nothing can mend a damaged segment, whose report names its region.
+        let segment = self.log_damage.as_ref().map(|it| &it.path).filter(|path| is_segment(path));
+        if let Some(region) = segment.and_then(|path| path.parent()?.file_name()?.to_str()) {
+            let report = format!("the capture log of region {region} has ");
+            faults.retain(|fault| !fault.starts_with(&report) || fault.contains("for now"));
+        }
         Ok(faults)
     }
 

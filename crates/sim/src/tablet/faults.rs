@@ -15,7 +15,8 @@ use crate::payload::{MAX_PAYLOAD_BYTES, Payload};
 use crate::world::REGIONS;
 
 pub(super) const LOG_FOLDER: &str = "/tablet/captures";
-const INDEX_FOLDER: &str = "/tablet/index";
+pub(super) const INDEX_FOLDER: &str = "/tablet/index";
+const JOURNAL_FILES: [&str; 2] = ["/tablet/captures/@journal.a", "/tablet/captures/@journal.b"];
 /// What one unreadable sector takes with it.
 const PAGE_BYTES: u64 = 4096;
 /// More than an entry of the capture log has beside its vector and its payload.
@@ -73,15 +74,18 @@ impl Tablet {
         if self.has_opened
             && self.log_damage.is_none()
             && self.outage.is_none()
-            && !self.may_have_index_damage
+            && !self.may_have_index_damage()
             && sim.chance(0.03)
         {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(sim.seed()), self.acknowledged.clone());
-            let (time, stepped_over) = (sim.elapsed(), self.stepped_over.clone());
-            self.backup = Some(Backup { disk, time, taken, acknowledged, stepped_over });
+            self.backup = Some(Backup { disk, taken, acknowledged });
         }
         if sim.chance(0.02) { self.crash() } else { Ok(()) }
+    }
+
+    pub fn set_offline(&self, is_offline: bool) {
+        self.offline.store(is_offline, Relaxed);
     }
 
     /// Ends every fault but a bad sector.
@@ -106,17 +110,11 @@ impl Tablet {
         if matches!(self.outage, Some(Outage::LooseContact)) {
             self.end_outage()?;
         }
-        self.note_stepped_over();
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
-            for region in REGIONS {
-                for id in &backup.stepped_over {
-                    // It may have been sent under another name.
-                    world.model(region).may_send_again(id, |tag| self.first_sent(tag).is_some());
-                }
-            }
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
-            (self.was_complete, self.stepped_over) = (false, backup.stepped_over);
+            self.was_complete = false;
+            self.damaged_indexes.clear();
             self.rolled_back_at = Some(sim.elapsed());
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
             self.empty_disk();
@@ -133,12 +131,34 @@ impl Tablet {
         } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
             self.damage_index(Fault::IndexBitFlipped)?;
         } else if self.log_damage.is_none() && self.outage.is_none() {
+            if sim.plans(Fault::JournalFileDamaged, 0.1) {
+                return self.damage_journal();
+            }
             let faults = [(Fault::LogBitFlipped, 0.03), (Fault::LogSectorUnreadable, 0.02)];
             if let Some((fault, _)) =
                 faults.into_iter().find(|&(fault, odds)| sim.plans(fault, odds))
             {
                 self.damage_log(fault)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Harms one file of the journal. Nothing excuses a loss, as the other file has every write.
+    fn damage_journal(&mut self) -> Result<()> {
+        let world = self.world.clone();
+        // A crash may have left the last writes in one file alone, until an open has copied them.
+        if self.has_small_disk || self.engine()?.is_none() {
+            return Ok(());
+        }
+        self.stop();
+        let is_journal = |path: &str| JOURNAL_FILES.contains(&path);
+        let Some((path, bit)) = world.pick_bit(&self.disk, is_journal) else { return Ok(()) };
+        world.sim.record(Fault::JournalFileDamaged);
+        match world.sim.range(0..3) {
+            0 => self.disk.remove_file(&path)?,
+            1 => self.disk.open(&path)?.set_size(bit / 8)?,
+            _ => self.disk.flip_bit(&path, bit)?,
         }
         Ok(())
     }
@@ -160,12 +180,12 @@ impl Tablet {
             _ => self.disk.break_sector(&path, start)?,
         }
         world.sim.record(fault);
-        let unreadable = (fault == Fault::LogSectorUnreadable).then_some(path);
-        (self.log_damage, self.backup) = (Some(LogDamage { fault, around, unreadable }), None);
+        let is_unreadable = fault == Fault::LogSectorUnreadable;
+        (self.log_damage, self.backup) =
+            (Some(LogDamage { fault, path, around, is_unreadable }), None);
         if fault == Fault::LogBitFlipped {
             self.release_damaged_captures();
         } else {
-            self.may_miss_log = true;
             self.missed.extend(self.captures_near_log_damage());
         }
         Ok(())
@@ -203,7 +223,7 @@ impl Tablet {
         (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
         self.acknowledged.clear();
         (self.has_opened, self.was_complete, self.outage) = (false, false, None);
-        self.log_damage.iter_mut().for_each(|damage| damage.unreadable = None);
+        self.log_damage.iter_mut().for_each(|damage| damage.is_unreadable = false);
     }
 
     fn forget_writes(&self, since: [Batch; REGIONS.len()]) {
@@ -225,7 +245,8 @@ impl Tablet {
             _ => self.disk.flip_mapped_bit(&path, bit)?,
         }
         self.world.sim.record(fault);
-        self.may_have_index_damage = true;
+        // Its path is the root, the device, `index`, the region and the index.
+        self.damaged_indexes.insert(path.components().take(5).collect());
         Ok(())
     }
 }

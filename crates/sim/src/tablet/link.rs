@@ -93,7 +93,10 @@ impl TabletLink {
         let mut reply = Response::from_parts(head, Bytes::new());
         if !is_held {
             *reply.body_mut() = chunks.try_collect::<Vec<_>>().await?.concat().into();
-            self.replies.lock().insert(path.clone(), reply.clone());
+            // Served again later, a closed cloud's refusal would rightly be taken for a fork.
+            if !world.is_unrestored.load(Relaxed) {
+                self.replies.lock().insert(path.clone(), reply.clone());
+            }
             chunks = one_chunk(reply.body().clone());
         }
         tracing::debug!("link: {node}{path}: {} {:.200?}", reply.status(), reply.body());

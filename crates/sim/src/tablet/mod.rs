@@ -2,6 +2,7 @@
 
 mod bundles;
 mod checks;
+mod copies;
 mod faults;
 mod link;
 mod observer;
@@ -41,23 +42,21 @@ pub(crate) struct Tablet {
     pub name: String,
     /// What the back office last asked for. It writes to the first.
     pub regions: Vec<&'static str>,
+    former_homes: BTreeSet<&'static str>,
     /// Its token or its regions have changed, or may yet by a request that got no answer.
     pub is_reenrolled: bool,
-    pub is_reassigned: bool,
     /// The highest version of each region that any answer has shown.
     pub acknowledged: BTreeMap<String, u64>,
-    /// An index may have damage that no check has reached yet, so a search may miss a record.
-    pub may_have_index_damage: bool,
+    /// The indexes in these folders may have damage that no check has reached yet.
+    damaged_indexes: BTreeSet<PathBuf>,
     log_damage: Option<LogDamage>,
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
     may_miss_log: bool,
     /// That outage was under way when it opened, so it may not know the keys that it lacks.
     has_opened_in_outage: bool,
-    /// The captures that have been out of reach.
+    /// The captures that have been out of reach since it last read its whole log.
     missed: BTreeSet<Tag>,
-    /// The ids whose writes uploads may have stepped over, and may still owe.
-    stepped_over: BTreeSet<String>,
     pub token: String,
     /// When, in each region, the cloud confirmed that it had revoked `token`.
     revoked_at: Option<[Batch; REGIONS.len()]>,
@@ -90,20 +89,18 @@ pub(crate) struct Tablet {
 /// The one time that a file in the capture log's folder was damaged.
 struct LogDamage {
     fault: Fault,
+    path: PathBuf,
     /// What lay within an entry's length of it.
     around: Vec<u8>,
-    /// The file, while a sector of it can't be read.
-    unreadable: Option<PathBuf>,
+    /// Whether a sector of the file can't be read just now.
+    is_unreadable: bool,
 }
 
 struct Backup {
     disk: Arc<MemoryDisk>,
-    time: Duration,
     /// In each of the regions.
     taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,
-    /// The ids whose writes uploads owed then, or may have stepped over since.
-    stepped_over: BTreeSet<String>,
 }
 
 impl Tablet {
@@ -118,16 +115,15 @@ impl Tablet {
             observer: LinkObserver::new(world, &name),
             name,
             regions,
+            former_homes: BTreeSet::new(),
             is_reenrolled: false,
-            is_reassigned: false,
             acknowledged: BTreeMap::new(),
-            may_have_index_damage: false,
+            damaged_indexes: BTreeSet::new(),
             log_damage: None,
             outage: None,
             may_miss_log: false,
             has_opened_in_outage: false,
             missed: BTreeSet::new(),
-            stepped_over: BTreeSet::new(),
             token,
             revoked_at: None,
             rolled_back_at: None,
@@ -216,6 +212,8 @@ impl Tablet {
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         self.may_miss_log = self.has_unreadable_log();
         self.has_opened_in_outage = self.may_miss_log;
+        // It names no version until it has the receipts of any adds that it finds later.
+        self.was_complete &= !self.may_miss_log;
         self.seed(&engine).unwrap_or_else(|error| sim.fail(error));
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
@@ -284,6 +282,16 @@ impl Tablet {
         };
         ensure!(is_excused, "{} refuses a good write: {error}", self.name);
         Ok(false)
+    }
+
+    /// Whether a search may miss a record for damage that no check has reached yet.
+    fn may_have_index_damage(&self) -> bool {
+        !self.damaged_indexes.is_empty()
+    }
+
+    /// Whether it can still send every write that it has made, if the cloud loses them.
+    pub fn keeps_writes(&self) -> bool {
+        !self.world.short_retention && !self.may_be_wiped()
     }
 
     pub fn may_be_wiped(&self) -> bool {

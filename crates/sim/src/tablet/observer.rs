@@ -1,6 +1,6 @@
 //! What a tablet does between two checks of its view, as far as an app could see it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -11,7 +11,6 @@ use cellsync_protocol::v2::{PollReply, open};
 use cellsync_protocol::{Next, Route, Step, routes};
 use parking_lot::Mutex;
 
-use crate::faults::Fault;
 use crate::model::Tag;
 use crate::payload::Payload;
 use crate::world::{REGIONS, World};
@@ -23,6 +22,8 @@ pub(crate) struct LinkObserver {
     pub engine: Mutex<Option<Engine>>,
     /// When each capture was first sent. The cloud can't have confirmed it sooner.
     pub uploads: Mutex<BTreeMap<Tag, Duration>>,
+    /// The regions that it has left or lost to a wipe, and hasn't been seen to have again.
+    pub departed: Mutex<BTreeSet<&'static str>>,
     /// An operator has ordered a wipe, which may have reached the cloud.
     pub may_be_wiped: AtomicBool,
     /// The bytes of the largest step that the cloud has named. One that compares cells has no bound.
@@ -37,9 +38,17 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads, may_be_wiped, largest_step) = Default::default();
+        let (engine, uploads, departed, may_be_wiped, largest_step) = Default::default();
         let (world, name) = (world.clone(), name.into());
-        Arc::new(LinkObserver { world, name, engine, uploads, may_be_wiped, largest_step })
+        Arc::new(LinkObserver {
+            world,
+            name,
+            engine,
+            uploads,
+            departed,
+            may_be_wiped,
+            largest_step,
+        })
     }
 
     /// The tablet is sending `body`.
@@ -63,6 +72,7 @@ impl LinkObserver {
             let may_have_left = !is_assigned || self.may_be_wiped.load(Relaxed);
             if may_have_left && !status.versions.contains_key(region) {
                 self.world.model(region).left_by(&self.name);
+                self.departed.lock().insert(region);
             }
         }
     }
@@ -84,7 +94,7 @@ impl LinkObserver {
             };
             observer.largest_step.fetch_max(bytes, Relaxed);
             if reply.next != Next::Unassigned
-                && !world.sim.has_injected(Fault::CloudRestored)
+                && !world.is_unrestored.load(Relaxed)
                 && let Err(error) = world.model(region).covers(sent, reply.head)
             {
                 world.sim.fail(error.context(format!("a poll of {region} has a stale answer")));

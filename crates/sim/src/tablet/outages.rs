@@ -1,5 +1,6 @@
 //! Files of the capture log that are out of reach for a while, and whose writes must not be lost.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +8,7 @@ use cellsync::ErrorKind;
 use cellsync_host::Disk;
 use cellsync_host::files::if_found;
 
-use super::faults::LOG_FOLDER;
+use super::faults::{INDEX_FOLDER, LOG_FOLDER};
 use super::{SYNC_TIME, Tablet};
 use crate::faults::Fault;
 use crate::model::Tag;
@@ -21,6 +22,10 @@ pub(super) enum Outage {
     Unreadable(PathBuf, Vec<u8>),
     /// Some reads of any file fail, as through a loose contact.
     LooseContact,
+}
+
+pub(super) fn is_segment(path: &Path) -> bool {
+    path.extension() == Some("log".as_ref())
 }
 
 fn away(path: &Path) -> PathBuf {
@@ -41,7 +46,7 @@ impl Tablet {
         } else if sim.injects(Fault::ReadsFail, 0.01) {
             self.disk.fail_reads(1 << sim.range(0..7));
             self.outage = Some(Outage::LooseContact);
-            self.may_have_index_damage = true;
+            self.damaged_indexes.insert(INDEX_FOLDER.into());
             self.may_miss_log = true;
         }
         Ok(())
@@ -55,7 +60,7 @@ impl Tablet {
         }
         let is_away = world.sim.chance(0.5);
         let segments = self.disk.files().into_iter().map(|(path, _)| path);
-        let segments = Vec::from_iter(segments.filter(|it| it.extension() == Some("log".as_ref())));
+        let segments = Vec::from_iter(segments.filter(|it| is_segment(it)));
         // The newest may go without a trace, and then no tablet could tell that it lacks anything.
         let closed = segments.windows(2).filter(|pair| pair[0].parent() == pair[1].parent());
         let is_closed = |path: &str| closed.clone().any(|pair| pair[0] == Path::new(path));
@@ -66,7 +71,7 @@ impl Tablet {
         };
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);
-        self.may_miss_log = true;
+        self.may_miss_log |= is_segment(&path);
         self.missed.extend(Payload::tags_in(&self.bytes_of(&path)));
         self.outage = Some(if is_away {
             self.rename(&path, &away(&path))?;
@@ -84,33 +89,22 @@ impl Tablet {
             // That fault is meant for the device's own calls.
             return Ok(());
         }
-        self.note_stepped_over();
         let Some(outage) = self.outage.take() else { return Ok(()) };
         self.world.sim.trace(format_args!("{} can read its log again", self.name));
         match &outage {
             Outage::Away(path) => self.rename(&away(path), path)?,
             // Upkeep may have removed a file of which it needed nothing.
-            Outage::Unreadable(path, _) => _ = if_found(self.disk.mend_sectors(path))?,
+            Outage::Unreadable(path, _) => {
+                if_found(self.disk.mend_sectors(path))?;
+                self.missed.extend(Payload::tags_in(&self.bytes_of(path)));
+            }
             Outage::LooseContact => {
                 self.disk.fail_reads(0);
-                self.may_have_index_damage = true;
+                self.damaged_indexes.insert(INDEX_FOLDER.into());
+                self.missed.extend(self.own_captures());
             }
         }
         Ok(())
-    }
-
-    /// Notes the writes that uploads may be going on without.
-    pub(super) fn note_stepped_over(&mut self) {
-        let world = self.world.clone();
-        if !self.has_unreadable_log() {
-            return;
-        }
-        for region in REGIONS {
-            let model = world.model(region);
-            let ids = Vec::from_iter(model.ids().filter(|id| self.may_be_unreadable(id)).cloned());
-            self.backup.iter_mut().for_each(|backup| backup.stepped_over.extend(ids.clone()));
-            self.stepped_over.extend(ids);
-        }
     }
 
     /// Empty if the file is gone, or the process is.
@@ -137,17 +131,32 @@ impl Tablet {
     }
 
     fn bad_sector(&self) -> Option<&PathBuf> {
-        self.log_damage.as_ref()?.unreadable.as_ref()
+        self.log_damage.as_ref().filter(|damage| damage.is_unreadable).map(|damage| &damage.path)
     }
 
-    /// Whether the disk may refuse some of the log just now.
+    /// Whether the disk may refuse some of the log just now. The journal has a second file.
     pub(super) fn has_unreadable_log(&self) -> bool {
-        self.outage.is_some() || self.bad_sector().is_some()
+        match &self.outage {
+            Some(Outage::Away(_) | Outage::LooseContact) => true,
+            Some(Outage::Unreadable(path, _)) => is_segment(path),
+            None => self.bad_sector().is_some_and(|path| is_segment(path)),
+        }
     }
 
-    /// Whether a capture may have been out of reach. A loose contact fails the reads of any.
-    pub(super) fn may_have_missed(&self, tag: Tag) -> bool {
-        self.missed.contains(&tag) || self.world.sim.has_injected(Fault::ReadsFail)
+    fn own_captures(&self) -> BTreeSet<Tag> {
+        REGIONS.iter().flat_map(|region| self.world.model(region).captures_of(&self.name)).collect()
+    }
+
+    /// The captures that it may not have read since an outage. A loose contact fails the reads of any.
+    pub(super) fn missed_captures(&self) -> BTreeSet<Tag> {
+        match &self.outage {
+            Some(Outage::LooseContact) => self.own_captures(),
+            Some(Outage::Unreadable(path, _)) => {
+                &self.missed | &Payload::tags_in(&self.bytes_of(path))
+            }
+            _ if self.may_miss_log => self.missed.clone(),
+            _ => BTreeSet::new(),
+        }
     }
 
     /// Whether the disk may refuse a write to `id` just now.
@@ -162,12 +171,9 @@ impl Tablet {
         }
     }
 
-    /// How many writes a sync may leave pending. A store in an old format takes no add that a later
-    /// one of its key has overtaken.
-    pub(super) fn most_writes_left_behind(&self, may_be_in_old_format: bool) -> u64 {
-        let is_hit = |id: &str| {
-            self.may_be_unreadable(id) || (may_be_in_old_format && self.stepped_over.contains(id))
-        };
+    /// How many writes a sync may leave pending.
+    pub(super) fn most_writes_left_behind(&self) -> u64 {
+        let is_hit = |id: &str| self.may_be_unreadable(id);
         let writes = REGIONS.iter().map(|region| self.world.model(region).count_writes(is_hit));
         // An end of the log that can't be read counts as one, whatever it has.
         writes.sum::<usize>() as u64 + u64::from(self.has_unreadable_log())
@@ -195,9 +201,11 @@ impl Tablet {
     /// The sector can be read again, and then nothing in it may be lost. Or the drive puts a blank
     /// one in its place.
     pub fn end_bad_sector(&mut self) -> Result<()> {
-        self.note_stepped_over();
         let Some(damage) = &mut self.log_damage else { return Ok(()) };
-        let Some(path) = damage.unreadable.take() else { return Ok(()) };
+        if !std::mem::take(&mut damage.is_unreadable) {
+            return Ok(());
+        }
+        let path = damage.path.clone();
         if let Some(file) = if_found(self.disk.open(&path))? {
             let mut bytes = vec![0; file.size()? as usize];
             file.salvage_at(0, &mut bytes)?;

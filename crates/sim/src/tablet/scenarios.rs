@@ -65,7 +65,8 @@ impl Tablet {
             let (status, faults) = (engine.status(), self.folder_faults()?);
             let is_in_step = status.versions.get(region).is_some_and(|&version| version >= wanted);
             if is_in_step && status.complete && status.pending == 0 && faults.is_empty() {
-                (self.has_default_pace, self.may_have_index_damage) = (false, false);
+                self.has_default_pace = false;
+                self.damaged_indexes.clear();
                 return Ok(());
             }
             left = format!("{faults:?}, {status:?}");

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Capture, Engine, ErrorKind, SyncOptions};
+use cellsync::{Capture, Engine, ErrorKind};
 
 use super::Tablet;
 use super::outages::Outage;
@@ -48,24 +48,6 @@ impl Tablet {
         Ok(())
     }
 
-    /// Adds and syncs in a history that the model doesn't describe, until the faults are over.
-    pub async fn work_unmodelled(&mut self) -> Result<()> {
-        let sim = self.world.sim.clone();
-        while !self.world.have_faults_ended() {
-            sim.sleep_ms(0..300).await;
-            self.inject_faults()?;
-            let Some(engine) = self.engine()? else { continue };
-            match sim.range(0..4) {
-                // The lost history may have been all that freed a key.
-                0 => self.add(&engine, 0.)?,
-                1 => drop(engine.sync(SyncOptions::within(sim.millis(50..2000))).await),
-                _ => {}
-            }
-            self.contents(&engine)?;
-        }
-        Ok(())
-    }
-
     /// Has the back office give the tablet other regions or another token, or revoke it.
     async fn reenrol(&mut self, engine: &Engine) -> Result<()> {
         let sim = self.world.sim.clone();
@@ -91,7 +73,8 @@ impl Tablet {
     }
 
     pub async fn reassign(&mut self, regions: Vec<&'static str>) -> Result<()> {
-        (self.regions, self.is_reassigned, self.is_reenrolled) = (regions, true, true);
+        self.former_homes.insert(self.regions[0]);
+        (self.regions, self.is_reenrolled) = (regions, true);
         Admin(self.world.clone()).assign(&self.name, &self.regions).await.or_none().map(drop)
     }
 
@@ -113,6 +96,14 @@ impl Tablet {
             self.stop();
         }
         Ok(())
+    }
+
+    /// Gives the tablet again the assignments and the token that went with a lost store.
+    pub async fn enrol_again(&mut self) -> Result<()> {
+        for home in &self.former_homes {
+            Admin(self.world.clone()).assign(&self.name, &[home]).await.required()?;
+        }
+        self.settle_enrolment().await
     }
 
     /// Ends any doubt about the tablet's token and regions. It needs a healthy cloud.
@@ -137,14 +128,13 @@ impl Tablet {
         let home = &engine.status().regions[0];
         // A key is free once the tablet has deleted it, and until the back office's record arrives.
         let is_unseen =
-            |id: &str| !self.may_have_index_damage && matches!(engine.get(id), Ok(None));
+            |id: &str| !self.may_have_index_damage() && matches!(engine.get(id), Ok(None));
         let is_free = |model: &Model, id: &str, tag: Option<Tag>| {
-            (tag.is_none() && model.is_last_writer(&self.name, id) && !model.is_being_promoted(id))
+            let is_deleted = tag.is_none() && model.is_last_writer(&self.name, id);
+            (is_deleted && !model.is_being_promoted(id) && !model.is_in_doubt(id))
                 || (model.has_only_admin_writes(id) && is_unseen(id))
         };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
-        // A tablet that can't tell whether a key is free may refuse it.
-        let may_refuse = self.may_miss_log && reused.is_some();
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -160,18 +150,8 @@ impl Tablet {
             .collect();
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
-        let mut is_refused = false;
-        let mut is_saved = self.attempt(|| match engine.add(&captures) {
-            Err(error) if may_refuse && error.kind() == ErrorKind::Conflict => {
-                is_refused = true;
-                Ok(())
-            }
-            outcome => outcome.map(drop),
-        })?;
-        if is_refused {
-            return Ok(());
-        }
-        if sim.chance(0.2) && !may_refuse && (!is_saved || self.outage.is_none()) {
+        let mut is_saved = self.attempt(|| engine.add(&captures))?;
+        if sim.chance(0.2) {
             is_saved |= self.attempt(|| engine.add(&captures))?;
         }
         let writes: Vec<_> =
@@ -191,7 +171,8 @@ impl Tablet {
             })
         });
         let Some((id, &tag)) = sim.pick(own) else { return Ok(()) };
-        if self.may_have_index_damage || self.may_miss_log || self.is_near_log_damage(id) {
+        // A capture that is destroyed before its upload leaves its key free.
+        if self.may_have_index_damage() || self.is_near_log_damage(id) {
             return Ok(());
         }
         let new_tag = if sim.chance(0.5) { tag } else { world.new_tag() };
@@ -201,12 +182,17 @@ impl Tablet {
         let capture = Capture::new(&vector).key(&id[prefix.len()..]).payload(&payload);
         let mut is_refused = false;
         let has_returned = self.attempt(|| match engine.add(&[capture]) {
+            // Only the receipts tell whether a record has this vector.
+            Err(cellsync::Error::Damaged(_)) if !before.complete && new_tag == tag => Ok(()),
             Err(error) if error.kind() == ErrorKind::Conflict => {
                 is_refused = true;
                 Ok(())
             }
             outcome => outcome.map(drop),
         })?;
+        if new_tag == tag && self.missed_captures().contains(&tag) {
+            REGIONS.iter().for_each(|region| world.model(region).saved_again(&self.name, id));
+        }
         let is_right = !has_returned || is_refused == (new_tag != tag);
         ensure!(
             is_right,
@@ -245,9 +231,12 @@ impl Tablet {
             while !engine.scrub(4096)? {}
         }
         self.finish_upkeep(engine)?;
-        self.was_complete &= !self.may_have_index_damage && !self.may_miss_log;
-        self.may_have_index_damage = matches!(self.outage, Some(Outage::LooseContact));
+        self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
+        if !matches!(self.outage, Some(Outage::LooseContact)) {
+            self.damaged_indexes.clear();
+        }
         self.may_miss_log = self.has_unreadable_log();
+        self.missed.retain(|_| self.may_miss_log);
         self.has_opened_in_outage &= self.may_miss_log;
         Ok(())
     }

@@ -1,0 +1,247 @@
+//! Writers that race on a few ids: the back office, and one tablet whose folder is copied, restored
+//! and erased, which moves between regions and can't trust its calendar.
+//!
+//! A tablet is offline between its syncs. So it is known what each writer knew, and the regions
+//! must follow the [`Order`] that this gives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{ErrorKind, SyncOptions};
+use cellsync_cloud::api::Written;
+use cellsync_host::MemoryDisk;
+use serde_json::json;
+
+use super::Run;
+use crate::faults::Fault;
+use crate::model::{Order, Tag, WriteSet};
+use crate::tablet::{SYNC_TIME, Tablet, add_one};
+use crate::world::REGIONS;
+
+const KEYS: u64 = 3;
+
+/// What one copy of the folder has.
+#[derive(Clone, Default)]
+struct Folder {
+    /// Its own writes, each add with its home.
+    writes: BTreeMap<usize, Option<&'static str>>,
+    /// Those, and all that the cloud had logged at its last sync.
+    known: WriteSet,
+    /// Whether it has synced since it was opened, and so has made a survey.
+    has_surveyed: bool,
+    /// Its writes that came before their open's survey, which lifts them above all that is logged.
+    provisional: WriteSet,
+    /// How many writes its status counted as overruled at its last sync.
+    overruled: u64,
+}
+
+struct Race<'a> {
+    run: &'a mut Run,
+    order: Order,
+    /// One for each of the run's tablets, which all have one name.
+    folders: Vec<Folder>,
+    backups: Vec<(Arc<MemoryDisk>, Folder)>,
+    /// The regions that are or have been the tablet's first.
+    write_regions: BTreeSet<&'static str>,
+}
+
+impl Run {
+    pub async fn race_writers(&mut self) -> Result<()> {
+        let (world, sim) = (self.world.clone(), self.world.sim.clone());
+        self.cluster.heal().await?;
+        self.admin.create_collection().await?;
+        let regions = world.any_assignment();
+        let token = self.admin.enrol("t0", &regions, false).await?.context("enrolling")?;
+        for _ in 0..sim.range(1..3) {
+            self.tablets.push(Tablet::new(&world, "t0".into(), regions.clone(), token.clone()));
+        }
+        self.tablets.iter().for_each(|tablet| tablet.set_offline(true));
+        let (folders, write_regions) =
+            (vec![Folder::default(); self.tablets.len()], [regions[0]].into());
+        let mut race = Race {
+            run: self,
+            order: Order::default(),
+            folders,
+            backups: Vec::new(),
+            write_regions,
+        };
+        for _ in 0..sim.range(30..90) {
+            race.step().await?;
+        }
+        for copy in 0..race.folders.len() {
+            race.sync(copy).await?;
+        }
+        self.admin.verify().await?;
+        self.tablets.iter_mut().try_for_each(Tablet::verify)
+    }
+}
+
+impl Race<'_> {
+    async fn step(&mut self) -> Result<()> {
+        let sim = self.run.world.sim.clone();
+        let copy = sim.range(0..self.folders.len() as u64) as usize;
+        let (tablet, folder) = (&mut self.run.tablets[copy], &mut self.folders[copy]);
+        match sim.range(0..26) {
+            0..10 => self.write_on_tablet(copy)?,
+            10..15 => self.sync(copy).await?,
+            15..19 => self.write_in_cloud().await?,
+            19 => self.reassign().await?,
+            20 => {
+                sim.trace(format_args!("copy {copy} is backed up as {}", self.backups.len()));
+                let folder = Folder { has_surveyed: false, ..folder.clone() };
+                self.backups.push((tablet.copy_disk(), folder));
+            }
+            21 | 22 => {
+                let Some(number) = sim.pick(0..self.backups.len()) else { return Ok(()) };
+                sim.trace(format_args!("copy {copy} is restored from {number}"));
+                tablet.replace_disk(self.backups[number].0.copy(sim.seed()));
+                *folder = self.backups[number].1.clone();
+            }
+            23 => {
+                sim.trace(format_args!("copy {copy} is re-imaged"));
+                tablet.replace_disk(MemoryDisk::new(sim.seed()));
+                *folder = Folder::default();
+            }
+            24 => tablet.skip_days(),
+            _ => {
+                tablet.stop();
+                folder.has_surveyed = false;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a key, or deletes one whether or not the tablet shows it.
+    fn write_on_tablet(&mut self, copy: usize) -> Result<()> {
+        let (world, tablet) = (self.run.world.clone(), &mut self.run.tablets[copy]);
+        let (engine, key) = (tablet.healthy_engine()?, format!("k{}", world.sim.range(0..KEYS)));
+        let (id, (before, status)) = (format!("t0/{key}"), tablet.contents(&engine)?);
+        let home = REGIONS.into_iter().find(|&region| region == status.regions[0]);
+        let is_shown = before.values().any(|records| records.contains_key(&id));
+        let tag = (!is_shown && world.sim.chance(0.7)).then(|| world.new_tag());
+        let outcome = match tag {
+            Some(tag) => add_one(&engine, &world, &key, tag).map(drop),
+            None => engine.delete(&[&id]),
+        };
+        world
+            .sim
+            .trace(format_args!("copy {copy} in {home:?} writes {id} as {tag:?}: {outcome:?}"));
+        let home = home.context("a tablet has an unknown region")?;
+        match outcome {
+            // The record is a copy in a region that the tablet only reads.
+            Err(error) if error.kind() == ErrorKind::Invalid && is_shown => {
+                ensure!(!before[home].contains_key(&id), "a delete is refused: {error}");
+                return Ok(());
+            }
+            // Until a region is downloaded, the tablet goes by the captures that it has shared there.
+            Err(error) if error.kind() == ErrorKind::Conflict && !status.complete => return Ok(()),
+            outcome => outcome?,
+        }
+        let seen = tablet.contents(&engine)?.0[home].get(&id).copied();
+        ensure!(seen == tag, "the tablet shows {id} as {seen:?}, though it has just written it");
+        let folder = &mut self.folders[copy];
+        let write = self.order.write(&id, tag, folder.known.clone());
+        folder.writes.insert(write, tag.map(|_| home));
+        folder.known.insert(write);
+        folder.provisional.extend((!folder.has_surveyed).then_some(write));
+        Ok(())
+    }
+
+    /// Upserts or deletes one of the tablet's ids, or copies its record from another region.
+    async fn write_in_cloud(&mut self) -> Result<()> {
+        let (world, admin) = (self.run.world.clone(), self.run.admin.clone());
+        let (sim, id) = (&world.sim, format!("t0/k{}", world.sim.range(0..KEYS)));
+        let [source, region] = [(); 2].map(|()| sim.pick(REGIONS).unwrap_or_default());
+        let original = admin.search(source).await?.required()?.1.remove(&id);
+        let tag = match original.filter(|_| source != region && sim.allows(Fault::RecordCopied)) {
+            Some(tag) => {
+                sim.record(Fault::RecordCopied);
+                Some(tag)
+            }
+            None => sim.chance(0.5).then(|| world.new_tag()),
+        };
+        sim.trace(format_args!("admin writes {id} in {region} as {tag:?}"));
+        let body = match tag {
+            Some(tag) => json!({"upsert": [admin.record(&id, tag)]}),
+            None => json!({"delete": [id]}),
+        };
+        admin
+            .call::<Written>("POST", &format!("regions/{region}/changes"), body)
+            .await
+            .required()?;
+        let write = self.order.write(&id, tag, self.order.logged());
+        self.order.log(write, region);
+        self.check_cloud().await.map(drop)
+    }
+
+    async fn reassign(&mut self) -> Result<()> {
+        let regions = self.run.world.any_assignment();
+        self.run.admin.assign("t0", &regions).await.required()?;
+        self.write_regions.insert(regions[0]);
+        self.run.tablets.iter_mut().for_each(|tablet| tablet.regions.clone_from(&regions));
+        Ok(())
+    }
+
+    /// Syncs a copy. It then shows what the cloud has, and has counted each new write that lost.
+    async fn sync(&mut self, copy: usize) -> Result<()> {
+        let (sim, tablet) = (self.run.world.sim.clone(), &mut self.run.tablets[copy]);
+        let engine = tablet.healthy_engine()?;
+        let overruled_before = engine.status().overruled_writes.min(self.folders[copy].overruled);
+        tablet.set_offline(false);
+        let status = engine.sync(SyncOptions::within(SYNC_TIME)).await?;
+        tablet.set_offline(true);
+        sim.trace(format_args!("copy {copy} syncs: {:?}", status.versions));
+        ensure!(status.regions == tablet.regions, "a sync leaves it in {:?}", status.regions);
+        let shown = tablet.contents(&engine)?.0;
+
+        let (logged, folder) = (self.order.logged(), &mut self.folders[copy]);
+        let mut last_new = BTreeMap::new();
+        for (&write, &home) in &folder.writes {
+            if !logged.contains(&write) {
+                if self.order.has_rival(write) {
+                    sim.record(Fault::WritersRaced);
+                }
+                if folder.provisional.contains(&write) {
+                    self.order.lift(write, &logged);
+                }
+                last_new.insert(self.order.get(write).0.to_owned(), (write, home));
+            }
+        }
+        for (&write, home) in &folder.writes {
+            let regions =
+                self.write_regions.iter().filter(|&it| home.is_none_or(|home| home == *it));
+            regions.for_each(|region| self.order.log(write, region));
+        }
+        (folder.known, folder.has_surveyed) = (self.order.logged(), true);
+        folder.overruled = status.overruled_writes;
+
+        let (cloud, mut lost) = (self.check_cloud().await?, BTreeSet::new());
+        for &region in &self.run.tablets[copy].regions {
+            ensure!(shown[region] == cloud[region], "the tablet's {region} is {:?}", shown[region]);
+            for (id, &(write, home)) in &last_new {
+                let belongs = home.map_or(self.write_regions.contains(region), |it| it == region);
+                if belongs && cloud[region].get(id).copied() != self.order.get(write).1 {
+                    sim.record(Fault::WriteOverruled);
+                    lost.insert(id);
+                }
+            }
+        }
+        let counted = status.overruled_writes - overruled_before;
+        ensure!(
+            counted >= lost.len() as u64,
+            "{lost:?} have lost, and the status counts {counted}"
+        );
+        Ok(())
+    }
+
+    async fn check_cloud(&self) -> Result<BTreeMap<&'static str, BTreeMap<String, Tag>>> {
+        let mut cloud = BTreeMap::new();
+        for region in REGIONS {
+            let (_, records) = self.run.admin.search(region).await?.required()?;
+            self.order.check(region, &records)?;
+            cloud.insert(region, records);
+        }
+        Ok(cloud)
+    }
+}

@@ -1,0 +1,29 @@
+//! Copies of a tablet's folder, as an app's backup or a second tablet from the same image has them.
+
+use std::sync::Arc;
+
+use cellsync_host::MemoryDisk;
+
+use super::Tablet;
+use crate::faults::Fault;
+
+impl Tablet {
+    pub fn copy_disk(&self) -> Arc<MemoryDisk> {
+        self.disk.copy(self.world.sim.seed())
+    }
+
+    /// Stops the device, and gives it another disk. Its battery may have gone flat meanwhile.
+    pub fn replace_disk(&mut self, disk: Arc<MemoryDisk>) {
+        self.stop();
+        self.disk = disk;
+        if self.world.sim.allows(Fault::CalendarFlat) && self.world.sim.chance(0.5) {
+            self.world.sim.record(Fault::CalendarFlat);
+            self.clock.reset();
+        }
+    }
+
+    /// Sets its calendar ahead by up to a year.
+    pub fn skip_days(&self) {
+        self.clock.skip_days(self.world.sim.range(1..365));
+    }
+}

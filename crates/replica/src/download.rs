@@ -2,7 +2,7 @@
 
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use cellsync_codec::{Key, Record};
@@ -26,6 +26,7 @@ pub struct Download {
     /// The replica's version when the step began. Without one it has nothing to keep whole.
     pub(crate) from: Option<u64>,
     pub(crate) progress: Progress,
+    pub(crate) arrived: Arc<AtomicU64>,
 }
 
 #[derive(Debug)]
@@ -144,6 +145,11 @@ impl Part {
 }
 
 impl Download {
+    /// Counts the target's records that a comparison has on the disk, installed or not.
+    pub fn arrived_records(&self) -> Arc<AtomicU64> {
+        self.arrived.clone()
+    }
+
     /// Downloads until there is something to install. It can be cancelled and called again.
     pub async fn next(&mut self, source: &dyn Source) -> Result<Part> {
         let outcome = self.next_part(source).await;
@@ -237,6 +243,8 @@ impl Download {
             None => commit_len(&plan.table, *done_records, batches::count(&plan.wanted)),
         };
         let mut records: usize = fetched.iter().map(|batch| batch.records).sum();
+        let lacking = batches::count(&plan.wanted).saturating_sub(*done_records + records);
+        self.arrived.store(self.step.target.count.saturating_sub(lacking as u64), Relaxed);
         for batch in
             batches::of_records(version, &plan.table, &plan.wanted).skip(*done + fetched.len())
         {
@@ -249,6 +257,7 @@ impl Download {
                     .push(self.staging.fetch_named(source, &batch.resource, batch.name).await?),
             }
             records += batch.records;
+            self.arrived.fetch_add(batch.records as u64, Relaxed);
             fetched.push(batch);
         }
         Ok(!awaits_leaves.load(Relaxed))

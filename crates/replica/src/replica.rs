@@ -177,7 +177,7 @@ impl Replica {
             Staging::open(disk, self.dir.join(STAGING_DIR), &step, self.bad_copy.clone())?;
         let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
         let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
-        Ok(Download { step, staging, from: self.version(), progress })
+        Ok(Download { step, staging, from: self.version(), progress, arrived: Arc::default() })
     }
 
     /// Commits a part. Only the last changes the manifest.

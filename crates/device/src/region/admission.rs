@@ -5,6 +5,8 @@
 //! another app may take whatever is freed.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use cellsync_host::Disk;
 use cellsync_protocol::{Route, Step};
@@ -39,6 +41,8 @@ pub(super) struct Admission {
     staged_bytes: u64,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
+    /// How many of those have arrived.
+    pub arrived_records: Arc<AtomicU64>,
 }
 
 impl Admission {
@@ -92,6 +96,7 @@ impl Region {
             room_for_captures,
             staged_bytes: 0,
             target_count,
+            arrived_records: Arc::default(),
             ..*admission
         };
         drop(admission);

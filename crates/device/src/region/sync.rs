@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::{Step, v2};
 use cellsync_replica::{Download, Part, Source};
@@ -25,9 +26,10 @@ impl cellsync_sync::Region for Region {
 
     fn first_download(&self) -> Option<v2::Download> {
         let of_records = self.target_count()?;
+        let arrived = self.admission.lock().arrived_records.load(Relaxed);
         let records = self.records.lock();
         let view = records.shown.as_ref().map(|it| &it.view).filter(|it| it.manifest.is_none())?;
-        Some(v2::Download { records: view.snapshot.count() as u64, of_records })
+        Some(v2::Download { records: arrived.max(view.snapshot.count() as u64), of_records })
     }
 
     fn cursor(&self) -> Result<Cursor, LocalError> {
@@ -68,6 +70,7 @@ impl cellsync_sync::Region for Region {
         download: &mut Download,
         source: &dyn Source,
     ) -> cellsync_replica::Result<Part> {
+        self.admission.lock().arrived_records = download.arrived_records();
         download.next(source).await
     }
 

@@ -26,6 +26,7 @@ Plain HTTP gave 24 to 27 in the same hour. An *eager* tablet behaves as 0.2.0 do
 - **The queue costs patient tablets a fifth or more.** We think that they wait for a handshake after each cut, and are then turned away.
 
 So each kind gets the better design for it. A tablet now names `http/1.1` in its hello and skips the queue, and one of 0.2.0, which names nothing, waits in it.
+One run of that design, on a machine with three times as much work as cores, stored 12 MB a second from 20 s to 40 s, where plain HTTP stored 22. That is short of the 80% that we aim for.
 
 The price of patience is that a node which is lost while the whole cloud is busy is left after 10 s, and not 5. A node doesn't say that it is busy while half of the
 others have time, so one slow node doesn't have that effect.

@@ -20,7 +20,7 @@ use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 
 /// The least time between two calls of a watcher.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
-/// The most that a finished sync waits to tell the cloud so.
+/// The most that a sync waits at its end to tell the cloud how far it has got.
 const LAST_POLL_TIME: Duration = Duration::from_secs(1);
 
 /// How far a sync has got.
@@ -99,7 +99,12 @@ impl<T: Tablet> Syncer<T> {
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
-        if outcome.is_ok() && self.versions() != versions_before {
+        let has_news = match outcome {
+            Ok(()) => self.versions() != versions_before,
+            Err(Error::Budget) => self.followed().iter().any(|it| it.first_download().is_some()),
+            Err(_) => false,
+        };
+        if has_news {
             _ = timeout(LAST_POLL_TIME, self.show_versions(&session.budget)).await;
         }
         session.tell_watcher();

@@ -123,6 +123,7 @@ impl Region {
             self.start_segment(&mut end)?;
         }
         let additions = self.give_times(&adds);
+        let needs_journal = self.needs_journal(&adds);
         let lines = end.appender.append(&self.log, &additions)?;
         let outcome = Arc::new(OnceLock::new());
         end.unsynced_keys.extend(lines.iter().map(|line| line.key));
@@ -135,13 +136,19 @@ impl Region {
             }
         }
         drop(end);
-        // Only the journal can tell damage to such a call from a crash during it. And an unseen add
-        // that comes back must find there whether this call has retried it.
-        let may_be_retry = self.context.table.lock().has_unseen_adds();
-        if may_be_retry || additions.iter().any(|addition| addition.add.may_look_torn()) {
+        // Only the journal can tell damage to a call that may look torn from a crash during it.
+        if needs_journal || additions.iter().any(|addition| addition.add.may_look_torn()) {
             _ = self.save_journal();
         }
         Ok(())
+    }
+
+    /// Whether these adds must never become unseen, since they may follow a write of their key whose
+    /// order isn't settled. An unseen add that comes back must find its retry in the journal, and a
+    /// lift must raise a correction together with its delete.
+    fn needs_journal(&self, adds: &[(NewAdd<'_>, Option<Restored>)]) -> bool {
+        let table = self.context.table.lock();
+        table.has_unseen_adds() || adds.iter().any(|(add, _)| table.may_lift_write_to(add.hash))
     }
 
     /// The adds to log, each with the write that it restores, if any.

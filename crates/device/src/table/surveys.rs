@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use cellsync_codec::Key;
 use cellsync_protocol::v2::{HistoryId, Standing, Witness};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 use cellsync_sync::Statuses;
@@ -116,6 +117,11 @@ impl Table {
             self.finalize();
         }
         self.logs_mut().for_each(|writes| writes.last_at_open = writes.last);
+    }
+
+    /// Whether a write to this key has a time that isn't final.
+    pub fn may_lift_write_to(&self, key: Key) -> bool {
+        self.logs().any(|(_, log)| log.newest(key).is_some_and(|it| log.is_provisional(it.number)))
     }
 
     /// Takes what any reply says.

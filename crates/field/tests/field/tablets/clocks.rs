@@ -9,6 +9,7 @@ use cellsync_host::{Host, MemoryDisk};
 use serde_json::{Value, json};
 
 use super::Calendar;
+use super::unreadable::{Outage, files};
 use crate::site::*;
 
 const TODAY: u64 = 30_000;
@@ -142,6 +143,29 @@ async fn a_new_image_with_a_flat_battery_deletes_and_corrects_earlier_captures()
         assert_eq!(tablet.found(), set((0..50).chain([102])), "{mode}, {restarts}");
         assert_eq!(site.call("GET", "regions/r", Value::Null).await["count"], 51);
         assert_eq!(tablet.engine.get("t/101").unwrap().unwrap().vector, Some(vector(102, 8)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lifted_delete_ends_no_correction_whose_file_was_missing_at_the_lift() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let first = site.tablet().await;
+        first.add([100]);
+        first.sync().await;
+        let tablet = imaged_in_1970(&first);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.try_add("100", 101).unwrap();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        Outage::Away.begin(&tablet.disk, &segment);
+        let (tablet, _) = start_on(tablet, 0);
+        _ = tablet.try_sync(MINUTE).await;
+
+        Outage::Away.end(&tablet.disk, &segment);
+        let (tablet, _) = start_on(tablet, 0);
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, [100, 101], "{mode}");
+        assert_eq!(tablet.found(), set((0..50).chain([101])), "{mode}: the correction is gone");
     }
 }
 

@@ -1,8 +1,9 @@
 //! Captures that a tablet has let go, and regions that it has left.
 
+use cellsync_host::Disk;
 use serde_json::{Value, json};
 
-use super::{reassign, rest};
+use super::{journal_files, reassign, rest};
 use crate::site::*;
 
 /// A tablet of `r` with the capture 100, and a region `s`.
@@ -177,4 +178,53 @@ async fn an_old_bundle_of_a_former_region_shows_no_record_whose_delete_has_expir
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.engine.seed(&cellsync::Bundle::open(bundle).unwrap()).await.unwrap();
     assert_eq!(tablet.found(), set((0..50).chain([60])));
+}
+
+/// A tablet that has moved from `r` to `s`, and whose delete of the capture 100 has expired there.
+async fn moved_with_an_expired_delete() -> (Site, Tablet) {
+    let (site, tablet) = two_regions().await;
+    site.upsert("u", [("t/100".into(), 100)]).await;
+    reassign(&site, &tablet, "s").await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    rest(&tablet).await;
+    (site, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it hides the record")]
+async fn an_expired_delete_hides_no_record_that_a_new_first_region_still_has() {
+    let (site, tablet) = moved_with_an_expired_delete().await;
+    reassign(&site, &tablet, "u").await;
+    assert_eq!(site.call("GET", "regions/u", Value::Null).await["count"], 1);
+    assert_eq!(tablet.found(), set([100]), "it hides the record");
+
+    // Without its replica, the tablet reads the region's receipts from the start.
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all("/tablet/index".as_ref()).unwrap());
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([100]), "it hides the record");
+}
+
+/// The size of the journal once `count` deletes have expired, and the daily check has rewritten it.
+async fn journal_bytes_after_deletes(has_moved: bool, count: u64) -> u64 {
+    let (site, tablet) = two_regions().await;
+    if has_moved {
+        reassign(&site, &tablet, "s").await;
+    }
+    let ids = Vec::from_iter((0..count).map(|number| format!("t/gone-{number}")));
+    tablet.engine.delete(&Vec::from_iter(ids.iter().map(String::as_str))).unwrap();
+    tablet.sync().await;
+    for _ in 0..3 {
+        rest(&tablet).await;
+    }
+    tablet.disk.open(&journal_files()[0]).unwrap().size().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a tablet that has moved keeps them")]
+async fn expired_deletes_leave_the_journal_of_a_tablet_that_has_moved() {
+    let bound = 2 * journal_bytes_after_deletes(false, 1).await;
+    assert!(journal_bytes_after_deletes(false, 2000).await <= bound);
+    let bytes = journal_bytes_after_deletes(true, 2000).await;
+    assert!(bytes <= bound, "a tablet that has moved keeps them: {bytes} bytes");
 }

@@ -268,9 +268,6 @@ impl<T: Tablet> Syncer<T> {
                 return Ok(Outcome { must_wait: true, ..Outcome::default() });
             }
         }
-        // A restore may have lost what was confirmed, and what is sent again misses this step.
-        let is_restored = matches!(&decision, Decision::Step(step) if step.restored);
-        let confirmed = if is_restored { 0 } else { cursor.confirmed };
         let is_in_step = match decision {
             Decision::Step(step) => {
                 region.note_head(head);
@@ -289,7 +286,7 @@ impl<T: Tablet> Syncer<T> {
             Decision::InStep => true,
         };
         if is_in_step {
-            region.settle(head, confirmed, keep_captures);
+            region.settle(head, cursor.confirmed, keep_captures);
             self.tablet.note(Contact::InStep(region.name()));
         }
         Ok(Outcome { head: Some(head), in_step: is_in_step.then_some(settings), must_wait: false })

@@ -90,7 +90,7 @@ impl Region {
             receipts_through: facts.receipts_through,
             receipts_of: facts.installed,
             rereads: facts.reread.is_some(),
-            confirmed: state.home().last_confirmed(),
+            confirmed: state.home().adds.confirmations.count(),
             pending: replica.pending().cloned(),
         })
     }
@@ -150,7 +150,7 @@ impl Region {
     }
 
     /// Takes a poll's word that the device is at the head with all its receipts. So those of the
-    /// adds up to `confirmed` that are still live are held.
+    /// adds that the first `confirmed` confirmations covered, and that are still live, are held.
     pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {
         let state = &mut self.state();
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
@@ -164,7 +164,7 @@ impl Region {
         if held.is_some() && held != home.facts.installed {
             home.facts.edit().installed = held;
         }
-        home.keep(confirmed, keep_captures);
+        home.keep(home.confirmed_by(confirmed), keep_captures);
         if is_behind || !home.news.is_empty() {
             self.publish(state);
         }

@@ -3,15 +3,44 @@
 
 use super::{Home, Slot, WriteState};
 
+/// How many confirmations [`Confirmations`] tells apart. It takes earlier ones for one.
+const RECENT_CONFIRMATIONS: usize = 64;
+
+/// The confirmations of this open. An add that is confirmed after a poll may be shared with the next
+/// version, so it mustn't be taken for held, whatever its number.
+#[derive(Debug, Default)]
+pub struct Confirmations {
+    count: u64,
+    /// Some counts, each with the lowest number that was confirmed after the count before. Both rise.
+    lowest: Vec<(u64, u64)>,
+}
+
+impl Confirmations {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub(super) fn note(&mut self, lowest: u64) {
+        self.count += 1;
+        self.lowest.retain(|&(_, number)| number < lowest);
+        self.lowest.push((self.count, lowest));
+        if self.lowest.len() > RECENT_CONFIRMATIONS {
+            self.lowest[1].1 = self.lowest[0].1;
+            self.lowest.remove(0);
+        }
+    }
+
+    fn lowest_after(&self, count: u64) -> Option<u64> {
+        self.lowest.iter().find(|(later, _)| *later > count).map(|&(_, number)| number)
+    }
+}
+
 impl Home {
-    /// The number of the last add before any that is yet to be sent. An earlier add that is confirmed
-    /// after a poll may be shared with the next version, and mustn't be taken for held.
-    pub fn last_confirmed(&self) -> u64 {
-        let is_sendable = |number: &u64| {
-            !self.adds.failures.contains_key(number) && !self.adds.refusals.contains_key(number)
-        };
-        let first_unsent = self.adds.unconfirmed.iter().cloned().flatten().find(is_sendable);
-        first_unsent.map_or(self.adds.last, |number| number - 1)
+    /// The last add up to which each that is confirmed now was so after `count` [`Confirmations`].
+    pub fn confirmed_by(&self, count: u64) -> u64 {
+        let unconfirmed_end = self.adds.unconfirmed.get(&self.adds.last).map(|it| it.start);
+        let later = self.adds.confirmations.lowest_after(count).into_iter().chain(unconfirmed_end);
+        later.min().map_or(self.adds.last, |number| number - 1)
     }
 
     /// How many held captures up to the number `through` the cloud has.

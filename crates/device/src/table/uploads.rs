@@ -56,7 +56,7 @@ impl Writes {
             }
         }
         logged.iter().for_each(|numbers| self.set_confirmed(numbers.clone(), Some(moment)));
-        !logged.is_empty()
+        logged.first().inspect(|numbers| self.confirmations.note(numbers.start)).is_some()
     }
 
     /// Takes back the confirmation of each write that `statuses` lack, and that can be sent again.

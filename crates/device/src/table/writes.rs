@@ -11,6 +11,7 @@ use minicbor::{Decode, Encode};
 use rangemap::{RangeMap, RangeSet};
 
 use super::Moment;
+use super::held::Confirmations;
 use crate::log::{Fault, Location, Stream};
 
 /// Where a write stands on the device. Whether the cloud has it is another matter.
@@ -137,6 +138,7 @@ pub struct Writes {
     pub(super) unsaved: RangeSet<u64>,
     /// Whether its word on `last` or `provisional` is.
     pub(super) is_end_unsaved: bool,
+    pub confirmations: Confirmations,
 }
 
 /// The range that has only `number`.

@@ -447,3 +447,34 @@ async fn shared_captures_that_are_sent_again_during_a_restored_step_are_not_take
     assert_eq!(site.feed("r").await, Vec::from_iter(100..110));
     assert_eq!(tablet.found(), set((0..50).chain(100..110)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn shared_captures_that_return_and_are_sent_during_a_step_are_not_taken_for_held() {
+    let site = Site::new("share").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 2})).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add(100..110);
+    let segment = Path::new("/tablet/captures/r/00000001-000000000001.log");
+    let tablet = tablet.restart(|disk, _| disk.rename(segment, Path::new("/away")).unwrap());
+    tablet.add([110]);
+    _ = tablet.try_sync(MINUTE).await;
+    site.insert("r", [50]).await;
+
+    // The next step's downloads are slow, and no later poll is answered.
+    let (link, mut polls) = (std::sync::Arc::downgrade(&tablet.link), 0);
+    tablet.link.intercept(move |request| {
+        let is_poll = request.uri().path().ends_with("/poll");
+        let is_quick = is_poll || request.uri().path().ends_with("/upload");
+        link.upgrade().unwrap().pace.lock().1 = if is_quick { SECOND / 100 } else { SECOND };
+        polls += usize::from(is_poll);
+        if is_poll && polls > 1 { Delivery::Ignored } else { Delivery::Passes }
+    });
+    tablet.run_in_background();
+    tokio::time::sleep(SECOND / 2).await;
+    tablet.disk.rename(Path::new("/away"), segment).unwrap();
+    _ = tablet.try_sync(20 * SECOND).await;
+    assert_eq!(set(site.feed("r").await), set(100..111));
+    tablet.finish_upkeep();
+    assert_eq!(tablet.found(), set((0..51).chain(100..111)));
+}

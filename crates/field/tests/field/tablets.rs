@@ -522,6 +522,28 @@ async fn a_torn_journal_and_a_bad_sector_in_its_twin_revive_no_deleted_capture()
     }
 }
 
+/// A known bug: both copies of the delete are gone, and the capture shows until the next sync.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
+    let site = Site::new("share").await;
+    let original = site.tablet().await;
+    original.add([100]);
+    original.sync().await;
+    let version = site.delete(&["t/100"]).await;
+    original.sync().await;
+    let [a, b] = journal_files();
+    for (cut, bad) in [(&a, &b), (&b, &a)] {
+        let tablet = original.copy(1).restart(|disk, _| {
+            disk.open(cut).unwrap().set_size(20).unwrap();
+            disk.break_sector(bad, 0).unwrap();
+        });
+        let status = tablet.engine.status();
+        assert_eq!(tablet.found(), set(0..50), "the deleted capture is back: {status:?}");
+        assert_eq!(status.versions["r"], version);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_goes_back_behind_a_bundle_is_not_searched() {
     let site = Site::new("hold").await;

@@ -14,7 +14,7 @@ An earlier build had failed none of 15,000 other seeds. Three of the model's all
 | 808389 | A tablet came back to its region without its held captures. | `a_lent_tablet_comes_back_to_its_held_captures` |
 | 810238 | A restore from beyond the retention brought an ended record back. | The `misdated` tests of restores |
 | 802784, 828186 | A sync with a snapshot timed out, and never said `Forked`. | The tests of a store that has gone back |
-| 817424 | A collection overtook a restore. | None: the simulator now runs the restore again, as the error says. |
+| 817424 | A collection overtook a restore. | None: the error is a passing one, and the simulator now runs the restore again. |
 | 825775 | `verify` went on reporting a log that had been missing. | None: it now reads the log afresh, and the simulator checks it after every outage. |
 
 Each seed gives the same trace with AVX-512 and under an emulated AVX2 processor.

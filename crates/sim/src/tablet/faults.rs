@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use cellsync_host::{Disk, MemoryDisk};
 
-use super::outages::Outage;
+use super::outages::{Outage, is_segment};
 use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
 use crate::faults::Fault;
 use crate::model::{Batch, Tag};
@@ -180,6 +180,8 @@ impl Tablet {
             _ => self.disk.break_sector(&path, start)?,
         }
         world.sim.record(fault);
+        // The crash may have torn the journal's other file, and then the receipts are read again.
+        self.was_complete &= is_segment(&path);
         let is_unreadable = fault == Fault::LogSectorUnreadable;
         (self.log_damage, self.backup) =
             (Some(LogDamage { fault, path, around, is_unreadable }), None);

@@ -32,6 +32,8 @@ struct Fork {
     backup_time: Duration,
     /// Tablets had had all their writes confirmed by then.
     time: Duration,
+    /// Whether the backup was used before it was restored, and so may have taken writes.
+    has_served: bool,
     /// Every write after the fork has a higher tag.
     last_tag: Tag,
     /// The writes that the backup has replaced, less those that a rollback which was carried over
@@ -66,7 +68,8 @@ impl Run {
         let mut fork = Fork { backup_time, time, last_tag, ..Fork::default() };
         world.is_unrestored.store(true, Relaxed);
         self.cluster.heal().await?;
-        if sim.chance(0.6) {
+        fork.has_served = sim.chance(0.6);
+        if fork.has_served {
             self.meet_old_store().await?;
         }
         let versions = self.tablets.iter().flat_map(|tablet| tablet.acknowledged.values());
@@ -193,11 +196,15 @@ impl Run {
         let (world, mut faults) = (&self.world, carried.faults.clone());
         let has_expired = world.has_expired(backup.taken_at, world.sim.elapsed());
         let is_too_old = |fault: &str| has_expired && fault.ends_with("the logs' retention");
+        // Otherwise the lost logs are grafted whole, with their rollbacks and deletions.
+        let have_logs_parted = fork.has_served || has_expired;
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let model = world.model(region);
             let rollbacks = format!("the rollbacks of {region} ");
             let is_rollbacks = |fault: &mut String| {
-                fault.starts_with(&rollbacks) && model.has_rollbacks_after(backup)
+                have_logs_parted
+                    && fault.starts_with(&rollbacks)
+                    && model.has_rollbacks_after(backup)
             };
             let lacks_rollback = faults.extract_if(.., is_rollbacks).count() > 0;
             fork.ended.extend(model.still_replaced(backup));
@@ -209,7 +216,7 @@ impl Run {
         }
         // If the snapshot has taken writes, a deletion of the region is listed and not repeated.
         let deletion = format!("{} can't all be carried over: the region was deleted", REGIONS[1]);
-        let was_deleted = world.sim.has_injected(Fault::RegionDeleted);
+        let was_deleted = have_logs_parted && world.sim.has_injected(Fault::RegionDeleted);
         faults.retain(|fault| !(is_too_old(fault) || (was_deleted && fault.contains(&deletion))));
         ensure!(faults.is_empty(), "a restore lost {faults:?}");
         Ok(())
@@ -250,9 +257,8 @@ impl Run {
                 Ok(_) => {}
                 Err(Error::Forked(_)) => {
                     sleep(NEWS_OF_CLOSURE).await;
-                    if admin.is_closed(REGIONS[0]).await? {
-                        sim.record(Fault::CloudClosed);
-                    }
+                    ensure!(admin.is_closed(REGIONS[0]).await?, "a fork leaves the cloud open");
+                    sim.record(Fault::CloudClosed);
                 }
                 Err(Error::Unauthorized(_)) if tablet.is_reenrolled => {}
                 Err(error) => bail!("{} fails to sync: {error}", tablet.name),
@@ -308,17 +314,18 @@ impl Run {
                 let (cloud, model) = (&clouds[region], self.world.model(region));
                 let standing = model.standing_writes();
                 fork.check_deletes(region, &contents[region])?;
+                // Unless it is carried over, a delete that has outlived the tablet's retention,
+                // or a wipe, is lost with the store.
+                let is_kept = tablet.keeps_writes() || fork.whole.contains(region);
                 // A delete that can no longer be sent again still holds on its own tablet.
-                let is_hidden =
-                    |id: &str| !tablet.keeps_writes() && model.has_deleted(&tablet.name, id);
+                let is_hidden = |id: &str| {
+                    !is_kept && model.is_in_doubt(id) && model.has_deleted(&tablet.name, id)
+                };
                 let lacks =
                     cloud.keys().find(|id| !contents[region].contains_key(*id) && !is_hidden(id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    // Unless it is carried over, a delete that has outlived the tablet's retention,
-                    // or a wipe, is lost with the store.
-                    let is_kept = tablet.keeps_writes() || fork.whole.contains(region);
                     ensure!(
                         !(is_own && is_kept && standing.get(id) == Some(&None)),
                         "{id} is back"

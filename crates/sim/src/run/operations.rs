@@ -249,7 +249,8 @@ impl Operator<'_> {
 
     async fn restore_again(&mut self) -> Result<()> {
         let Some(lost) = self.run.world.sim.pick(&self.lost_stores) else { return Ok(()) };
-        let again = self.carry_over(lost.clone()).await?;
+        // It may list again what the restored store has kept of its own.
+        let again = Carried { kept: Vec::new(), ..self.carry_over(lost.clone()).await? };
         ensure!(again == Carried::default(), "a second restore carried {again:?}");
         Ok(())
     }

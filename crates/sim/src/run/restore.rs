@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Error, SyncOptions};
+use cellsync_cloud::Error::{Gone, Unavailable};
 use cellsync_cloud::api::{Carried, Restore, Restored};
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
@@ -159,7 +160,7 @@ impl Run {
         restored.carried.context("a restore doesn't say what it has carried over").map(Some)
     }
 
-    /// Restores the store from the `lost` one, and runs that again if it is told to.
+    /// Restores the store from the `lost` one, and again if a node's collection has overtaken that.
     pub(super) async fn restore_after(
         &self,
         lost: &Arc<InMemory>,
@@ -170,7 +171,7 @@ impl Run {
             || node.restore_after(lost.clone(), Restore { accept_loss, ..Restore::default() });
         for _ in 1..RESTORE_ATTEMPTS {
             match restore().await {
-                Err(error) if error.to_string().contains("overtook") => {}
+                Err(Gone(_) | Unavailable(_)) if self.world.short_retention => {}
                 outcome => return outcome,
             }
         }

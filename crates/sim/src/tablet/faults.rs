@@ -1,7 +1,7 @@
 //! The faults of a tablet's process, disk, link and clock.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
@@ -166,10 +166,14 @@ impl Tablet {
     /// Flips a bit in the capture log's folder, or makes a sector there unreadable.
     fn damage_log(&mut self, fault: Fault) -> Result<()> {
         let world = self.world.clone();
-        let Some((path, bit)) = world.pick_bit(&self.disk, |path| path.starts_with(LOG_FOLDER))
-        else {
-            return Ok(());
+        // A crash in the first open may have left the journal with one file, which must then be kept.
+        let is_half = |(path, size): &(PathBuf, u64)| {
+            *size > 0 && JOURNAL_FILES.iter().any(|it| path == Path::new(it))
         };
+        let has_both = self.disk.files().into_iter().filter(is_half).count() == JOURNAL_FILES.len();
+        let is_target =
+            |path: &str| path.starts_with(LOG_FOLDER) && (has_both || is_segment(path.as_ref()));
+        let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(()) };
         let length = if fault == Fault::LogBitFlipped { 1 } else { PAGE_BYTES };
         let (file, start) = (self.disk.open(&path)?, bit / 8 / length * length);
         let entry_bytes = 4 * world.dim as u64 + MAX_PAYLOAD_BYTES + LOG_FRAMING_BYTES;
@@ -180,8 +184,6 @@ impl Tablet {
             _ => self.disk.break_sector(&path, start)?,
         }
         world.sim.record(fault);
-        // The crash may have torn the journal's other file, and then the receipts are read again.
-        self.was_complete &= is_segment(&path);
         let is_unreadable = fault == Fault::LogSectorUnreadable;
         (self.log_damage, self.backup) =
             (Some(LogDamage { fault, path, around, is_unreadable }), None);

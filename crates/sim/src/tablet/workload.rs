@@ -180,10 +180,12 @@ impl Tablet {
         sim.record(Fault::KeyReused);
         let (vector, payload) = (world.vector(new_tag), Payload::text(new_tag));
         let capture = Capture::new(&vector).key(&id[prefix.len()..]).payload(&payload);
+        let may_lack_receipts =
+            !before.complete || !self.seeded.is_empty() || sim.has_injected(Fault::CloudRestored);
         let mut is_refused = false;
         let has_returned = self.attempt(|| match engine.add(&[capture]) {
             // Only the receipts tell whether a record has this vector.
-            Err(cellsync::Error::Damaged(_)) if !before.complete && new_tag == tag => Ok(()),
+            Err(cellsync::Error::Damaged(_)) if may_lack_receipts && new_tag == tag => Ok(()),
             Err(error) if error.kind() == ErrorKind::Conflict => {
                 is_refused = true;
                 Ok(())

@@ -268,6 +268,15 @@ impl Table {
             }));
         let cut_off = missing.iter().filter(|number| !unread.contains(number)).count();
         damage.extend((cut_off > 0).then(|| format!("{of_region} has lost {cut_off} writes")));
+        // A drive may blank a sector that it can't read, which then looks like a call that was torn.
+        let is_blank = |it: &&Unseen| {
+            it.is_pending()
+                && !unread.overlaps(&it.numbers)
+                && lines.iter().all(|line| !it.numbers.contains(&line.number))
+        };
+        for Unseen { numbers, .. } in unseen.iter().filter(is_blank) {
+            self.report(format!("{of_region} may have lost writes from {} on", numbers.start));
+        }
         if is_news || has_grown {
             damage.iter().for_each(|description| self.report(description.clone()));
         }

@@ -293,3 +293,18 @@ fn a_lost_index_of_many_captures_is_rebuilt_by_lives_that_are_each_cut_short() {
     disk.restart();
     assert!(is_rebuilt && found(&open(&disk, &options).unwrap()) == set(0..1000));
 }
+
+#[test]
+fn an_end_of_the_log_that_is_unreadable_and_then_blank_is_reported() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    add(&engine, [0]).unwrap();
+    // It is killed before the journal hears of that add.
+    let (disk, (segment, size)) = (disk.copy(1), files(&disk, ".log").remove(0));
+    disk.break_sector(&segment, 0).unwrap();
+    drop(open(&disk, &enrolled(Tuning::default())).unwrap());
+    disk.mend_sectors(&segment).unwrap();
+    disk.open(&segment).unwrap().write_at(0, &vec![0; size as usize]).unwrap();
+    let status = open(&disk, &enrolled(Tuning::default())).unwrap().status();
+    assert_eq!((status.pending, status.damage.len()), (0, 1), "{status:?}");
+}

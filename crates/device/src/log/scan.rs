@@ -23,6 +23,8 @@ pub struct Scan {
     pub unproven: Range<u64>,
     /// Whether the file has those lines and nothing else.
     pub is_clean: bool,
+    /// Whether the file ends in zeros, as no entry does.
+    pub ends_blank: bool,
 }
 
 /// A stretch of a segment that has no intact entry.
@@ -86,7 +88,8 @@ impl Log {
         let lines = Vec::from_iter(own.map(|(entry, location)| self.line(entry, *location)));
         let fault = if file.has_bad_sectors() { Fault::Unreadable } else { Fault::Destroyed };
         let is_clean = is_clean && lines.len() == seen.len();
-        Ok(Some(Scan { size, lines, gaps, fault, unproven, is_clean }))
+        let ends_blank = bytes.ends_with(&[0; ALIGN]);
+        Ok(Some(Scan { size, lines, gaps, fault, unproven, is_clean, ends_blank }))
     }
 
     /// Makes bytes durable that a scan has read, and that may be in the page cache only.

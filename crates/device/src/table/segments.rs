@@ -271,6 +271,7 @@ impl Table {
         // A drive may blank a sector that it can't read, which then looks like a call that was torn.
         let is_blank = |it: &&Unseen| {
             it.is_pending()
+                && scan.is_some_and(|scan| scan.ends_blank)
                 && !unread.overlaps(&it.numbers)
                 && lines.iter().all(|line| !it.numbers.contains(&line.number))
         };

@@ -253,6 +253,7 @@ impl Table {
     pub fn add_write_region(&mut self, region: &str) {
         if !self.is_write_region(region) {
             self.heard.edit().write_regions.insert(region.into());
+            self.deletes.settle_expired(region);
             if let Some(home) = self.homes.get_mut(region) {
                 home.news.touched.extend(self.deletes.slots.iter().map(|delete| delete.key));
                 home.distrust_hidden();

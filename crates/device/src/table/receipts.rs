@@ -115,6 +115,14 @@ impl Writes {
         stream.is_some_and(|stream| winner == Timestamp::of_device(winner.time, stream))
     }
 
+    /// An expired delete is never sent to a new write region, so it hides nothing there.
+    pub(super) fn settle_expired(&mut self, region: &str) {
+        for slot in self.slots.iter().filter(|slot| slot.is_expired) {
+            self.deletions.entry(slot.number).and_modify(|it| it.settled_in.push(region.into()));
+            self.unsaved.insert(only(slot.number));
+        }
+    }
+
     /// A delete hides a region's record for as long as the last winner is earlier. Returns the keys
     /// of the deletes for which that has changed, each with whether it is settled now.
     fn settle(
@@ -137,6 +145,8 @@ impl Writes {
             verdicts.extend(positions.map(|at| (at, winner >= self.timestamp(&self.slots[at]))));
         }
         verdicts.extend(of_format_1);
+        // An expired delete can't be sent again, so where it is settled it is as good as forgotten.
+        verdicts.retain(|&at, is_settled| *is_settled || !self.slots[at].is_expired);
         let mut changed = Vec::new();
         for (at, is_settled) in verdicts {
             let Slot { number, key, .. } = self.slots[at];

@@ -192,7 +192,6 @@ async fn moved_with_an_expired_delete() -> (Site, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it hides the record")]
 async fn an_expired_delete_hides_no_record_that_a_new_first_region_still_has() {
     let (site, tablet) = moved_with_an_expired_delete().await;
     reassign(&site, &tablet, "u").await;

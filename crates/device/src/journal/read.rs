@@ -153,15 +153,13 @@ impl Journal {
         let is_current = |at: &usize| generations[*at].is_none_or(|it| it == merged.generation);
         let current = Vec::from_iter((0..2).filter(is_current).map(|at| &halves[at]));
         let is_in_doubt = !merged.is_whole || !current.iter().any(|it| it.shows(merged.end));
-        let is_of_no_help = |it: &Half| it.is_refused() || it.bytes().is_empty();
-        if is_in_doubt && halves.iter().any(Half::is_refused) {
-            // The entries may well be intact, and a new journal would lose the deletes among them.
-            if halves.iter().all(is_of_no_help) {
-                let [a, b] = paths.each_ref().map(|path| path.display());
-                return Err(Error::Damaged(format!(
-                    "the disk refuses to read {a} and {b}: try again, or remove them"
-                )));
-            }
+        let is_of_no_help = |at: usize| halves[at].is_refused() || generations[at].is_none();
+        // The entries may well be intact, and a new journal would lose the deletes among them.
+        if is_in_doubt && halves.iter().any(Half::is_refused) && (0..2).all(is_of_no_help) {
+            let [a, b] = paths.each_ref().map(|path| path.display());
+            return Err(Error::Damaged(format!(
+                "the disk refuses to read {a} and {b}: try again, or remove them"
+            )));
         }
         // One file is synced before the other is written, so a crash can't have torn both.
         let tails = current.iter().filter(|it| !it.is_blank_from(merged.end)).count();

@@ -522,9 +522,7 @@ async fn a_torn_journal_and_a_bad_sector_in_its_twin_revive_no_deleted_capture()
     }
 }
 
-/// A known bug: both copies of the delete are gone, and the capture shows until the next sync.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
 async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
     let site = Site::new("share").await;
     let original = site.tablet().await;
@@ -534,9 +532,14 @@ async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no
     original.sync().await;
     let [a, b] = journal_files();
     for (cut, bad) in [(&a, &b), (&b, &a)] {
-        let tablet = original.copy(1).restart(|disk, _| {
+        let tablet = original.copy(1).restart(|disk, options| {
             disk.open(cut).unwrap().set_size(20).unwrap();
             disk.break_sector(bad, 0).unwrap();
+            // The only copy of the delete is in that sector, so the open must wait for it.
+            let host = Host::simulated(Arc::new(disk.clone()), 7);
+            let opened = Engine::open(host, original.link.clone(), Path::new("/tablet"), options);
+            assert_eq!(opened.unwrap_err().kind(), ErrorKind::Storage);
+            disk.mend_sectors(bad).unwrap();
         });
         let status = tablet.engine.status();
         assert_eq!(tablet.found(), set(0..50), "the deleted capture is back: {status:?}");

@@ -70,6 +70,11 @@ impl Half {
         self.bytes().iter().skip(start).all(|&byte| byte == 0)
     }
 
+    /// Whether it has more from `start` on than a flipped bit or two, and so some of a batch.
+    fn has_batch_from(&self, start: usize) -> bool {
+        self.bytes().iter().skip(start).filter(|&&byte| byte != 0).nth(ALIGN).is_some()
+    }
+
     /// Whether the disk gives its bytes at `start`, and so shows if a batch begins there.
     fn shows(&self, start: usize) -> bool {
         let len = ALIGN.min(self.bytes().len().saturating_sub(start));
@@ -162,7 +167,7 @@ impl Journal {
             )));
         }
         // One file is synced before the other is written, so a crash can't have torn both.
-        let tails = current.iter().filter(|it| !it.is_blank_from(merged.end)).count();
+        let tails = current.iter().filter(|it| it.has_batch_from(merged.end)).count();
         let has_lost_entries = tails == 2 || (!merged.is_whole && !merged.records.is_empty());
         if merged.is_whole && !has_lost_entries {
             merged.records.retain(|record| record.end <= merged.end);
@@ -188,7 +193,7 @@ impl Journal {
         let last_records = if last_start == 0 { last_record } else { last_batch };
         let agree = merged.is_whole
             && merged.first_has_all
-            && tails == 0
+            && current.iter().all(|it| it.is_blank_from(merged.end))
             && generations[0] == generations[1]
             && merged.are_in(&halves[1], last_records)?
             && !halves.iter().any(Half::is_refused);

@@ -81,6 +81,16 @@ fn a_batch_that_is_cut_at_any_byte_of_the_first_file_is_no_fault_and_counts_whol
 }
 
 #[test]
+fn a_torn_batch_and_a_flipped_bit_in_the_other_files_slack_are_not_taken_for_a_loss() {
+    let (disk, [a, b]) = (with_deletes(), halves());
+    let end = end_of(&disk, &a);
+    disk.open(&a).unwrap().write_at(end, &[0xab; 40]).unwrap();
+    disk.flip_bit(&b, 8 * (end + 100)).unwrap();
+    let engine = reopen(&disk);
+    assert_eq!((found(&engine), engine.status().damage), (set(3..10), Vec::new()));
+}
+
+#[test]
 fn a_record_that_both_files_have_lost_is_reported_and_costs_no_capture() {
     let original = with_deletes();
     for byte in (0..end_of(&original, &halves()[0])).step_by(7) {

@@ -52,8 +52,9 @@ impl<S: State> Log<S> {
             true => self.slots.create(&closing, bytes.clone(), Vec::new()).await,
             false => self.copy_slot(other, number).await,
         };
-        // With the second slot taken, no other writer gets past the first.
-        let is_grafted = create(first + 1).await? && {
+        // With the second slot taken, no other writer gets past the first. But a slot is also free
+        // once it is collected.
+        let is_grafted = create(first + 1).await? && first >= self.floor().await? && {
             let rest = stream::iter(first + 2..=closing.number).map(&create);
             let rest = rest.buffer_unordered(READ_AHEAD as usize);
             rest.try_fold(true, async |all, one| Ok(all && one)).await? && create(first).await?
@@ -79,7 +80,10 @@ impl<S: State> Log<S> {
         let (store, note) = (&self.context.store, self.graft_note());
         let Some(base) = store.get_value::<u64>(&note).await? else { return Ok(()) };
         let (first, second) = (self.slots.get(base + 1).await?, self.slots.get(base + 2).await?);
-        if second.is_some_and(|second| first.is_none_or(|first| first.digest != second.parent)) {
+        let is_detached =
+            second.is_some_and(|second| first.is_none_or(|first| first.digest != second.parent));
+        // If the first is collected, the log has gone on, and the later slots are its own.
+        if is_detached && base + 1 >= self.floor().await? {
             let later = self.slots.list().await?.into_iter().filter(|&number| number > base + 2);
             store.delete_all(later.map(|number| self.slot_path(number)).collect()).await?;
             self.slots.delete(base + 2).await?;

@@ -316,19 +316,22 @@ async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over
 
         let paused = backup.start_idle().await;
         *paused.link.read_delay.lock() = Duration::from_millis(10);
-        let (carried, ()) = tokio::join!(restore(&paused, &lost, true), async {
+        let (carried, written) = tokio::join!(restore(&paused, &lost, true), async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             paused.link.cut.send_replace(true);
             let other = backup.start().await;
             wait(5).await;
-            other.upsert("north", &["c"]).await;
+            // A node that starts after the restore has marked the store takes no write.
+            let (status, answer) = other.ask(CHANGE, upserts(&["c"])).await;
+            assert!(status == 200 || answer["error"]["code"] == "restore_needed", "{answer}");
             wait(600).await;
             paused.link.cut.send_replace(false);
+            if status == 200 { "c" } else { "" }
         });
         match carried {
             Ok(carried) if carried.faults.is_empty() => {
                 let node = backup.start_idle().await;
-                assert_eq!(present(&node, "a b c t%2F1").await, "c", "after {delay_ms} ms");
+                assert_eq!(present(&node, "a b c t%2F1").await, written, "after {delay_ms} ms");
             }
             Ok(carried) => faults.extend(carried.faults),
             Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{delay_ms}: {error}"),

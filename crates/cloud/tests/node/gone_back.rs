@@ -231,13 +231,15 @@ async fn a_regions_lost_last_slot_closes_the_cloud_until_it_is_put_back() {
     assert!(!cluster.stored("").await.contains_key("gone-back"));
 }
 
-/// A known bug: the node has seen the history that replaced the snapshot's, and could tell.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it passes for the live store")]
 async fn a_running_node_confirms_no_write_on_a_snapshot_from_before_the_last_restore() {
     let (cluster, node, _, snapshot) = cloud().await;
     node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     node.ok(CHANGE, json!({"delete": ["a"]})).await;
     cluster.put_back(&snapshot).await;
     assert!(is_read_only(&node).await, "it passes for the live store");
+    assert!(is_read_only(&cluster.start_idle().await).await);
+
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    assert!(!is_read_only(&node).await);
 }

@@ -4,8 +4,8 @@
 //! writes. Its own contents can't show that, so the evidence comes from outside: a [`Sighting`] in a
 //! node's memory, in its [cache](cached), or in a tablet's witness.
 //!
-//! The cloud is closed for as long as the store lacks a slot that was seen in its present history.
-//! So a restore opens it by beginning another history, and so does putting the slot back.
+//! The cloud is closed for as long as the store lacks a slot that was seen in its present history,
+//! or in a later one. So a restore opens it by beginning another history, and so does putting the slot back.
 
 mod cached;
 
@@ -97,6 +97,14 @@ impl Cloud {
         self.closure.reads.run(read).await
     }
 
+    /// The version at which the latest history in doubt began. A restore has to pass it, or the
+    /// evidence would go on closing the cloud.
+    pub(super) async fn doubted_history_version(&self) -> Result<u64> {
+        self.read_stored_evidence().await?;
+        let doubted = self.context.sightings.doubted().into_iter();
+        Ok(doubted.filter_map(|it| Some(it.restored?.version)).max().unwrap_or(0))
+    }
+
     fn stored_evidence(&self) -> Option<Sighting> {
         self.closure.stored.lock().clone().and_then(|(stored, _)| stored)
     }
@@ -142,14 +150,16 @@ impl Cloud {
         Err(refusal)
     }
 
-    /// Those of `sightings` that are of the present history, and that the store lacks.
+    /// Those of `sightings` that are of the present history or a later one, and that the store lacks.
     async fn lost_among(
         &self,
         control: &Control,
         sightings: Vec<Sighting>,
     ) -> Result<Vec<Sighting>> {
         let check = |sighting: Sighting| async move {
-            let is_lost = sighting.restored == control.restored_history()
+            let is_later =
+                sighting.restored.is_some_and(|it| it.version > control.restored_version());
+            let is_lost = (is_later || sighting.restored == control.restored_history())
                 && match sighting.log.strip_prefix("regions/") {
                     Some(region) => self.region(region).log().lacks(sighting.position).await?,
                     // The other logs follow from these.

@@ -81,7 +81,8 @@ impl Cloud {
         self.check_nodes_read(Format::NEWEST).await?;
 
         let restore = async {
-            let mut issued = Issued { version: above, time: 0 };
+            let mut issued =
+                Issued { version: above.max(self.doubted_history_version().await?), time: 0 };
             let carried = match lost {
                 Some(lost) => Some(
                     Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))

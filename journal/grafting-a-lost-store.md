@@ -28,12 +28,29 @@ Beyond a hole, or where a snapshot has taken writes, the rest is logged anew. Ti
 snapshot counts as later than the lost log until that log turns out to have the very same write. That one rule replaced the places, the arrivals and the
 dates. It also makes a second run repeat nothing, with no record of progress, since a salvaged write is found in the log by its name.
 
-It gives up four things that the replay tried, all on a snapshot that was written to. A lost rollback or deleted region that could undo such a write is listed and not repeated.
-A capture that was sent again keeps the snapshot's mode. Such a capture can undo a write of the back office, and a salvaged capture replaces a patch.
+It gives up two things that the replay tried, both on a snapshot that was written to. A lost rollback or deleted region that could undo such a write is listed and not repeated.
+A capture that was sent again keeps the snapshot's mode.
 Nodes now close the cloud when they learn that its store has gone back, which leaves little time for such writes.
 
 At first salvage listed every rollback and deleted region. The simulator then refused sound restores in 2 of its first 100 seeds that mix operations:
 a node that merely starts on a snapshot may log an epoch or padding, and that is a fork too. Both are now repeated if they undo nothing of the snapshot's own.
+
+## Repeating the snapshot's own writes
+
+Salvage first left a snapshot's upserts, deletes and patches to their timestamps. Those were stamped without the lost captures, so a capture that was salvaged or sent again undid them, with no error.
+Now the restore logs such a write again wherever a lost write follows it and no new write of a tablet does.
+
+| The repeat's time | Verdict |
+| --- | --- |
+| The new history's floor | It would also beat what a tablet has written since and not yet sent, and a restore that loses nothing sets no floor. |
+| **The highest time of the id's lost writes** | It beats just those. |
+
+If both stores were live at once, a capture may have reached the lost one after the snapshot's write. Only dates could show that, so the write wins there too, and the capture stays in the feed.
+
+## A graft that a collection overtook
+
+A restore that paused before its graft could find the graft's first slot free because it had been collected. It took the log's later slots for those of an unfinished graft, and removed them.
+A sweep of pauses found it. A graft and its clean-up now check the log's floor.
 
 ## Could no design do better?
 
@@ -42,9 +59,8 @@ these cases but that of a held capture which a snapshot shares. Closing the clou
 
 | On a snapshot that was written to | The operator is |
 | --- | --- |
-| A capture that is sent again undoes an upsert, or brings a deleted record back | given no error |
-| A capture that is sent again takes the snapshot's mode | given no error |
-| A lost capture undoes a patch | given no error |
+| A capture that is sent again takes the snapshot's mode | given its id |
+| A lost capture replaces an imported record | given its id |
 | A lost rollback or deleted region is not carried over | stopped until `--accept-loss`, which leaves the records that it had removed |
 
 **The collection's id is not really gone** when a backup is older than a first write that a release before 0.2.0 took. The backup lacks it, but every tablet's token has it, and a restore could be given one. That was not built: the

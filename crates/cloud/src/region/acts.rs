@@ -50,7 +50,11 @@ impl LoggedAct {
 pub(crate) enum Act {
     Upload(SentRun),
     /// The back office wrote a record.
-    Upsert(String),
+    Upsert(RawRecord),
+    Patch {
+        id: String,
+        payload: String,
+    },
     Remove(Removal),
     Import(Vec<Digest>),
     /// It undid the back office's writes after version `to`, up to `until`.
@@ -179,7 +183,9 @@ impl Act {
     pub fn bytes(&self) -> usize {
         match self {
             Act::Upload(run) => run.frames.iter().map(|(_, frame)| frame.len()).sum(),
-            Act::Upsert(id) | Act::Remove(Removal { id, .. }) => id.len() + size_of::<Removal>(),
+            Act::Upsert(RawRecord { id, .. }) | Act::Remove(Removal { id, .. }) => {
+                id.len() + size_of::<Removal>()
+            }
             _ => size_of::<Act>(),
         }
     }
@@ -301,7 +307,8 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
 
 fn act_of_change(change: Change) -> Option<Act> {
     match change {
-        Change::Upsert(record) => Some(Act::Upsert(record.id)),
+        Change::Upsert(record) => Some(Act::Upsert(record)),
+        Change::Patch { id, payload } => Some(Act::Patch { id, payload }),
         Change::Delete(id) => Some(Act::Remove(Removal::whole(id, Writer::BackOffice))),
         _ => None,
     }

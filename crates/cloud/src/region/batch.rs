@@ -104,6 +104,20 @@ impl Batch {
         Stored { deletes: Vec::from_iter(ids), ..Stored::default() }.into()
     }
 
+    /// Upserts, patches and deletes of distinct ids, which were checked when they were first logged.
+    pub(super) fn of_changes(changes: Vec<Change>) -> Batch {
+        let mut stored = Stored::default();
+        for change in changes {
+            match change {
+                Change::Upsert(it) => stored.upserts.push((it.id, it.payload, it.vector)),
+                Change::Patch { id, payload } => stored.patches.push((id, payload)),
+                Change::Delete(id) => stored.deletes.push(id),
+                _ => unreachable!("a batch has no other changes"),
+            }
+        }
+        stored.into()
+    }
+
     /// Gives its writes the timestamps that they had before, in place of new ones.
     pub fn keeping(self, timestamps: impl IntoIterator<Item = (String, Timestamp)>) -> Batch {
         Batch { kept: Some(Timestamps::kept(timestamps.into_iter())), ..self }

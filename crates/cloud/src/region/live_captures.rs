@@ -168,7 +168,7 @@ impl Replay {
         for act in unlisted.into_iter().flatten() {
             match act {
                 Act::Upload(run) => all.extend(run.writes.iter().map(|w| Fingerprint::of(&w.id))),
-                Act::Upsert(id) => all.extend(of_capture(&id)),
+                Act::Upsert(record) => all.extend(of_capture(&record.id)),
                 Act::Remove(removal) => all.extend(of_capture(&removal.id)),
                 Act::Import(_) | Act::Rollback { .. } => _ = all.insert(Fingerprint::WHOLE_REGION),
                 _ => {}
@@ -254,7 +254,7 @@ impl Wanted {
     /// What an `act` that is no upload does to these ids.
     fn by_back_office(&self, act: Act, timestamps: &Timestamps) -> Option<Event> {
         let (id, is_upsert) = match act {
-            Act::Upsert(id) => (id, true),
+            Act::Upsert(record) => (record.id, true),
             Act::Remove(removal) if removal.ends_capture => (removal.id, false),
             Act::Import(_) => return Some(Event::Import),
             Act::Rollback { to, until } => return Some(Event::Rollback { to, until }),

@@ -67,7 +67,7 @@ impl Change {
 impl Act {
     /// Whether it counts in a slot of a lost time.
     pub(super) fn outlasts_restore(&self) -> bool {
-        !matches!(self, Act::Upsert(_) | Act::Import(_))
+        !matches!(self, Act::Upsert(_) | Act::Patch { .. } | Act::Import(_))
     }
 }
 

@@ -8,6 +8,7 @@ use cellsync_protocol::{Digest, split_capture_id};
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, Removal, Writer};
 use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
+use super::history::Change;
 use super::upload::bounds;
 use super::{Batch, Head, Region, RegionState, Stream, Timestamps};
 use crate::Result;
@@ -117,6 +118,33 @@ impl Salvaged {
         if !others.is_empty() {
             let removals = others.into_iter().map(|(removal, _)| removal).collect();
             self.push_from(origin, |_| Op::Carried(Carried::Removals(removals)));
+        }
+    }
+
+    /// Logs writes of the back office again, each with its id and its new timestamp. A
+    /// [`Change::Remove`] is a delete that ends no held capture.
+    pub fn repeat(&mut self, writes: impl Iterator<Item = (Change, String, Timestamp)>) {
+        let (mut changes, mut timestamps, mut removals) = (Vec::new(), Vec::new(), Vec::new());
+        for (change, id, timestamp) in writes {
+            match change {
+                Change::Remove { by, .. } => {
+                    removals.push(Removal { id, record: Some(by), ends_capture: false })
+                }
+                Change::Patch { .. } => changes.push(change),
+                _ => {
+                    changes.push(change);
+                    timestamps.push((id, timestamp));
+                }
+            }
+        }
+        if !changes.is_empty() {
+            let Batch { bytes, has_upserts: upserts, .. } = Batch::of_changes(changes);
+            let (request, body) = (Digest::of_value(&self.head.digest), self.body.push([bytes]));
+            let timestamps = Timestamps::kept(timestamps.into_iter());
+            self.push(Op::Change { request, body, upserts, timestamps });
+        }
+        if !removals.is_empty() {
+            self.push(Op::Carried(Carried::Removals(removals)));
         }
     }
 

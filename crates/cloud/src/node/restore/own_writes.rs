@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellsync_codec::Key;
-use cellsync_protocol::v2::SeqSet;
+use cellsync_protocol::v2::{SeqSet, Timestamp};
 use cellsync_protocol::{Position, StreamId};
 use futures::TryStreamExt;
 use imbl::{OrdMap, OrdSet};
@@ -16,7 +16,7 @@ use crate::region::{Act, LoggedAct, Region, SentRun, SentWrite};
 use crate::{Error, Result};
 
 /// Names a write that both stores may have.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) enum WriteId {
     Device(String, Position),
     /// A write that is no upload, by the version that it made in the store that first had them.
@@ -63,6 +63,44 @@ struct OwnWrite {
     /// Whether a device gave it its timestamp, which then orders it among all that have one.
     has_device_time: bool,
     is_held: bool,
+    /// That of its timestamp.
+    time: u64,
+    /// There is one if the back office made it here, and it took the cloud's time.
+    office: Option<OfficeWrite>,
+}
+
+/// Where the log has a write of the back office.
+#[derive(Clone, Copy)]
+pub(super) struct OfficeWrite {
+    pub kind: OfficeKind,
+    pub slot: u64,
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OfficeKind {
+    Upsert,
+    Delete,
+    Patch,
+    Import,
+}
+
+/// The back office's last writes to an id, over which a lost write has been logged.
+pub(super) struct Undone<'a> {
+    pub id: &'a str,
+    /// The write of the whole record, unless only the patch is undone.
+    pub record: Option<OfficeWrite>,
+    pub patch: Option<OfficeWrite>,
+    /// It beats the lost writes, and nothing that their device wrote after them.
+    pub timestamp: Timestamp,
+    /// Whether a new held capture has come since, which only the log's order would protect.
+    pub spares_capture: bool,
+}
+
+impl Undone<'_> {
+    pub fn is_import(&self) -> bool {
+        self.record.is_some_and(|write| write.kind == OfficeKind::Import)
+    }
 }
 
 /// What the restored store has written to an id, that comes after a lost write.
@@ -84,6 +122,8 @@ pub(super) struct OwnWrites {
     pub has_deleted_region: bool,
     /// The version here of each salvaged write that is no upload, by its origin.
     versions: BTreeMap<u64, u64>,
+    /// The version that each rollback made, and the one that it went back to.
+    rollbacks: Vec<(u64, u64)>,
     by_key: BTreeMap<Key, Vec<OwnWrite>>,
     /// The ids of those keys. An import doesn't list its own.
     ids: BTreeMap<Key, String>,
@@ -103,7 +143,20 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.through + 1..=last);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, origin, version, .. } in slot.acts {
+            for LoggedAct { act, origin, version, timestamps } in slot.acts {
+                let by_office = |kind, id: &str| {
+                    let timestamp = timestamps.of(id);
+                    // A promoted capture keeps its device's timestamp.
+                    let is_stamped_here =
+                        origin.is_none() && timestamp == Timestamp::of_cloud(timestamp.time);
+                    let office = OfficeWrite { kind, slot: slot.number, version };
+                    OwnWrite {
+                        name: origin.map(WriteId::Origin),
+                        time: timestamp.time,
+                        office: is_stamped_here.then_some(office),
+                        ..OwnWrite::default()
+                    }
+                };
                 if let Some(origin) = origin {
                     self.names.insert(WriteId::Origin(origin));
                     self.versions.entry(origin).or_insert(version);
@@ -112,26 +165,25 @@ impl OwnWrites {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => {
                         for write in &run.writes {
-                            let name = WriteId::of(&run, write);
                             match run.effect {
-                                Effect::Overtaken => self.names.insert(name),
-                                _ => {
-                                    let (has_device_time, is_held) =
-                                        (run.has_device_times(), write.is_add && !run.shared);
-                                    self.note(
-                                        &write.id,
-                                        OwnWrite { name: Some(name), has_device_time, is_held },
-                                    )
-                                }
+                                Effect::Overtaken => self.names.insert(WriteId::of(&run, write)),
+                                _ => self.note(&write.id, OwnWrite::sent(&run, write)),
                             }
                         }
                     }
-                    Act::Upsert(id) => self.note(&id, OwnWrite::default()),
-                    Act::Remove(removal) => self.note(
-                        &removal.id,
-                        OwnWrite { name: origin.map(WriteId::Origin), ..OwnWrite::default() },
-                    ),
-                    Act::Import(parts) => self.note_import(&parts, served).await?,
+                    Act::Upsert(it) => self.note(&it.id, by_office(OfficeKind::Upsert, &it.id)),
+                    Act::Patch { id, .. } => {
+                        let office =
+                            OfficeWrite { kind: OfficeKind::Patch, slot: slot.number, version };
+                        self.note(&id, OwnWrite { office: Some(office), ..OwnWrite::default() })
+                    }
+                    Act::Remove(it) => self.note(&it.id, by_office(OfficeKind::Delete, &it.id)),
+                    Act::Import(parts) => {
+                        let office =
+                            OfficeWrite { kind: OfficeKind::Import, slot: slot.number, version };
+                        self.note_import(&parts, office, served).await?
+                    }
+                    Act::Rollback { to, until } if to < until => self.rollbacks.push((version, to)),
                     Act::DeleteRegion => self.has_deleted_region |= origin.is_none(),
                     // Without a request, they are only the collection's default or a restore's.
                     Act::Settings(chosen) if slot.has_verdict => {
@@ -156,6 +208,7 @@ impl OwnWrites {
     async fn note_import(
         &mut self,
         parts: &[cellsync_protocol::Digest],
+        office: OfficeWrite,
         served: Option<&Served>,
     ) -> Result<()> {
         let Some(served) = served else { return Ok(()) };
@@ -164,7 +217,10 @@ impl OwnWrites {
             return Err(Error::Gone("the ids of a later import are no longer known".into()));
         }
         for id in ids {
-            self.by_key.entry(id.key()).or_default().push(OwnWrite::default());
+            self.by_key
+                .entry(id.key())
+                .or_default()
+                .push(OwnWrite { office: Some(office), ..OwnWrite::default() });
         }
         Ok(())
     }
@@ -172,7 +228,8 @@ impl OwnWrites {
     /// The writes to `id` that come after the lost writes which have been `passed` so far. If the
     /// next lost write `has_time`, its timestamp orders it among the devices' own.
     pub fn later(&self, id: &str, passed: &WriteSet, has_time: bool) -> Later {
-        let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
+        let writes =
+            self.by_key.get(&Key::of(id)).into_iter().flatten().filter(|it| !it.is_patch());
         let later = writes.filter(|it| it.is_new_to(passed) && !(has_time && it.has_device_time));
         match later.map(|write| write.is_held).min() {
             None => Later::Nothing,
@@ -181,22 +238,91 @@ impl OwnWrites {
         }
     }
 
+    /// The ids whose last writes by the back office are followed by one of the `lost` writes, and by
+    /// no new write of a device.
+    pub fn undone_by<'a>(&'a self, lost: &'a WriteSet) -> impl Iterator<Item = Undone<'a>> {
+        self.by_key.iter().filter_map(move |(key, writes)| {
+            let (mut record, mut patch, mut time) = (None, None, 0);
+            let (mut is_record_undone, mut is_patch_undone, mut spares_capture) =
+                (false, false, false);
+            for write in writes {
+                match write.office {
+                    Some(office) if self.is_rolled_back(office.version) => continue,
+                    Some(office) if write.is_patch() => {
+                        (patch, is_patch_undone) = (Some(office), false)
+                    }
+                    None if !write.is_new_to(lost) => {
+                        (is_record_undone, is_patch_undone) = (true, true)
+                    }
+                    None if write.is_held => {
+                        spares_capture |= !write.has_device_time;
+                        continue;
+                    }
+                    last => {
+                        (record, patch) = (last, None);
+                        (is_record_undone, spares_capture) = (false, false);
+                    }
+                }
+                time = time.max(write.time);
+            }
+            let record = record.filter(|_| is_record_undone);
+            let patch = patch.filter(|_| is_patch_undone || record.is_some());
+            record.or(patch)?;
+            let timestamp = Timestamp::of_cloud(time);
+            Some(Undone { id: self.ids.get(key)?, record, patch, timestamp, spares_capture })
+        })
+    }
+
+    /// Whether a rollback has undone the back office's write that made `version`.
+    fn is_rolled_back(&self, version: u64) -> bool {
+        let mut reached = u64::MAX;
+        for &(made, to) in self.rollbacks.iter().rev() {
+            if version < made && made <= reached {
+                reached = to;
+            }
+        }
+        version > reached
+    }
+
+    /// Whether the restored store has logged this add of `run` in the other mode.
+    pub fn has_in_other_mode(&self, run: &SentRun, add: &SentWrite) -> bool {
+        let name = Some(WriteId::of(run, add));
+        let mut writes = self.by_key.get(&Key::of(&add.id)).into_iter().flatten();
+        writes.any(|it| it.name == name && it.is_held == run.shared)
+    }
+
+    /// Whether a write that is none of the `lost` ones has made or removed a record or a capture.
+    pub fn has_more_than(&self, lost: &WriteSet) -> bool {
+        self.by_key.values().flatten().any(|it| it.is_new_to(lost) && !it.is_patch())
+    }
+
     pub fn version_of(&self, origin: u64) -> Option<u64> {
         self.versions.get(&origin).copied()
     }
 
-    /// How many ids have a write that is none of the `lost` ones, and the names of some.
-    pub fn new_to(&self, lost: &WriteSet, most_names: usize) -> (usize, Vec<&str>) {
+    /// How many ids have a write that is none of the `lost` ones, and the names of those that are known.
+    pub fn new_to(&self, lost: &WriteSet) -> (usize, Vec<&str>) {
         let written = self.by_key.iter().filter(|(_, all)| all.iter().any(|it| it.is_new_to(lost)));
         let ids = written.clone().filter_map(|(key, _)| self.ids.get(key).map(String::as_str));
-        let mut ids = Vec::from_iter(ids);
-        ids.sort_unstable();
-        ids.truncate(most_names);
-        (written.count(), ids)
+        (written.count(), Vec::from_iter(ids))
     }
 }
 
 impl OwnWrite {
+    fn sent(run: &SentRun, write: &SentWrite) -> OwnWrite {
+        OwnWrite {
+            name: Some(WriteId::of(run, write)),
+            has_device_time: run.has_device_times(),
+            is_held: write.is_add && !run.shared,
+            time: write.timestamp.time,
+            office: None,
+        }
+    }
+
+    fn is_patch(&self) -> bool {
+        self.office.is_some_and(|write| write.kind == OfficeKind::Patch)
+    }
+
     fn is_new_to(&self, lost: &WriteSet) -> bool {
         self.name.as_ref().is_none_or(|name| !lost.contains(name))
     }

@@ -119,3 +119,55 @@ async fn a_snapshot_and_a_lost_store_that_took_any_writes_in_any_order_end_with_
         assert_eq!(restored.captured("north").await.len(), adds, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_back_offices_writes_to_a_snapshot_beat_lost_writes_but_not_a_tablets_new_ones() {
+    for (is_sent_again, commit_bytes) in [(false, 1 << 20), (true, 1 << 20), (true, 1)] {
+        let lost = Cluster::new(Tuning { commit_bytes, ..Tuning::default() });
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let device = Device::enroll(&node, "north").await;
+        device.upload(&node, &[home((1, 1), &[add("patched", 1), add("repatched", 2)])]).await;
+        let snapshot = lost.backup().start_idle().await;
+        let keys =
+            ["deleted", "upserted", "patched", "both", "anew", "repatched", "late", "undone"];
+        let mut writes = Vec::from_iter((10..).zip(keys).map(|(time, key)| add(key, time)));
+        writes.push(delete("revived", 18));
+        let frames = [home((1, 3), &writes)];
+        device.upload(&node, &frames).await;
+
+        let mut change = upserts(&["t/upserted", "t/both", "t/anew", "t/late", "t/revived"]);
+        change["delete"] = json!(["t/deleted"]);
+        snapshot.ok(CHANGE, change).await;
+        let patches =
+            ["t/patched", "t/both", "t/repatched"].map(|id| json!({"id": id, "payload": "new"}));
+        snapshot.ok(CHANGE, json!({"patch": patches})).await;
+        let version = snapshot.region("north").await.0;
+        snapshot.upsert("north", &["t/undone"]).await;
+        snapshot.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+        if is_sent_again {
+            device.upload(&snapshot, &frames).await;
+        }
+        device.upload(&snapshot, &[home((2, 1), &[add("anew", 20), add("repatched", 21)])]).await;
+
+        for run in 0..2 {
+            snapshot.node.restore_after(lost.objects.clone(), Restore::default()).await.unwrap();
+            device.upload(&snapshot, &frames).await;
+            device.upload(&snapshot, &[home((2, 3), &[add("late", 22)])]).await;
+            for (id, expected) in [
+                ("t/deleted", Value::Null),
+                ("t/upserted", json!({"of": "t/upserted"})),
+                ("t/revived", json!({"of": "t/revived"})),
+                ("t/patched", json!("new")),
+                ("t/both", json!("new")),
+                ("t/anew", json!(20)),
+                ("t/repatched", json!(21)),
+                ("t/late", json!(22)),
+                ("t/undone", json!(17)),
+            ] {
+                let found = payload(&snapshot, "north", id).await;
+                assert_eq!(found, expected, "{id} in run {run}, sent again: {is_sent_again}");
+            }
+        }
+    }
+}

@@ -344,8 +344,9 @@ async fn an_old_tablets_resent_capture_undoes_no_delete_after_a_restore_without_
     assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
 }
 
+/// Only dates could tell these logs from those of a capture that the lost store had before the delete.
 #[tokio::test(start_paused = true)]
-async fn a_capture_that_the_restored_store_had_first_stays_as_it_is() {
+async fn a_snapshots_delete_beats_a_capture_of_both_stores_whichever_had_it_first() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     node.upsert("north", &["a"]).await;
@@ -357,5 +358,6 @@ async fn a_capture_that_the_restored_store_had_first_stays_as_it_is() {
     wait(10).await;
     tablet.capture(&node, 1).await;
     restore(&restored, &lost, false).await.unwrap();
-    assert_eq!(present(&restored, "t%2F1").await, "t%2F1");
+    assert_eq!(present(&restored, "t%2F1").await, "");
+    assert_eq!(restored.captured("north").await, ["t/1"]);
 }

@@ -1,5 +1,5 @@
-//! Known bugs of a snapshot that has taken writes before its restore. The lost store has all that a
-//! right answer needs, as `journal/grafting-a-lost-store.md` explains.
+//! A snapshot that has taken writes before its restore. The expected failures are known bugs: the
+//! lost store has all that a right answer needs, as `journal/grafting-a-lost-store.md` explains.
 
 use super::*;
 
@@ -15,7 +15,6 @@ async fn cloud(mode: &str) -> (Cluster, Member, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the patch is undone")]
 async fn a_patch_that_a_snapshot_has_taken_outlasts_a_lost_capture() {
     let (lost, node, tablet) = cloud("share").await;
     tablet.capture(&node, 1).await;
@@ -39,17 +38,33 @@ async fn sent_again_after(change: Value) -> Member {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the upsert is undone")]
 async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_upsert() {
     let record = sent_again_after(upserts(&["t/1"])).await.get(RECORD).await;
     assert_eq!(record["payload"], json!({"of": "t/1"}), "the upsert is undone");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
 async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_delete() {
     let restored = sent_again_after(json!({"delete": ["t/1"]})).await;
     assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the import is undone")]
+async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_import() {
+    let (lost, node, tablet) = cloud("share").await;
+    let snapshot = lost.backup().start_idle().await;
+    tablet.capture(&node, 1).await;
+    let mut part = cellsync_cloud::ImportPart::new();
+    part.push("t/1", "7", &vector("imported"));
+    let staged = snapshot.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    snapshot.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
+    let imported = snapshot.get(RECORD).await["payload"].clone();
+    tablet.capture(&snapshot, 1).await;
+    let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
+    assert!(kept.iter().any(|it| it.ends_with("an imported record: t/1")), "{kept:?}");
+    assert_eq!(snapshot.get(RECORD).await["payload"], imported, "the import is undone");
 }
 
 /// Checks a capture that was confirmed in the mode `after`, and sent again to a snapshot from `before`.
@@ -59,7 +74,8 @@ async fn assert_mode_is_kept(before: &str, after: &str) {
     node.ok("PUT /v1/regions/north", json!({"captures": after})).await;
     tablet.capture(&node, 1).await;
     tablet.capture(&snapshot, 1).await;
-    restore(&snapshot, &lost, false).await.unwrap();
+    let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
+    assert!(kept.iter().any(|it| it.contains("held here") && it.ends_with(": t/1")), "{kept:?}");
     let (found, confirmed) = (present(&snapshot, "t%2F1").await, present(&node, "t%2F1").await);
     assert_eq!(found, confirmed, "it has the snapshot's mode");
 }

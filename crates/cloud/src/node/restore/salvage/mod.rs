@@ -3,10 +3,12 @@
 //! A device's writes keep their ids, timestamps and modes, so their order doesn't matter. Other
 //! deletes, and the writes of 0.2.0's tablets, follow the log's order. They yield to a write to the
 //! same id that the restored store has taken, unless the lost log had that very write earlier.
+//! Where a lost write has undone one of the back office all the same, that is [repeated](repeat).
 //!
 //! Each commit holds only if it wins the slot after the head that it was decided on, so nodes may
 //! run meanwhile. What an earlier run has logged is found in the log, and is not logged again.
 
+mod repeat;
 mod whole_region;
 
 use std::collections::BTreeSet;
@@ -14,7 +16,7 @@ use std::sync::Arc;
 
 use cellsync_protocol::v2::Timestamp;
 use futures::TryStreamExt;
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 
 use super::lost_region::{LostRegion, rollbacks_of, writes_to};
 use super::lost_store::{LostStore, Report, RestoredStore};
@@ -59,6 +61,8 @@ struct Progress {
     /// The versions that they went back to.
     refused_rollbacks: Vec<u64>,
     is_deletion_refused: bool,
+    /// The ids of the captures that were sent again, and met another mode than at first.
+    in_other_mode: OrdSet<String>,
     carried: Carried,
 }
 
@@ -115,18 +119,42 @@ impl Cloud {
         }
         report.count(&salvage.progress.carried);
         let carried = &mut report.carried;
-        let (count, ids) = salvage.own.new_to(&salvage.progress.passed, MAX_LISTED_IDS);
+        let (count, ids) = salvage.own.new_to(&salvage.progress.passed);
         if salvage.own.has_deleted_region {
             carried.kept.push(format!(
                 "the deletion of {name}, so none of its lost writes is carried over"
             ));
         } else if is_snapshot && count > 0 {
-            let more = (count > ids.len()).then(|| format!("and {} more", count - ids.len()));
-            let listed = Vec::from_iter(ids.into_iter().chain(more.as_deref()));
-            carried.kept.push(format!("the writes to these ids of {name}: {}", listed.join(", ")));
+            carried
+                .kept
+                .push(format!("the writes to these ids of {name}: {}", listing(count, ids)));
+        }
+        let imports = salvage.own.undone_by(&salvage.progress.passed).filter(|it| it.is_import());
+        let in_other_mode = salvage.progress.in_other_mode.iter().map(String::as_str);
+        for (what, ids) in [
+            (
+                "lost writes that may have replaced an imported record",
+                Vec::from_iter(imports.map(|it| it.id)),
+            ),
+            (
+                "captures that are held here but were shared in the lost store, or the reverse",
+                Vec::from_iter(in_other_mode),
+            ),
+        ] {
+            if !ids.is_empty() && !salvage.is_older {
+                carried.kept.push(format!("in {name}, {what}: {}", listing(ids.len(), ids)));
+            }
         }
         Ok(())
     }
+}
+
+/// Names the first of `count` ids, of which these `ids` are known.
+fn listing(count: usize, mut ids: Vec<&str>) -> String {
+    ids.sort_unstable();
+    ids.truncate(MAX_LISTED_IDS);
+    let more = (count > ids.len()).then(|| format!("and {} more", count - ids.len()));
+    Vec::from_iter(ids.into_iter().chain(more.as_deref())).join(", ")
 }
 
 impl Salvage<'_> {
@@ -152,7 +180,11 @@ impl Salvage<'_> {
                 (bytes, acts) = (0, 0);
             }
         }
-        self.commit(&group).await
+        self.commit(&group).await?;
+        if self.is_rehearsal || self.is_older {
+            return Ok(());
+        }
+        self.repeat_undone_writes(commit_bytes).await
     }
 
     async fn commit(&mut self, slots: &[SlotActs]) -> Result<()> {
@@ -278,6 +310,9 @@ impl Salvage<'_> {
                 Later::HeldCaptures | Later::Writes => Effect::Overtaken,
             };
             effects.push((!is_logged && run.effect != Effect::InFirstMode).then_some(effect));
+            if write.is_add && is_logged && self.own.has_in_other_mode(run, write) {
+                progress.in_other_mode.insert(write.id.clone());
+            }
             progress.passed.insert(name);
         }
         let mut rest = &run.writes[..];

@@ -38,7 +38,7 @@ impl Salvage<'_> {
                     progress.carried.rollbacks += 1;
                 }
             }
-            _ if self.own.new_to(&progress.passed, 0).0 > 0 => progress.is_deletion_refused = true,
+            _ if self.own.has_more_than(&progress.passed) => progress.is_deletion_refused = true,
             _ => {
                 commit.delete_region(logged.timestamps.clone(), origin);
                 progress.carried.deleted_regions += 1;

@@ -21,9 +21,14 @@ impl Cluster {
     /// killed a moment ago, or that came with a copy of the store, gets time to show it.
     pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {
         self.read_heartbeats(0).await?;
-        let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
-        let is_in_doubt =
-            || self.lacking(format).any(|peer| peer.is_alive() && !self.is_steady(&peer));
+        // A node's caller will ask again, but a command has to wait until a resting node would have stirred.
+        let is_command = self.watched.lock().is_none();
+        let rest = if is_command { self.longest_rest() } else { Duration::ZERO };
+        let deadline = Instant::now() + rest + self.beats(2 * BEATS_TO_DEATH);
+        let is_in_doubt = || {
+            self.lacking(format)
+                .any(|peer| (is_command || peer.is_alive()) && !self.is_steady(&peer))
+        };
         while is_in_doubt() && Instant::now() < deadline {
             sleep(self.beats(1)).await;
             // A command that works on the store directly has no beats of its own to count by.

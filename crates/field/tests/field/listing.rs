@@ -123,3 +123,18 @@ async fn an_export_has_the_latest_capture_of_a_key_that_was_used_in_two_regions(
         assert_eq!(capture["payload"], 101, "{last}, {is_sent}");
     }
 }
+
+/// A known bug: a receipt doesn't tell a promotion from a shared add.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the promoted capture is exported")]
+async fn an_export_leaves_out_a_capture_that_has_been_promoted() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    site.call("POST", "regions/r/promote", serde_json::json!({"ids": ["t/100"]})).await;
+    tablet.sync().await;
+    let host = Host::simulated(tablet.disk.copy(1), 1);
+    let exported = Engine::export(&host, Path::new("/tablet"), &mut Vec::new()).unwrap();
+    assert_eq!(exported.captures, 1, "the promoted capture is exported");
+}

@@ -100,6 +100,10 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 ### A tablet's own writes
 
+- [Shared captures were evicted as if they were held](evicted-as-held.md)
+- [An add was lifted above its own delete](lifted-above-its-own-delete.md)
+- [A lifted delete ended its own correction](lifted-delete-ended-its-correction.md)
+- [A stray bit was taken for a lost batch](stray-bit-taken-for-a-lost-batch.md)
 - [A delete whose file was missing stopped hiding its record, or was never sent](absent-delete-was-undone.md)
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
 - [A deleted capture was searched for good after two outages of its log file](add-in-doubt-missed-its-delete.md)

@@ -547,6 +547,24 @@ async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no
     }
 }
 
+/// A known bug: both copies of the delete are gone, and the capture shows until the next sync.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn a_cut_journal_and_a_blank_start_in_its_twin_revive_no_deleted_capture() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    let [cut, blank] = journal_files();
+    let tablet = tablet.restart(|disk, _| {
+        disk.open(&cut).unwrap().set_size(20).unwrap();
+        disk.open(&blank).unwrap().write_at(0, &[0; 4096]).unwrap();
+    });
+    assert_eq!(tablet.found(), set(0..50), "the deleted capture is back");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_goes_back_behind_a_bundle_is_not_searched() {
     let site = Site::new("hold").await;

@@ -26,6 +26,19 @@ pub fn finalize(core: &Core) {
     _ = core.save_journal().or_else(|_| core.save_journal());
 }
 
+/// Other writes may be sent while the disk refuses the journal, but not lifted ones. A restart would
+/// give those their first times back, and the unsent ones would lose to earlier ones that were sent.
+fn save_lifts(core: &Core) -> Result<()> {
+    let table = core.context.table.lock();
+    let (lifts, is_saved) = (table.lifts, table.lifts == table.saved_lifts);
+    drop(table);
+    if !is_saved {
+        core.context.save_journal(&core.replica_reserve(), &[])?;
+        core.context.table.lock().saved_lifts = lifts;
+    }
+    Ok(())
+}
+
 /// The first of a stream's `seqs`, and as many after it as fit in about `bytes` and can be read.
 pub fn read_frame(
     core: &Core,
@@ -33,6 +46,7 @@ pub fn read_frame(
     seqs: Range<u64>,
     bytes: usize,
 ) -> Result<Option<Frame>> {
+    save_lifts(core)?;
     let (context, first) = (&core.context, WriteId { stream, seq: seqs.start });
     let table = context.table.lock();
     let Some((log, writes, slots)) = table.run_from(first) else { return Ok(None) };

@@ -47,6 +47,9 @@ pub struct Table {
     homes: BTreeMap<Arc<str>, Home>,
     /// The deletes, which belong in every write region.
     deletes: Writes,
+    /// How many surveys have lifted writes in this open, and how many of those the journal is known to have.
+    pub lifts: u64,
+    pub saved_lifts: u64,
     /// Whether this is a plain embedded index, whose writes wait for no cloud.
     pub is_plain: bool,
 }

@@ -240,5 +240,6 @@ impl Table {
             }
         }
         self.clock.edit().observe(previous);
+        self.lifts += 1;
     }
 }

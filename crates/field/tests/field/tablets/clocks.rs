@@ -170,6 +170,23 @@ async fn a_lifted_delete_ends_no_correction_whose_file_was_missing_at_the_lift()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lifted_delete_is_not_sent_while_the_journal_cannot_save_the_lift() {
+    let site = Site::new("share").await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    let tablet = imaged_in_1970(&first);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 101).unwrap();
+    tablet.disk.inject(0, cellsync_host::Fault::Kill);
+    _ = tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await;
+
+    let tablet = start_on(tablet, 0).0;
+    assert_eq!(tablet.sync().await.overruled_writes, 0);
+    assert_eq!(tablet.found(), set((0..50).chain([101])));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_status_shows_how_far_a_calendar_that_was_once_ahead_has_left_the_clock() {
     let site = Site::new("hold").await;
     let (tablet, _) = start_on(site.tablet().await, TODAY + 3);

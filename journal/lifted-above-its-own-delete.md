@@ -20,3 +20,8 @@ keys' writes would then have lost where a lift can still save them.
 The same runs found two ways in which a write lost and the status didn't count it. Both came from a download that ran beside the upload, and
 brought the winner a version before the receipt that says that the write has lost. A delete now counts when such a winner settles it, and an add
 is remembered until the device is next in step. That memory is not saved, so a restart between the two versions still leaves the add uncounted.
+
+## A lift that the journal never got
+
+Uploads go on while the disk refuses the journal. So a lifted delete was sent, and a restart gave it and the correction that followed it their first
+times back. The correction then lost to its own delete. Now no frame is read for an upload until every lift has been saved.

@@ -299,6 +299,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 ### Backups, restores and rollbacks
 
+- [A rollback went to a version that a snapshot had made again](rollback-to-a-reused-version.md)
 - [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
 - [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
 - [Tablets refused the tokens of a backup from before the first write](backup-from-before-the-first-write.md)

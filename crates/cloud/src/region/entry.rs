@@ -97,6 +97,8 @@ pub(crate) enum Op {
     },
     Carried(Carried),
     Rewind(Rewind),
+    /// A snapshot has made these versions before its restore, and so had the lost store.
+    Reused(RangeInclusive<u64>),
     /// No later slot has frames from a lower generation of this device's uploads in format 1.
     Generation {
         device: String,
@@ -251,6 +253,7 @@ impl Op {
             Op::Settings(_)
             | Op::Reserve
             | Op::Rewind(_)
+            | Op::Reused(_)
             | Op::Archive { .. }
             | Op::Pad
             | Op::Fence { .. }

@@ -47,6 +47,11 @@ impl LostTimes {
         self.0.iter().any(|lost| lost.versions.contains(&version))
     }
 
+    /// Adds versions that mean one thing here, and another in a lost history. Their slots still count.
+    pub(super) fn add_reused(&mut self, versions: RangeInclusive<u64>) {
+        self.0.push(LostTime { slots: 0..=0, versions });
+    }
+
     /// What tells a cursor into `slot` from one that was given before the restore.
     pub fn salt(&self, slot: u64) -> u64 {
         let lost = self.0.iter().find(|lost| lost.slots.contains(&slot));

@@ -154,7 +154,8 @@ fn decode(
             | Op::Pad
             | Op::Fence { .. }
             | Op::Generation { .. }
-            | Op::Rewind(_) => {}
+            | Op::Rewind(_)
+            | Op::Reused(_) => {}
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);

@@ -36,10 +36,14 @@ pub(super) fn jump_past(lost: u64) -> Op {
 
 impl Salvaged {
     /// A commit after `head` that passes the versions and the generations of the `lost` state.
-    pub fn after(head: &Head, lost: &RegionState) -> Salvaged {
+    /// The two histories have the same versions up to `fork_version`, if that is known.
+    pub fn after(head: &Head, lost: &RegionState, fork_version: Option<u64>) -> Salvaged {
         let (state, ops, body) = (head.state.clone(), Vec::new(), Body::default());
         let mut commit = Salvaged { head: head.clone(), state, ops, body };
         if head.state.version <= lost.version {
+            if let Some(fork) = fork_version.filter(|&fork| fork < head.state.version) {
+                commit.push(Op::Reused(fork + 1..=head.state.version));
+            }
             commit.push(jump_past(lost.version));
         }
         for (device, &generation) in &lost.fences.generations {

@@ -167,6 +167,7 @@ impl RegionState {
                 self.keep_captures = DEFAULT_KEEP_CAPTURES;
             }
             Op::Rewind(rewind) => self.rewind(slot, rewind),
+            Op::Reused(versions) => self.lost_times.add_reused(versions.clone()),
             Op::Reserve => self.is_deleted = true,
             Op::Epoch(epoch) => self.epoch = *epoch,
             Op::Settings(settings) => {

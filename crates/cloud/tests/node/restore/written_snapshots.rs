@@ -104,3 +104,17 @@ async fn a_lost_deletion_of_a_region_is_carried_over_to_a_snapshot_that_was_writ
     assert_eq!(snapshot.region("south").await.1, 1);
     snapshot.get("/v1/regions/south/records/new").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_a_version_that_both_a_snapshot_and_the_lost_store_made_is_refused() {
+    let (lost, node, _) = cloud("share").await;
+    let shared = node.upsert("north", &["a"]).await;
+    let snapshot = lost.backup().start_idle().await;
+    let reused = node.upsert("north", &["b"]).await;
+    assert_eq!(snapshot.upsert("north", &["c"]).await, reused);
+    restore(&snapshot, &lost, false).await.unwrap();
+
+    let rollback = "POST /v1/regions/north/rollback";
+    assert_eq!(snapshot.ask(rollback, json!({"version": reused})).await.0, 410);
+    snapshot.ok(rollback, json!({"version": shared})).await;
+}

@@ -194,8 +194,10 @@ impl Salvage<'_> {
             if self.own.has_deleted_region || self.lost.first_salvaged > self.lost.head.slot {
                 return Ok(());
             }
-            let (mut commit, mut progress) =
-                (Salvaged::after(&head, &self.lost.head.state), self.progress.clone());
+            let (mut commit, mut progress) = (
+                Salvaged::after(&head, &self.lost.head.state, self.lost.fork_version),
+                self.progress.clone(),
+            );
             if !self.lost.head.state.is_deleted() {
                 commit.set(self.settings());
             }

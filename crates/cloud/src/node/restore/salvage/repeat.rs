@@ -28,7 +28,7 @@ impl Salvage<'_> {
                 return Ok(());
             }
             let mut changes = self.read_changes(&undone, commit_bytes).await?;
-            let mut commit = Salvaged::after(&head, &self.lost.head.state);
+            let mut commit = Salvaged::after(&head, &self.lost.head.state, self.lost.fork_version);
             commit.repeat(undone.iter().filter_map(|it| {
                 let change = match changes.remove(it.id)? {
                     Change::Delete(id) if it.spares_capture => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::records::field_index::{
-    Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Value, for_each_value,
+    Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Value, with_value,
 };
 
 #[derive(Clone, Debug)]
@@ -40,11 +40,11 @@ impl Test {
 }
 
 impl Condition {
-    pub fn accepts<'a>(&'a self, payload: &Payload<'a>) -> bool {
+    pub fn accepts(&self, payload: &Payload<'_>) -> bool {
         let mut is_met = false;
-        if let Some(json) = payload.get(&self.field) {
-            for_each_value(json, |value| is_met = is_met || self.test.accepts(value));
-        }
+        payload.for_each_at(&self.field, |item| {
+            with_value(item, |value| is_met = is_met || self.test.accepts(value));
+        });
         is_met
     }
 

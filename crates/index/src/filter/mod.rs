@@ -1,4 +1,4 @@
-//! Conditions on the top-level fields of payloads. `docs/filters.md` is the manual.
+//! Conditions on the fields of payloads. `docs/filters.md` is the manual.
 
 mod condition;
 mod list;
@@ -33,6 +33,8 @@ pub(crate) use selection::Selection;
 /// A value is a string, a number, a boolean or null, and numbers are compared by value, so `1`
 /// equals `1.0`. So are the decimals of UTC times. A field that holds a list passes a test if one
 /// of its items does. A payload that lacks the field passes none, not even for null.
+///
+/// A field may be a path into nested objects, such as `at.lat`.
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
     expression: Expression,
@@ -66,7 +68,7 @@ impl Expression {
         }
     }
 
-    fn accepts<'a>(&'a self, payload: &Payload<'a>) -> bool {
+    fn accepts(&self, payload: &Payload<'_>) -> bool {
         match self {
             Expression::Condition(condition) => condition.accepts(payload),
             Expression::All(parts) => parts.iter().all(|part| part.accepts(payload)),

@@ -12,7 +12,7 @@ use super::Expression;
 use super::condition::{Condition, Test};
 use super::time::Time;
 use crate::RawJson;
-use crate::records::field_index::{Circle, Kind, Place, Value, for_each_value};
+use crate::records::field_index::{Circle, Kind, Place, Value, with_value};
 
 /// The most fields in one object of a filter.
 pub const MAX_FILTER_FIELDS: usize = 16;
@@ -200,7 +200,7 @@ fn parse_test(field: &str, json: &str) -> Result<Test> {
 fn key_of(RawJson(json): &RawJson<'_>) -> Option<(Kind, Vec<u8>)> {
     let mut found = None;
     if !json.starts_with(['[', '{']) {
-        for_each_value(json, |value| {
+        with_value(json, |value| {
             if let Value::Key(kind, key) = value {
                 found = Some((kind, key.to_vec()));
             }

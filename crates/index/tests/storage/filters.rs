@@ -76,6 +76,32 @@ fn values_are_compared_by_type_and_exact_value() {
 }
 
 #[test]
+fn a_path_reaches_into_nested_objects_unless_a_top_level_field_has_that_name() {
+    let deep = |levels| (0..levels).fold(json!(1), |inner, _| json!({"a": inner}));
+    let cases = [
+        (json!({"at.lat": {"gt": 52}}), json!({"at": {"lat": 52.5, "lon": 13}}), true),
+        (json!({"a.b.c": "x"}), json!({"a": {"b": {"c": ["w", "x"]}}}), true),
+        (json!({"a.b": 2}), json!({"a": [{"b": 1}, {"b": 2}]}), true),
+        (json!({"a.b": 2}), json!({"a": [[{"b": 2}]]}), false),
+        (json!({"a.b": 1}), json!({"a.b": 1, "a": {"b": 2}}), true),
+        (json!({"a.b": 2}), json!({"a.b": 1, "a": {"b": 2}}), false),
+        (json!({"a.b.c": 2}), json!({"a.b": 1, "a": {"b": {"c": 2}}}), true),
+        (json!({"a.b.c": 2}), json!({"a": {"b.c": 2}}), true),
+        (json!({"a.b": 2}), json!({"ab": 2, "a": 2, "b": 2}), false),
+        (json!({"a.at": near(1.0, 2.0, 1.0)}), json!({"a": {"at": {"lat": 1, "lon": 2}}}), true),
+        (json!({["a"; 16].join("."): 1}), deep(16), true),
+        (json!({["a"; 17].join("."): 1}), deep(17), false),
+    ];
+    for (json, payload, expected) in cases {
+        let (mut index, filter) = (open(&MemoryDisk::new(0)), filter(json.clone()));
+        // A shard takes 64 of them, and the rest are filtered by their payloads.
+        change(&mut index, &mut Payloads::new(), vec![payload.clone(); 70], 1.0, &mut rng(0));
+        let count = index.snapshot().count_matches(&filter);
+        assert_eq!(count, if expected { 70 } else { 0 }, "{json} on {payload}");
+    }
+}
+
+#[test]
 fn a_bad_filter_is_refused_with_its_cause() {
     let nested = |depth| (0..depth).fold(json!({"a": 1}), |inner, _| json!({"$not": inner}));
     let many_fields = (0..17).map(|n| (n.to_string(), json!(n))).collect();

@@ -1,11 +1,12 @@
-//! The *field index*: an inverted index of the top-level fields of payloads, for filters.
+//! The *field index*: an inverted index of the fields of payloads, for filters.
 //!
 //! It is cut into *shards* of consecutive rows, each one blob. A shard is never edited or merged:
 //! it is made again from the records. Rows that no shard covers are filtered by their payloads.
 //! Those are the last few, which wait until there are enough, and any whose shard can't be read,
-//! as 0.1.0's can't, until upkeep has indexed them again.
+//! as an earlier release's can't, until upkeep has indexed them again.
 
 mod dictionary;
+mod payload;
 mod places;
 mod postings;
 mod shard;
@@ -21,11 +22,12 @@ use super::{Records, Row, kind};
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore, Check, Trust};
 pub(crate) use dictionary::Dictionary;
+pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches};
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
-pub(crate) use value::{Kind, Payload, Place, Value, for_each_value};
+pub(crate) use value::{Kind, Place, Value, with_value};
 
 /// Shards start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;

@@ -15,14 +15,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::dictionary::{Dictionary, DictionaryWriter};
+use super::payload::Payload;
 use super::places::{Places, PlacesWriter};
-use super::value::{Kind, Payload, Value, for_each_value};
+use super::value::{Kind, Value, with_value};
 use crate::records::Row;
 
-/// Shards of any other layout fail their header's checksum, and so are made again. 0.1.0's was 1.
-/// Layout 2 has the same form as this, but left out payloads that `serde_json`'s `RawValue` refuses,
-/// and rounded integers of over 64 bits.
-const LAYOUT: u64 = 3;
+/// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
+/// their form changes, or the values that a payload gives.
+const LAYOUT: u64 = 4;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
@@ -151,9 +151,9 @@ impl FieldWriter {
 
 impl ShardWriter {
     pub fn push(&mut self, row: u16, record: Record<'_>) {
-        for (name, json) in Payload::parse(record.payload).fields() {
-            for_each_value(json, |value| self.push_value(row, name, value));
-        }
+        Payload::parse(record.payload).for_each_item(|path, item| {
+            path.and_then(|path| with_value(item, |value| self.push_value(row, path, value)));
+        });
         if let Some((owner, _)) = record.id.split_once('/') {
             self.push_value(row, "", Value::Key(Kind::Owner, owner.as_bytes()));
         }

@@ -1,10 +1,8 @@
 //! The values in a payload that a filter can test, as keys that sort by their bytes.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use crate::raw_json::{RawJson, Text};
+use crate::raw_json::Text;
 
 /// The type of a value. Each field has a column for each. The order is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,39 +30,8 @@ pub(crate) struct Place {
     pub lon: f64,
 }
 
-/// A payload's top-level fields. Of two with one name, the last counts.
-#[derive(Default)]
-pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, RawJson<'a>>);
-
-impl<'a> Payload<'a> {
-    /// Anything but an object has no fields.
-    pub fn parse(json: &'a str) -> Payload<'a> {
-        let fields = (!json.is_empty()).then(|| serde_json::from_str(json).ok());
-        Payload(fields.flatten().unwrap_or_default())
-    }
-
-    /// Each field's name and JSON text.
-    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.0.iter().map(|(Text(name), json)| (&name[..], &json.0[..]))
-    }
-
-    /// A field's JSON text.
-    pub fn get(&self, name: &'a str) -> Option<&str> {
-        self.0.get(&Text(name.into())).map(|json| &json.0[..])
-    }
-}
-
-/// Visits the value that `json` is, or each that it lists. A list inside a list holds none.
-pub(crate) fn for_each_value(json: &str, mut visit: impl FnMut(Value<'_>)) {
-    if json.starts_with('[') {
-        let items: Vec<RawJson<'_>> = serde_json::from_str(json).unwrap_or_default();
-        items.iter().for_each(|item| _ = visit_one(&item.0, &mut visit));
-    } else {
-        visit_one(json, &mut visit);
-    }
-}
-
-fn visit_one(json: &str, visit: &mut impl FnMut(Value<'_>)) -> Option<()> {
+/// Visits the value that an item is, if it is one. No list is, nor any object but a place.
+pub(crate) fn with_value(json: &str, visit: impl FnOnce(Value<'_>)) -> Option<()> {
     match json.as_bytes() {
         [b'[', ..] => {}
         [b'{', ..] => {

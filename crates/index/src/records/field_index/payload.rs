@@ -1,0 +1,78 @@
+//! A payload's fields, by path.
+//!
+//! A *path* is the name of a top-level field, or the names that lead to a nested one, joined by
+//! dots. An *item* is the JSON that a field holds, or each entry if that is a list.
+
+use std::collections::BTreeMap;
+
+use crate::raw_json::{RawJson, Text};
+
+/// The limits of a nested field's path. They bound the work and the heap that one payload costs.
+const MAX_PATH_NAMES: usize = 16;
+const MAX_PATH_BYTES: usize = 256;
+
+/// One object's fields. Of two with one name, the last counts.
+#[derive(Default)]
+pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, RawJson<'a>>);
+
+impl<'a> Payload<'a> {
+    /// Anything but an object has no fields.
+    pub fn parse(json: &'a str) -> Payload<'a> {
+        let fields = (!json.is_empty()).then(|| serde_json::from_str(json).ok());
+        Payload(fields.flatten().unwrap_or_default())
+    }
+
+    fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(Text(name), json)| (&name[..], &json.0[..]))
+    }
+
+    /// Visits every item with its path. JSON that no path reaches comes with none: a list in a
+    /// list, a field past the limits, and one whose path is a top-level field's name.
+    pub fn for_each_item(&self, visit: impl FnMut(Option<&str>, &str)) {
+        let mut walk = Walk { top: self, visit };
+        self.fields().for_each(|(name, json)| walk.field(name, 1, json));
+    }
+
+    /// Visits the items at one path.
+    pub fn for_each_at(&self, path: &str, mut visit: impl FnMut(&str)) {
+        let visit = |found: Option<&str>, item: &str| {
+            if found == Some(path) {
+                visit(item);
+            }
+        };
+        let mut walk = Walk { top: self, visit };
+        let on_the_way = self.fields().filter(|(name, _)| path.starts_with(name));
+        on_the_way.for_each(|(name, json)| walk.field(name, 1, json));
+    }
+}
+
+struct Walk<'a, Visit> {
+    top: &'a Payload<'a>,
+    visit: Visit,
+}
+
+impl<Visit: FnMut(Option<&str>, &str)> Walk<'_, Visit> {
+    fn field(&mut self, path: &str, names: usize, json: &str) {
+        if names > MAX_PATH_NAMES || (names > 1 && path.len() > MAX_PATH_BYTES) {
+            (self.visit)(None, json);
+        } else if json.starts_with('[') {
+            let items: Vec<RawJson<'_>> = serde_json::from_str(json).unwrap_or_default();
+            items.iter().for_each(|item| self.item(path, names, &item.0));
+        } else {
+            self.item(path, names, json);
+        }
+    }
+
+    fn item(&mut self, path: &str, names: usize, json: &str) {
+        let is_shadowed = names > 1 && self.top.0.contains_key(&Text(path.into()));
+        if !json.starts_with('{') {
+            return (self.visit)((!is_shadowed && !json.starts_with('[')).then_some(path), json);
+        }
+        if !is_shadowed {
+            (self.visit)(Some(path), json);
+        }
+        for (name, json) in Payload::parse(json).fields() {
+            self.field(&[path, name].join("."), names + 1, json);
+        }
+    }
+}

@@ -4,21 +4,13 @@
 //! So whatever appends to a log asks again, and so does whatever has read records for a reply.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use async_trait::async_trait;
 use cellsync_protocol::{Digest, Token};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use crate::audit::KeyId;
-use crate::control::Control;
-use crate::log::Tip;
-use crate::node::Cloud;
 use crate::{Error, Result};
-
-/// Asking again trusts a read of the control log that began at most this long ago. A revocation
-/// returns only this long after it is logged, so by then no node trusts an earlier read.
-pub(super) const LEASE: Duration = Duration::from_millis(500);
 
 tokio::task_local! {
     static CURRENT: Caller;
@@ -31,9 +23,29 @@ pub(crate) enum Credential {
     Token(Token),
 }
 
+/// What knows which keys and tokens are in force.
+#[async_trait]
+pub(crate) trait AccessControl: Send + Sync {
+    /// Whether each credential is in force. One whose revocation has returned is not.
+    async fn are_in_force(&self, credentials: &[&Credential]) -> Result<Vec<bool>>;
+
+    /// Resolves within a few seconds of a credential's revocation.
+    async fn until_revoked(&self, credential: &Credential);
+
+    /// Fails if the cloud is closed until a restore.
+    async fn check_takes_writes(&self) -> Result<()>;
+
+    /// How many tokens a device has had.
+    fn tokens_given(&self, device: &str) -> Option<usize>;
+}
+
 /// The holder of a key or a token.
 #[derive(Clone)]
-pub(crate) struct Caller(Arc<(Arc<Cloud>, Credential)>, Purpose);
+pub(crate) struct Caller {
+    access: Arc<dyn AccessControl>,
+    credential: Arc<Credential>,
+    purpose: Purpose,
+}
 
 /// What a caller's request is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,13 +56,22 @@ enum Purpose {
 }
 
 impl Caller {
-    pub fn new(cloud: Arc<Cloud>, credential: Credential) -> Caller {
-        Caller(Arc::new((cloud, credential)), Purpose::Service)
+    pub fn new(access: Arc<dyn AccessControl>, credential: Credential) -> Caller {
+        Caller { access, credential: Arc::new(credential), purpose: Purpose::Service }
+    }
+
+    /// The caller that this task works for, if any.
+    pub fn current() -> Option<Caller> {
+        CURRENT.try_with(Caller::clone).ok()
+    }
+
+    pub fn credential(&self) -> &Credential {
+        &self.credential
     }
 
     /// Lets the caller write though the cloud is closed.
     pub fn recovering(self) -> Caller {
-        Caller(self.0, Purpose::Recovery)
+        Caller { purpose: Purpose::Recovery, ..self }
     }
 
     /// Does `work` on this caller's behalf. Tasks that it spawns are the node's own.
@@ -58,61 +79,28 @@ impl Caller {
         CURRENT.scope(self.clone(), work)
     }
 
-    /// Refuses an edit of `control` if this task works for a caller that it has revoked.
-    pub fn check_current(control: &Control) -> Result<()> {
-        match Caller::current().is_none_or(|caller| caller.is_known_to(control)) {
-            true => Ok(()),
-            false => Err(revoked()),
-        }
-    }
-
     /// The key that this task works for, if any. It is refused if its revocation has returned.
     pub async fn confirm_current_key() -> Result<Option<KeyId>> {
         let Some(caller) = Caller::current() else { return Ok(None) };
-        let Credential::Key(hash) = caller.0.1 else { return Ok(None) };
+        let Credential::Key(hash) = *caller.credential else { return Ok(None) };
         if caller.has_access().await? { Ok(Some(KeyId::of_hash(hash))) } else { Err(revoked()) }
     }
 
     /// How many tokens the device that this task works for has had. An older node doesn't name it.
     pub fn tokens_given() -> Option<usize> {
-        let (cloud, Credential::Token(token)) = &*Caller::current()?.0 else { return None };
-        Some(cloud.control.seen()?.state.tokens_of(&token.device))
+        let caller = Caller::current()?;
+        let Credential::Token(token) = caller.credential() else { return None };
+        caller.access.tokens_given(&token.device)
     }
 
     /// It is false if the caller's revocation returned before this call.
     pub async fn has_access(&self) -> Result<bool> {
-        Ok(self.is_known_to(&self.control_for(&[self]).await?.state))
+        Ok(self.access.are_in_force(&[self.credential()]).await? == [true])
     }
 
     /// Resolves within a few seconds of the caller's revocation.
     pub async fn until_revoked(&self) {
-        // Most transfers are over by then, and cost the store nothing.
-        sleep(2 * LEASE).await;
-        let control = &self.0.0.control;
-        let is_revoked = || control.seen().is_some_and(|tip| !self.is_known_to(&tip.state));
-        Box::pin(control.watch(is_revoked, || true)).await;
-    }
-
-    fn current() -> Option<Caller> {
-        CURRENT.try_with(Caller::clone).ok()
-    }
-
-    fn is_known_to(&self, control: &Control) -> bool {
-        match &*self.0 {
-            (cloud, Credential::Key(hash)) => control.role(*hash, cloud.startup_key).is_some(),
-            (_, Credential::Token(token)) => control.holder(token).is_some(),
-        }
-    }
-
-    /// A state of the control log by which `callers` can be judged.
-    async fn control_for(&self, callers: &[&Caller]) -> Result<Arc<Tip<Control>>> {
-        let control = &self.0.0.control;
-        // One that a recent read doesn't know may have been enrolled since.
-        let knows_all = |tip: &Arc<Tip<Control>>| callers.iter().all(|c| c.is_known_to(&tip.state));
-        match control.read_within(LEASE).filter(knows_all) {
-            Some(tip) => Ok(tip),
-            None => Box::pin(control.refresh()).await,
-        }
+        self.access.until_revoked(&self.credential).await;
     }
 }
 
@@ -148,17 +136,18 @@ impl<T> Reply<T> {
     pub async fn refuse_revoked<W>(writes: Vec<(W, Reply<T>)>) -> Vec<(W, Reply<T>)> {
         let callers = Vec::from_iter(writes.iter().filter_map(|(_, reply)| reply.caller.clone()));
         let Some(first) = callers.first() else { return writes };
-        let control = first.control_for(&Vec::from_iter(&callers)).await;
-        let open = Box::pin(first.0.0.check_sightings()).await;
-        let check = |caller: &Caller| match &control {
-            Ok(tip) if !caller.is_known_to(&tip.state) => Err(revoked()),
-            Ok(_) if caller.1 == Purpose::Recovery => Ok(()),
-            Ok(_) => open.clone(),
+        let credentials = Vec::from_iter(callers.iter().map(Caller::credential));
+        let mut in_force = first.access.are_in_force(&credentials).await.map(Vec::into_iter);
+        let open = first.access.check_takes_writes().await;
+        let mut check_next = |caller: &Caller| match in_force.as_mut().map(Iterator::next) {
+            Ok(Some(true)) if caller.purpose == Purpose::Recovery => Ok(()),
+            Ok(Some(true)) => open.clone(),
+            Ok(_) => Err(revoked()),
             Err(error) => Err(error.clone()),
         };
         let mut allowed = Vec::with_capacity(writes.len());
         for (write, reply) in writes {
-            match reply.caller.as_ref().map_or(Ok(()), check) {
+            match reply.caller.as_ref().map_or(Ok(()), &mut check_next) {
                 Ok(()) => allowed.push((write, reply)),
                 Err(error) => reply.send(Err(error)),
             }

@@ -23,11 +23,10 @@ mod handshakes;
 mod jobs;
 mod memory;
 mod rate;
-mod revocation;
 mod shedder;
 
 pub(crate) use budget::{Budget, Reservation};
-pub(crate) use caller::{Caller, Credential, Reply, revoked};
+pub(crate) use caller::{AccessControl, Caller, Credential, Reply, revoked};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;

@@ -1,18 +1,11 @@
 //! The store's present history. The switch to format 4 names the first, and each restore begins another.
 
-use std::sync::Arc;
-
 use cellsync_host::Host;
 use cellsync_protocol::v2::HistoryId;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Edit, Entry};
-use crate::Result;
-use crate::audit::Author;
+use super::Control;
 use crate::context::Context;
-use crate::log::Tip;
-use crate::node::Cloud;
-use crate::store::Format;
 
 /// A stretch of the store's life in which no log goes back.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -66,35 +59,5 @@ impl Control {
     /// The version that the last restore moved every region up to, or 0 if no history names one.
     pub fn restored_version(&self) -> u64 {
         self.history.map_or(0, |history| history.id.version)
-    }
-}
-
-impl Cloud {
-    /// A fresh control state that has a history. It switches the store to format 4 if need be.
-    pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
-        self.require_format(Format::Fourth).await?;
-        // A copy that was made during the switch may have only a region's slot in format 4.
-        let first = || Entry::of(vec![Edit::History(History::first(&self.context))]);
-        let entry = |control: &Control| Ok(control.history.is_none().then(first));
-        self.control.update(entry).await
-    }
-
-    /// Ends the present history, for a restore that moves every region up to `version`. The time's
-    /// floor never falls. Any `other_edits` take effect in the same slot.
-    pub async fn begin_history(
-        &self,
-        author: Author,
-        version: u64,
-        time_floor: u64,
-        other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
-    ) -> Result<Control> {
-        self.require_history().await?;
-        let edits = |control: &Control| {
-            let time_floor = time_floor.max(control.history.map_or(0, |last| last.time_floor));
-            let mut edits = other_edits(control)?;
-            edits.push(Edit::History(History::new(&self.context.host, version, time_floor)));
-            Ok(edits)
-        };
-        self.edit(Some(author), edits).await
     }
 }

@@ -7,7 +7,6 @@ mod adopt;
 mod collection;
 mod deletions;
 mod devices;
-mod edit;
 mod history;
 mod keys;
 mod moves;
@@ -25,7 +24,7 @@ use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
-use deletions::Deletion;
+pub(crate) use deletions::Deletion;
 pub(crate) use devices::Device;
 use devices::RetiredToken;
 pub(crate) use history::History;
@@ -52,7 +51,7 @@ pub(crate) struct Control {
     /// The capture mode of new regions, if one was set.
     pub default_captures: Option<CaptureMode>,
     /// By region.
-    deletions: OrdMap<String, Deletion>,
+    pub deletions: OrdMap<String, Deletion>,
     /// There is none before store format 4.
     #[serde(default)]
     history: Option<History>,
@@ -76,9 +75,9 @@ pub(crate) struct Entry {
     /// There is one for each request that has an `Idempotency-Key`.
     pub verdict: Option<Verdict>,
     /// A region whose deletion it announces.
-    deletion: Option<(String, Deletion)>,
+    pub deletion: Option<(String, Deletion)>,
     /// What its request has decided, even if that needed no edit.
-    subject: Option<Subject>,
+    pub subject: Option<Subject>,
 }
 
 impl Entry {

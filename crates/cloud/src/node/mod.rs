@@ -1,5 +1,6 @@
 //! A node, apart from its sockets.
 
+mod access;
 mod audit;
 mod backup;
 mod cache;
@@ -7,11 +8,16 @@ mod changes;
 mod clock;
 mod closure;
 mod cloud;
+mod control_edits;
 mod device_writes;
 pub(crate) mod health;
+mod history;
 mod import;
 mod jobs;
+mod once;
+mod region_deletion;
 mod restore;
+mod revocation;
 mod rollback;
 mod rollout;
 mod served;

@@ -21,20 +21,20 @@ use crate::{Error, Result};
 
 const FOLDER: &str = "requests";
 /// How long a request is known for at least.
-pub(super) const RETENTION: Duration = Duration::from_hours(7 * 24);
+pub(crate) const RETENTION: Duration = Duration::from_hours(7 * 24);
 /// A claim is kept for one to two of these. The eighth day is slack.
 const PERIOD: Duration = Duration::from_hours(8 * 24);
 const PARALLEL_CLAIMS: usize = 32;
 
 /// A slot of the log that orders a request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(crate) struct Place {
     pub slot: u64,
     digest: Digest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// No copy of the request has a verdict at or before it.
     pub since: Place,
     /// Whether it may have taken effect in a lost history, of which this log has no verdict.
@@ -44,7 +44,7 @@ pub(super) struct Claim {
 
 /// What a request was answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Answer {
+pub(crate) enum Answer {
     /// It holds only in a log that has `place`, which is at or after its verdict.
     Success {
         json: String,
@@ -103,7 +103,7 @@ impl Answer {
 }
 
 /// The claims of one request.
-pub(super) struct Claims<'a> {
+pub(crate) struct Claims<'a> {
     context: &'a Context,
     name: String,
     period: u64,
@@ -166,7 +166,7 @@ fn foremost(claims: Vec<Option<Claim>>) -> Option<Claim> {
 }
 
 /// Removes the claims that no copy looks for any more.
-pub(super) async fn collect(context: &Context) -> Result<()> {
+pub(crate) async fn collect(context: &Context) -> Result<()> {
     let store = &context.store;
     for folder in folders(store, |old| old + 1 < period(context)).await? {
         store.delete_all(store.list_digests(&folder).await?).await?;
@@ -175,7 +175,7 @@ pub(super) async fn collect(context: &Context) -> Result<()> {
 }
 
 /// Brings in the claims of a `lost` store. They count as new, as a backup's time is behind theirs.
-pub(super) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
+pub(crate) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
     let adopt = |path: Path| async move {
         let claim: Claim = match with_retries(|| lost.get_value(&path)).await {
             Ok(Some(claim)) => claim,
@@ -196,7 +196,7 @@ pub(super) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
 }
 
 /// Reads every claim, and says what is wrong with those that are damaged.
-pub(super) async fn verify(store: &Store) -> Result<Vec<String>> {
+pub(crate) async fn verify(store: &Store) -> Result<Vec<String>> {
     let fault = |path: Path| async move {
         match store.get_value::<Claim>(&path).await {
             Err(Error::Damaged(fault)) => Ok(Some(fault)),

@@ -141,12 +141,12 @@ pub(crate) fn refused_before() -> Error {
 }
 
 /// The refusal of a copy that can't work out what the first was answered, for this `cause`.
-pub(super) fn answer_lost(cause: Error) -> Error {
+pub(crate) fn answer_lost(cause: Error) -> Error {
     Error::AnswerLost(format!("its answer can't be given again: {cause}"))
 }
 
 /// The refusal of a copy whose first may have taken effect in a history that is lost.
-pub(super) fn before_restore() -> Error {
+pub(crate) fn before_restore() -> Error {
     unknown("it was first sent before the store was restored")
 }
 

@@ -1,11 +1,10 @@
 //! Appending to the control log.
 
-use super::{Control, Edit, Entry, Subject};
+use super::Cloud;
 use crate::Result;
-use crate::admission::Caller;
 use crate::audit::Author;
+use crate::control::{Control, Edit, Entry, Subject};
 use crate::log::ATTEMPTS;
-use crate::node::Cloud;
 use crate::region::Ticket;
 use crate::requests::{Attempt, Fate, Remembers, Verdict, refused_before, search};
 
@@ -87,7 +86,7 @@ impl Cloud {
                 if entry.edits.is_empty() && entry.deletion.is_none() && entry.subject.is_none() {
                     return Ok(entry.verdict.is_some().then_some(entry));
                 }
-                Caller::check_current(control)?;
+                self.check_current_caller(control)?;
                 Ok(Some(entry))
             };
             let tip = self.control.update(entry).await?;

@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::caller::LEASE;
+use super::Cloud;
+use super::access::LEASE;
 use crate::control::Control;
-use crate::node::Cloud;
 use crate::{Error, Result};
 
 const REGIONS_AT_ONCE: usize = 64;

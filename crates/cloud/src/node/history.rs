@@ -1,0 +1,40 @@
+//! Logging the start of a history.
+
+use std::sync::Arc;
+
+use super::Cloud;
+use crate::Result;
+use crate::audit::Author;
+use crate::control::{Control, Edit, Entry, History};
+use crate::log::Tip;
+use crate::store::Format;
+
+impl Cloud {
+    /// A fresh control state that has a history. It switches the store to format 4 if need be.
+    pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
+        self.require_format(Format::Fourth).await?;
+        // A copy that was made during the switch may have only a region's slot in format 4.
+        let first = || Entry::of(vec![Edit::History(History::first(&self.context))]);
+        let entry = |control: &Control| Ok(control.history().is_none().then(first));
+        self.control.update(entry).await
+    }
+
+    /// Ends the present history, for a restore that moves every region up to `version`. The time's
+    /// floor never falls. Any `other_edits` take effect in the same slot.
+    pub async fn begin_history(
+        &self,
+        author: Author,
+        version: u64,
+        time_floor: u64,
+        other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        self.require_history().await?;
+        let edits = |control: &Control| {
+            let time_floor = time_floor.max(control.history().map_or(0, |last| last.time_floor));
+            let mut edits = other_edits(control)?;
+            edits.push(Edit::History(History::new(&self.context.host, version, time_floor)));
+            Ok(edits)
+        };
+        self.edit(Some(author), edits).await
+    }
+}

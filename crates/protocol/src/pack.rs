@@ -27,7 +27,7 @@ pub struct CellDelta<'a> {
     pub age: u64,
     /// Records that it had and has lost.
     pub removed: Vec<Key>,
-    /// Records that it has gained. With [`crate::Features::patch`], one with an empty code has the
+    /// Records that it has gained. One with an empty code has the
     /// code of the record with its id that this pack removes.
     #[serde(borrow)]
     pub inserted: Vec<Record<'a>>,

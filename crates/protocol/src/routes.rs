@@ -28,7 +28,7 @@ pub const NONCE_HEADER: &str = "cellsync-nonce";
 /// the region. A device that was given that URL saves the cloud a hop by going there next.
 pub const WRITER_HEADER: &str = "cellsync-writer";
 
-/// A header of every request, and of its reply: the [`crate::Features`] that the sender understands.
+/// A header of a 0.2.0 tablet's requests, and of their replies: the sender's [`crate::v1::Features`].
 pub const FEATURES_HEADER: &str = "cellsync-features";
 
 /// A header of a [`poll`]: for how many seconds the cloud may wait for a change, instead of answering
@@ -48,7 +48,7 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
 /// the usual 16 KB take 2 s at 64 kbps. Each costs 22 bytes.
 pub const TLS_RECORD_BYTES: usize = 4096;
 
-/// A header of a held [`poll`]: the [`crate::PollReply::settings_tag`] of the device's last reply. If
+/// A header of a held [`poll`]: the [`crate::v2::PollReply::settings_tag`] of the device's last reply. If
 /// the settings have changed since, the poll is answered at once.
 pub const SETTINGS_HEADER: &str = "cellsync-settings";
 
@@ -79,12 +79,12 @@ pub const SESSION_HEADER: &str = "cellsync-session";
 /// late replies, as probes and copies would add to their work.
 pub const BUSY_HEADER: &str = "cellsync-busy";
 
-/// `POST` a [`crate::Poll`] here.
+/// `POST` a [`crate::v2::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")
 }
 
-/// `POST` an [upload](crate::UploadHead) here.
+/// `POST` an [upload](crate::v2::UploadHead) here.
 pub fn upload(region: &str) -> String {
     format!("/sync/v1/regions/{region}/upload")
 }

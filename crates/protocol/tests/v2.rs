@@ -1,12 +1,12 @@
 //! The messages of format 2.
 
+use cellsync_protocol::v1::{Action, Position};
 use cellsync_protocol::v2::{
     self, Frame, Message, Receipt, Receipts, Scope, SeqSet, Timestamp, UploadHead, VectorHash,
     Write, WriteId,
 };
 use cellsync_protocol::{
-    self as format_1, Action, Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, Position, StreamId,
-    WireError,
+    self as format_1, Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, StreamId, WireError,
 };
 use minicbor::{Decode, Encode};
 use proptest::prelude::*;
@@ -62,9 +62,11 @@ fn a_frame_of_eight_captures_is_no_longer_than_it_was_without_timestamps() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let values = Vec::from_iter((0..8 * 384).map(|_| rng.sample::<f32, _>(StandardNormal) / 20.));
     let (key, payload, seq) = ("k".repeat(16), "p".repeat(80), 9000);
-    let old_write =
-        format_1::Write { key: key.clone(), action: Action::Add { payload: payload.clone() } };
-    let old = format_1::seal(&format_1::Frame {
+    let old_write = cellsync_protocol::v1::Write {
+        key: key.clone(),
+        action: Action::Add { payload: payload.clone() },
+    };
+    let old = format_1::seal(&cellsync_protocol::v1::Frame {
         first: Position { stream: STREAM, seq },
         after: Some(Position { stream: STREAM, seq: seq - 1 }),
         writes: vec![old_write; 8],

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::{Cell, Key, Metric, Record};
+use cellsync_protocol::v1::*;
 use cellsync_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;

@@ -1,7 +1,8 @@
 //! The cloud, as the source of a region's downloads.
 
 use cellsync_host::Host;
-use cellsync_protocol::{Digest, Receipts, Resource, routes, seal};
+use cellsync_protocol::v1::Receipts;
+use cellsync_protocol::{Digest, Resource, routes, seal};
 use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::{Deferred, Features, WireError, open, routes};
+use cellsync_protocol::v1::Features;
+use cellsync_protocol::{Deferred, WireError, open, routes};
 use futures::{StreamExt, stream};
 use http::response::Parts;
 use http::{Response, StatusCode, header};

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use cellsync_cloud::ImportPart;
 use cellsync_fuzz::cloud::{Cloud, KEY};
 use cellsync_fuzz::{DIM, Edit, edited, resealed, runtime, vector};
+use cellsync_protocol::v1::*;
 use cellsync_protocol::*;
 use serde_json::{Value, json};
 

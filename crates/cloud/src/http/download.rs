@@ -9,8 +9,9 @@ use axum_extra::headers::{
     AcceptRanges, CacheControl, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range,
 };
 use bytes::Bytes;
+use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::v2::codes;
-use cellsync_protocol::{Digest, Receipts, Resource, open, routes};
+use cellsync_protocol::{Digest, Resource, open, routes};
 use cellsync_server::{ApiError, Path, Query, read_body};
 use serde::Deserialize;
 

@@ -4,8 +4,8 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use cellsync_protocol::Features;
 use cellsync_protocol::routes::FEATURES_HEADER;
+use cellsync_protocol::v1::Features;
 use cellsync_server::ApiError;
 
 use super::Answer;

@@ -167,7 +167,7 @@ pub(super) async fn advise(
             in_step: next == Next::InStep,
             forked: next == Next::Forked,
             download,
-            health: cellsync_protocol::Health { pending, free_bytes, build, last_error },
+            health: cellsync_protocol::v1::Health { pending, free_bytes, build, last_error },
         };
         cloud.health.record(name, region, report);
     }
@@ -205,7 +205,7 @@ async fn next_step(
         published?;
     }
     let Poll { holds, damaged, receipts_through, receipts_of, .. } = *poll;
-    let holdings = cellsync_protocol::Poll {
+    let holdings = cellsync_protocol::v1::Poll {
         holds,
         damaged,
         receipts_through,

@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use cellsync_codec::Key;
-use cellsync_protocol::{Receipt, Receipts, seal, split_capture_id};
+use cellsync_protocol::v1::{Receipt, Receipts};
+use cellsync_protocol::{seal, split_capture_id};
 
 use super::Publication;
 use super::publish::Latest;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, Key, Record};
+use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
-    Pick, Receipts, RecordLists, Resource, Table, records_name, seal, v2,
+    Pick, RecordLists, Resource, Table, records_name, seal, v2,
 };
 use futures::stream::{self, BoxStream, StreamExt};
 

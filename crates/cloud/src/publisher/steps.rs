@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Digest, Held, Manifest, Next, Poll, Route, Step, v2};
+use cellsync_protocol::v1::Poll;
+use cellsync_protocol::{Digest, Held, Manifest, Next, Route, Step, v2};
 
 use super::merged_packs::Span;
 use super::snapshot::{Link, Rollback, Snapshot};

@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Timestamp, Write};
-use cellsync_protocol::{Collection, Digest, Position, StreamId, capture_id};
+use cellsync_protocol::{Collection, Digest, StreamId, capture_id};
 use futures::stream::{self, BoxStream, StreamExt};
 
 use super::carried::{Carried, Effect, Removal, Writer};
@@ -142,7 +143,7 @@ impl SentRun {
             if frame.first.seq == run.first {
                 after = cellsync_protocol::open(&sealed)
                     .ok()
-                    .and_then(|it: cellsync_protocol::Frame| it.after);
+                    .and_then(|it: cellsync_protocol::v1::Frame| it.after);
             } else if frame.first.seq < run.first {
                 after = Some(Position { stream: run.stream, seq: run.first - 1 });
             }

@@ -3,7 +3,8 @@
 //! A restore still [salvages](super::salvaged) with jumps, origins, removals and the two kinds of
 //! upload that yield. Only release 0.2.0 wrote the others, which are kept so that its logs replay.
 
-use cellsync_protocol::{Digest, Position};
+use cellsync_protocol::Digest;
+use cellsync_protocol::v1::Position;
 use serde::{Deserialize, Serialize};
 
 use super::entry::LoggedUpload;

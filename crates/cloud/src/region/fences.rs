@@ -4,7 +4,8 @@
 //! raises it too, at the device's first request in format 2: a late request in format 1 could
 //! otherwise step over a write that the upgraded tablet has yet to send.
 
-use cellsync_protocol::{Gap, StreamId};
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v1::Gap;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 

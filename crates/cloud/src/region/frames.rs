@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellsync_protocol::v2::{self, Frame, Scope, Write, WriteId};
-use cellsync_protocol::{self as v1, Kind, WireError, sealed_len};
+use cellsync_protocol::{Kind, WireError, sealed_len, v1};
 
 use crate::{Error, Result};
 
@@ -10,7 +10,7 @@ use crate::{Error, Result};
 pub(crate) fn open_frame(sealed: &[u8]) -> std::result::Result<Frame, WireError> {
     match Kind::FrameV2.is_kind_of(sealed) {
         true => v2::open(sealed),
-        false => v1::open(sealed).map(from_format_1),
+        false => cellsync_protocol::open(sealed).map(from_format_1),
     }
 }
 

@@ -2,8 +2,9 @@
 
 mod packed;
 
+use cellsync_protocol::Digest;
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::Timestamp;
-use cellsync_protocol::{Digest, Position};
 
 use super::DeviceTimes;
 use super::carried::Writer;

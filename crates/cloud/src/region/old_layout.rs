@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_protocol::{Digest, Gap, StreamId};
+use cellsync_protocol::v1::Gap;
+use cellsync_protocol::{Digest, StreamId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Frame, Timestamp};
-use cellsync_protocol::{Collection, Position, capture_id};
+use cellsync_protocol::{Collection, capture_id};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -2,7 +2,8 @@
 
 use cellsync_cloud::Tuning;
 use cellsync_cloud::api::Restore;
-use cellsync_protocol::{MAX_FRAME_WRITES, Write};
+use cellsync_protocol::MAX_FRAME_WRITES;
+use cellsync_protocol::v1::Write;
 use serde_json::{Value, json};
 
 use crate::audit::{count, entries};

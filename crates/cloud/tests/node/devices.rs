@@ -3,7 +3,8 @@
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Health, Poll, Token, WipeOrder, routes, seal};
+use cellsync_protocol::v1::{Health, Poll};
+use cellsync_protocol::{Token, WipeOrder, routes, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;

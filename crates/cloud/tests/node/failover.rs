@@ -5,7 +5,8 @@ mod unfit;
 
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::{FEATURES_HEADER, WRITER_HEADER, upload};
-use cellsync_protocol::{Deferred, Features, UploadReply, open};
+use cellsync_protocol::v1::{Features, UploadReply};
+use cellsync_protocol::{Deferred, open};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;

@@ -2,7 +2,8 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Action, Inquiry, StreamId, UploadHead, UploadReply, Write, open, seal};
+use cellsync_protocol::v1::{Action, Inquiry, UploadHead, UploadReply, Write};
+use cellsync_protocol::{StreamId, open, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;

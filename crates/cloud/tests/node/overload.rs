@@ -6,7 +6,8 @@ use std::cell::Cell;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Digest, Pick, Poll, Resource, open, routes, seal};
+use cellsync_protocol::v1::Poll;
+use cellsync_protocol::{Digest, Pick, Resource, open, routes, seal};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use cellsync_cloud::api::{Carried, Restore};
 use cellsync_cloud::{Error, Tuning};
-use cellsync_protocol::{Action, Poll, Write};
+use cellsync_protocol::v1::{Action, Poll, Write};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 

@@ -7,7 +7,8 @@ mod neighbours;
 mod outages;
 
 use cellsync_cloud::{ImportPart, Tuning};
-use cellsync_protocol::{Next, Poll};
+use cellsync_protocol::Next;
+use cellsync_protocol::v1::Poll;
 use object_store::ObjectStoreExt;
 use serde_json::json;
 

@@ -8,9 +8,9 @@ mod undo;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
+use cellsync_protocol::v1::{Health, Poll};
 use cellsync_protocol::{
-    Digest, Health, Next, Pick, Poll, Resource, Route, Step, Table, open, records_name, routes,
-    seal,
+    Digest, Next, Pick, Resource, Route, Step, Table, open, records_name, routes, seal,
 };
 use serde_json::json;
 

@@ -2,9 +2,8 @@
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{
-    Action, Inquiry, OvertakenHead, Poll, StreamId, UploadHead, UploadReply, Write, open, seal,
-};
+use cellsync_protocol::v1::{Action, Inquiry, OvertakenHead, Poll, UploadHead, UploadReply, Write};
+use cellsync_protocol::{StreamId, open, seal};
 use futures::{StreamExt, stream};
 use serde_json::json;
 

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Digest, Held, Position, Receipt, appended};
+use cellsync_protocol::v1::{Position, Receipt};
+use cellsync_protocol::{Digest, Held, appended};
 use serde::Deserialize;
 
 /// What the cloud had said about the writes of one log.

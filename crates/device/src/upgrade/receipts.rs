@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use cellsync_codec::Key;
+use cellsync_protocol::v1::{Receipt, Receipts};
 use cellsync_protocol::v2::{self, WriteId};
-use cellsync_protocol::{Receipt, Receipts, StreamId, open};
+use cellsync_protocol::{StreamId, open};
 use cellsync_sync::Statuses;
 
 use super::Remains;

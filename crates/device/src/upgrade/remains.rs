@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use cellsync_codec::Key;
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{SeqSet, WriteId};
-use cellsync_protocol::{Position, StreamId};
 use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 

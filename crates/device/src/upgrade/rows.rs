@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cellsync_protocol::seal;
+use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::v2::{self, SeqSet};
-use cellsync_protocol::{Receipts, seal};
 use rangemap::{RangeMap, RangeSet};
 
 use super::files::OldLog;

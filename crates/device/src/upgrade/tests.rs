@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellsync_codec::Key;
+use cellsync_protocol::v1::{Position, Receipt, Receipts};
 use cellsync_protocol::v2::{self, Standing, StreamStatus, Timestamp};
-use cellsync_protocol::{Position, Receipt, Receipts, StreamId, seal};
+use cellsync_protocol::{StreamId, seal};
 
 use super::files::OldLog;
 use super::ledger::{Ledger, Skip, State};

@@ -5,8 +5,9 @@ use std::path::Path;
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
 use cellsync_host::Disk;
+use cellsync_protocol::sealed_len;
+use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::v2::{Frame, open, seal};
-use cellsync_protocol::{Receipts, sealed_len};
 use serde_json::json;
 
 use crate::link::{Delivery, carries_writes, reply};

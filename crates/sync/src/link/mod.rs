@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::{Features, Token, WireError, routes};
+use cellsync_protocol::v1::Features;
+use cellsync_protocol::{Token, WireError, routes};
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;

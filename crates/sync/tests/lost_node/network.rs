@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellsync_protocol::v1::Features;
 use cellsync_protocol::v2::{self, Frame, Standing, StreamStatus, UploadHead, UploadReply};
-use cellsync_protocol::{Deferred, Features, routes, seal, sealed_len};
+use cellsync_protocol::{Deferred, routes, seal, sealed_len};
 use cellsync_sync::{Body, Transport};
 use futures::channel::mpsc;
 use futures::future::BoxFuture;

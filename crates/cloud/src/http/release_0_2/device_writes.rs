@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellsync_protocol::{LateFrame, Position, open};
+use cellsync_protocol::open;
+use cellsync_protocol::v1::{LateFrame, Position};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Result;

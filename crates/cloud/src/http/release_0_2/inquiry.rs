@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{
-    AddsSince, Facts, Inquiry, Position, Question, Receipt, Receipts, Resource, Since, capture_id,
-    open,
+use cellsync_protocol::v1::{
+    AddsSince, Facts, Inquiry, Position, Question, Receipt, Receipts, Since,
 };
+use cellsync_protocol::{Resource, capture_id, open};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellsync_protocol::v1::{Frame, Position, Refusal};
 use cellsync_protocol::v2::WriteId;
-use cellsync_protocol::{Frame, Position, Refusal, StreamId, open};
+use cellsync_protocol::{StreamId, open};
 use tokio::time::timeout;
 
 use crate::control::Control;

@@ -1,7 +1,8 @@
 //! Polls in format 1.
 
 use axum::http::HeaderMap;
-use cellsync_protocol::{Briefing, Health, Next, Poll, PollReply, open, seal, v2};
+use cellsync_protocol::v1::{Briefing, Health, Poll, PollReply};
+use cellsync_protocol::{Next, open, seal, v2};
 use cellsync_server::ApiError;
 
 use super::write_regions;

@@ -8,7 +8,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
-use cellsync_protocol::{MAX_UPLOAD_BYTES, Position, StreamId};
+use cellsync_protocol::v1::Position;
+use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
 use cellsync_server::{ApiError, read_body};
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,7 @@
 //! Logging a chunk of an upload in format 1, on the conditions that the device has set.
 
-use cellsync_protocol::{
-    Briefing, MAX_UPLOAD_STREAMS, OvertakenHead, Position, UploadHead, UploadReply, open, routes,
-};
+use cellsync_protocol::v1::{Briefing, OvertakenHead, Position, UploadHead, UploadReply};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, open, routes};
 use cellsync_server::ApiError;
 use futures::TryFutureExt;
 

@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_protocol::v1::Health;
 use cellsync_protocol::v2::Download;
-use cellsync_protocol::{Digest, Health, MAX_ERROR_BYTES, Token};
+use cellsync_protocol::{Digest, MAX_ERROR_BYTES, Token};
 use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;

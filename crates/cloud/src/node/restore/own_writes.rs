@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellsync_codec::Key;
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{SeqSet, Timestamp};
-use cellsync_protocol::{Position, StreamId};
 use futures::TryStreamExt;
 use imbl::{OrdMap, OrdSet};
 

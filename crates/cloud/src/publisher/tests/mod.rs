@@ -16,11 +16,9 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric};
 use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::v1::{Poll, Position, Receipt, Receipts};
 use cellsync_protocol::v2::Timestamp;
-use cellsync_protocol::{
-    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Receipts, Resource, Route, Step,
-    StreamId, open,
-};
+use cellsync_protocol::{Collection, Dtype, Manifest, Next, Resource, Route, Step, StreamId, open};
 use cellsync_replica::{Part, Replica, Sink, Source};
 use object_store::ObjectStore;
 use object_store::memory::InMemory;

@@ -2,7 +2,7 @@
 
 use cellsync_cloud::Tuning;
 use cellsync_protocol::v2::{Poll, Question, UploadHead, codes};
-use cellsync_protocol::{self as v1, StreamId};
+use cellsync_protocol::{StreamId, v1};
 use serde_json::{Value, json};
 
 use super::device::*;
@@ -22,8 +22,9 @@ async fn send_old(
 ) -> (u64, u64) {
     let head =
         v1::UploadHead { nonce: [0; 8], streams: vec![OLD_STREAM], generation: Some(generation) };
-    let answer = device.send(node, [v1::seal(&head), frames.concat()].concat()).await;
-    let reply: v1::UploadReply = v1::open(answer.body()).unwrap();
+    let answer =
+        device.send(node, [cellsync_protocol::seal(&head), frames.concat()].concat()).await;
+    let reply: v1::UploadReply = cellsync_protocol::open(answer.body()).unwrap();
     (reply.marks[0], reply.generation.unwrap())
 }
 

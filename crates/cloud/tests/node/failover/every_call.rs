@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Action, Poll, Write};
+use cellsync_protocol::v1::{Action, Poll, Write};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 

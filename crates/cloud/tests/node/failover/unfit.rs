@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::WRITER_HEADER;
-use cellsync_protocol::{Action, Write};
+use cellsync_protocol::v1::{Action, Write};
 use futures::future::join_all;
 use futures::stream;
 use rand::{RngExt, SeedableRng};

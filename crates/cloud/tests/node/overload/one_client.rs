@@ -2,9 +2,8 @@
 
 use axum::body::{Body, HttpBody};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{
-    Action, Dtype, Features, Frame, PackedVectors, Pick, Poll, Resource, Write, routes, seal,
-};
+use cellsync_protocol::v1::{Action, Features, Frame, Poll, Write};
+use cellsync_protocol::{Dtype, PackedVectors, Pick, Resource, routes, seal};
 use futures::future::join_all;
 use futures::stream;
 use serde_json::{Value, json};

@@ -3,10 +3,10 @@
 use axum::body::Body;
 use axum::http::Response;
 use bytes::Bytes;
-use cellsync_protocol::{
-    Action, Digest, Dtype, Frame, PackedVectors, Poll, PollReply, Position, StreamId, UploadHead,
-    UploadReply, Write, open, routes, seal,
+use cellsync_protocol::v1::{
+    Action, Frame, Poll, PollReply, Position, UploadHead, UploadReply, Write,
 };
+use cellsync_protocol::{Digest, Dtype, PackedVectors, StreamId, open, routes, seal};
 use serde_json::json;
 
 use super::{DIM, Member};

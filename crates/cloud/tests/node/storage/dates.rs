@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_protocol::{Digest, Health, Poll, Token};
+use cellsync_protocol::v1::{Health, Poll};
+use cellsync_protocol::{Digest, Token};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 

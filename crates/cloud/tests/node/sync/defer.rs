@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Deferred, Features, Poll, UploadReply, open, routes, seal};
+use cellsync_protocol::v1::{Features, Poll, UploadReply};
+use cellsync_protocol::{Deferred, open, routes, seal};
 
 use crate::rig::*;
 

@@ -8,7 +8,7 @@
 use cellsync_codec::Key;
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use super::Position;
 use crate::envelope::message;
 
 /// What became of some of a device's writes.

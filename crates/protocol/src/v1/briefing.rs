@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, StreamId, UploadReply};
+use super::UploadReply;
+use crate::{Digest, StreamId};
 
 /// The end of some replies of a cloud with store format 3. Earlier releases ignore it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
-//! What an [`Inquiry`](crate::Inquiry) finds out about writes that may have arrived under other names.
+//! What an [`Inquiry`](super::Inquiry) finds out about writes that may have arrived under other names.
 
 use serde::{Deserialize, Serialize};
 
+use super::{Frame, Position};
 use crate::envelope::appended;
-use crate::{Frame, Kind, Message, Position};
+use crate::{Kind, Message};
 
 /// A [`Frame`] that may have writes which uploads had passed, and which were logged again on the device.
 /// An earlier release takes it for a plain one.

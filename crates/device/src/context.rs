@@ -1,12 +1,14 @@
 //! What all of a device's regions share.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwapOption;
 use cellsync_codec::Space;
-use cellsync_host::Host;
+use cellsync_host::files::{if_found, insist};
+use cellsync_host::{Disk, Host};
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::Collection;
 use parking_lot::Mutex;
@@ -15,6 +17,7 @@ use tokio::sync::Notify;
 
 use crate::journal::Journal;
 use crate::pools::{WidePool, run_on};
+use crate::region_folders::RegionFolders;
 use crate::reserve::DiskReserve;
 use crate::table::{Entry, Table};
 use crate::view::ViewHandle;
@@ -92,21 +95,37 @@ impl Context {
 
 /// The layout of a device's folder.
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct Folder(pub PathBuf, RegionFolders);
+
+const LOGS: &str = "captures";
+const INDEXES: &str = "index";
 
 impl Folder {
+    /// Learns what the regions' folders in `dir` are named.
+    pub fn read(disk: &dyn Disk, dir: &Path) -> io::Result<Folder> {
+        let logs = if_found(insist(|| disk.list(&dir.join(LOGS))))?;
+        // A folder of indexes that can't be listed is replaced later.
+        let indexes = disk.list(&dir.join(INDEXES)).ok();
+        let names = logs.into_iter().chain(indexes).flatten().collect();
+        Ok(Folder(dir.to_owned(), RegionFolders::new(names)))
+    }
+
     /// What can't be replaced: the journal, and a log for each region.
     pub fn logs(&self) -> PathBuf {
-        self.0.join("captures")
+        self.0.join(LOGS)
+    }
+
+    pub fn log(&self, region: &str) -> PathBuf {
+        self.logs().join(&*self.1.name_of(region))
     }
 
     /// What can be fetched or computed again.
     pub fn all_indexes(&self) -> PathBuf {
-        self.0.join("index")
+        self.0.join(INDEXES)
     }
 
     pub fn indexes(&self, region: &str) -> PathBuf {
-        self.all_indexes().join(region)
+        self.all_indexes().join(&*self.1.name_of(region))
     }
 
     pub fn replica(&self, region: &str) -> PathBuf {

@@ -33,6 +33,7 @@ mod payload;
 mod pools;
 mod postponed;
 mod region;
+mod region_folders;
 mod requests;
 mod reserve;
 mod saved_state;

@@ -45,7 +45,8 @@ fn read_table(
     for name in &regions {
         let log = log_of(host, folder, &identity.device, name);
         let had_files = (is_new && !is_converted) || !table.home(name).segments().is_empty();
-        let is_named = host.disk.list(&folder.logs()).is_ok_and(|names| names.contains(name));
+        let listed = host.disk.list(&folder.logs()).unwrap_or_default();
+        let is_named = listed.iter().any(|listed| log.dir.ends_with(listed));
         if is_named && if_found(host.disk.list(&log.dir))?.is_none() {
             return Err(Error::Damaged(format!("{} leads nowhere", log.dir.display())));
         }
@@ -68,7 +69,7 @@ pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
     let host = &host.read_only();
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
-    let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
+    let (space, folder) = (space_of(&identity.collection)?, Folder::read(&*host.disk, dir)?);
     let (_, logs, damage) = read_table(host, &folder, &identity)?;
     faults.extend(damage);
     for Log { region, .. } in logs {
@@ -99,7 +100,8 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     let (_lock, identity, faults) = identify(host, dir)?;
     let identity = identity.ok_or(Error::Damaged(faults.join("; ")))?;
     let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
-    let (mut table, logs, mut damage) = read_table(host, &Folder(dir.to_owned()), &identity)?;
+    let (mut table, logs, mut damage) =
+        read_table(host, &Folder::read(&*host.disk, dir)?, &identity)?;
     let mut captures = 0;
     for log in &logs {
         // The cloud has made these deletes, whether or not their version was installed.

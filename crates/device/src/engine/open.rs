@@ -83,7 +83,7 @@ pub fn open(
         resolve(None)?;
         host.disk.create_dir_all(dir)?;
     }
-    let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
+    let (_lock, folder) = (lock(&host, dir)?, Folder::read(&*host.disk, dir)?);
     let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
     file.check_readable()?;
     let (space, identity) = resolve(stored.clone())?;

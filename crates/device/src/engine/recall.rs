@@ -3,13 +3,13 @@
 use std::io::ErrorKind;
 
 use cellsync_host::Host;
-use cellsync_protocol::check_name;
 
 use crate::context::Folder;
 use crate::files::{if_found, is_no_folder};
 use crate::identity::Identity;
 use crate::journal::{Journal, Loaded};
 use crate::region::log_of;
+use crate::region_folders::region_in;
 use crate::table::Table;
 use crate::{Result, upgrade};
 
@@ -84,11 +84,9 @@ fn regions_of(
     let mut regions = identity.regions.clone();
     let known = table.homes().map(|(name, _)| name.to_string());
     regions.extend(known.filter(|name| !identity.regions.contains(name)));
-    for name in if_found(host.disk.list(&folder.logs()))?.unwrap_or_default() {
-        if check_name(&name).is_ok()
-            && !regions.contains(&name)
-            && is_log(host, folder, identity, &name)
-        {
+    let listed = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
+    for name in listed.iter().filter_map(|listed| region_in(listed)) {
+        if !regions.contains(&name) && is_log(host, folder, identity, &name) {
             regions.push(name);
         }
     }

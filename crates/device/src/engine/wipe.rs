@@ -1,11 +1,10 @@
 //! Erasing all but the unconfirmed captures, on the cloud's order.
 
-use cellsync_protocol::check_name;
-
 use super::Core;
 use crate::Result;
 use crate::context::Context;
 use crate::index_folders::remove_discarded;
+use crate::region_folders::region_in;
 use crate::saved_state::Access;
 use crate::table::Urgency;
 
@@ -60,8 +59,8 @@ fn remove_stray_indexes(core: &Core) -> Result<()> {
     let parent = folder.all_indexes();
     host.disk.create_dir_all(&parent)?;
     for name in host.disk.list(&parent)? {
-        if check_name(&name).is_ok() && regions.all.iter().all(|region| *region.name != name) {
-            cellsync_host::files::remove(&*host.disk, &folder.indexes(&name))?;
+        if region_in(&name).is_some_and(|of| regions.all.iter().all(|region| *region.name != of)) {
+            cellsync_host::files::remove(&*host.disk, &parent.join(&name))?;
             host.disk.sync_dir(&parent)?;
         }
     }

@@ -19,7 +19,7 @@ use crate::table::{Reread, Table};
 use crate::{Error, Result};
 
 pub fn log_of(host: &Host, folder: &Folder, device: &str, region: &str) -> Log {
-    let dir = folder.logs().join(region);
+    let dir = folder.log(region);
     Log { disk: host.disk.clone(), dir, device: device.into(), region: region.into() }
 }
 
@@ -74,10 +74,12 @@ impl Region {
     /// Makes the folder of a region's log. A link that leads nowhere is refused, as the log may be
     /// on a card that is away.
     pub fn make_folder(Context { host, folder, .. }: &Context, name: &str) -> Result<()> {
-        let dir = folder.logs().join(name);
+        let dir = folder.log(name);
         if host.disk.list(&dir).is_err_and(|error| is_no_folder(&error)) {
             // It is someone's file, so it is kept. No region has such a name.
-            host.disk.rename(&dir, &folder.logs().join(format!("{name} (stray)")))?;
+            let mut stray = dir.clone().into_os_string();
+            stray.push(" (stray)");
+            host.disk.rename(&dir, stray.as_ref())?;
         }
         host.disk.create_dir_all(&dir).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => Error::Damaged(format!("{} leads nowhere", dir.display())),

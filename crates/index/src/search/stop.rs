@@ -76,7 +76,7 @@ impl StopRule {
     /// The codes that the search needs in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
         // A filter that leaves out the query's topic leaves only scattered hits.
-        let depth = now.depth.max(1.0).powf(DEPTH_POWER) * now.off_topic.max(1.0).sqrt();
+        let depth = libm::powf(now.depth.max(1.0), DEPTH_POWER) * now.off_topic.max(1.0).sqrt();
         let ceiling = self.ceiling * depth;
         // It stops short of the ceiling only if little that is left could hold a better hit.
         let early = (now.scanned * now.plausible / (self.tolerance * now.share)).sqrt();

@@ -226,8 +226,8 @@ fn scalar_bounds(table: &Table, block: Block<'_>) -> ([f32; LANES], u16) {
     let [step, base, offset, weight, limit] = block.terms;
     let bounds = from_fn(|lane| {
         let Factors { add, scale } = Factors::read(block.factors, lane);
-        let product = (sums[lane] as f32).mul_add(step, base);
-        (-scale).mul_add(product, weight.mul_add(add, offset))
+        let product = libm::fmaf(sums[lane] as f32, step, base);
+        libm::fmaf(-scale, product, libm::fmaf(weight, add, offset))
     });
     (bounds, (0..LANES).map(|lane| u16::from(bounds[lane] <= limit) << lane).sum())
 }

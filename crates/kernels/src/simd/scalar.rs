@@ -32,7 +32,7 @@ impl Simd for Scalar {
     }
 
     fn mul_add(self, a: Floats, b: Floats, c: Floats) -> Floats {
-        from_fn(|i| a[i].mul_add(b[i], c[i]))
+        from_fn(|i| libm::fmaf(a[i], b[i], c[i]))
     }
 
     fn min(self, a: Floats, b: Floats) -> Floats {

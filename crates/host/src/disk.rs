@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::real::system::UNREADABLE;
+
 /// The least that the page cache reads, and so loses to one bad sector.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
@@ -21,16 +23,12 @@ pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 /// Whether the disk refused to read or write a sector, or the file system found it corrupt.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    match error.raw_os_error() {
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        Some(libc::EBADMSG | libc::EUCLEAN) => true,
-        code => code == Some(libc::EIO),
-    }
+    error.raw_os_error().is_some_and(|code| UNREADABLE.contains(&code))
 }
 
 /// The error of a file that can no longer be used, after which its writer carries on in a new one.
 pub fn unreadable() -> io::Error {
-    io::Error::from_raw_os_error(libc::EIO)
+    io::Error::from_raw_os_error(UNREADABLE[0])
 }
 
 pub(crate) fn overwrites_lent_bytes() -> io::Error {
@@ -103,7 +101,8 @@ pub trait File: Debug + Send + Sync {
     }
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// Cuts the file, or extends it with zeros.
+    /// Cuts the file, or extends it with zeros. Windows refuses the cut while any bytes of the file
+    /// are lent, or while another handle that has lent some is open.
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Extends the file with zeros that take up space on the disk.
     fn allocate(&self, size: u64) -> io::Result<()> {

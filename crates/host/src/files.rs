@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::real::system::{LOOP_OF_LINKS, SPECIAL_FILE};
 use crate::{Disk, File, is_unreadable};
 
 /// Turns "no such file" into `None`.
@@ -25,7 +26,7 @@ pub fn is_unusable(error: &io::Error) -> bool {
     use ErrorKind::{IsADirectory, NotADirectory, PermissionDenied};
     is_unreadable(error)
         || matches!(error.kind(), IsADirectory | NotADirectory | PermissionDenied)
-        || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
+        || matches!(error.raw_os_error(), Some(LOOP_OF_LINKS | SPECIAL_FILE))
 }
 
 /// Errors that come and go don't last through so many tries, unless the disk fails nearly always.
@@ -40,7 +41,7 @@ pub fn insist<T>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
 
 /// Whether a listing has failed because a file or a loop of links has the name.
 pub fn is_no_folder(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::NotADirectory || error.raw_os_error() == Some(libc::ELOOP)
+    error.kind() == ErrorKind::NotADirectory || error.raw_os_error() == Some(LOOP_OF_LINKS)
 }
 
 /// Turns an error that [`is_unusable`] into `None`.

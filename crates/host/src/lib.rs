@@ -19,11 +19,9 @@ use std::sync::Arc;
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
-pub use real::system::heap_bytes;
-pub use real::{
-    RealDisk, WholeFile, block_sigpipe, lower_priority, release, return_freed_memory, trim_heap,
-    unreadable_pages,
-};
+pub use real::system::hints::heap_bytes;
+pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
+pub use real::{RealDisk, WholeFile, lower_priority, release, return_freed_memory, trim_heap};
 pub use reserve::ReserveFile;
 
 /// The calendar. It may jump either way, so no promise rests on it.

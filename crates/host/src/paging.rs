@@ -6,12 +6,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::real::{read_ahead, system};
+use crate::real::system::{hints, read_ahead};
 
-/// The kernel cuts a request to read ahead down to the device's limit, which lies between these.
-const REQUEST_BYTES: [usize; 2] = [2 << 20, 128 << 10];
-/// The unit in which the system counts a thread's reads.
-const BLOCK_BYTES: u64 = 512;
 /// Waiting for one page takes about as long as asking for this many pieces does.
 const FAULT_IN_FETCHES: f32 = 64.0;
 /// A [`Paging`] goes by about this many of the latest pieces.
@@ -20,7 +16,7 @@ const PAGE_BYTES: f32 = 4096.0;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
-    fetch_addresses(addresses_of(bytes));
+    read_ahead(addresses_of(bytes));
 }
 
 /// [`fetch`] for many pieces. Those that lie within `gap_bytes` of each other share one request.
@@ -36,7 +32,7 @@ pub fn fetch_all<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, gap_bytes: usiz
         }
         is_near
     });
-    ranges.iter().cloned().for_each(fetch_addresses);
+    ranges.iter().cloned().for_each(read_ahead);
     ranges.iter().map(Range::len).sum()
 }
 
@@ -44,18 +40,10 @@ fn addresses_of(bytes: &[u8]) -> Range<usize> {
     bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()
 }
 
-fn fetch_addresses(range: Range<usize>) {
-    // Long requests are fewer, and the short ones then ask only for what those were denied.
-    for (len, skip) in REQUEST_BYTES.into_iter().zip([0, 1]) {
-        for start in range.clone().step_by(len).skip(skip) {
-            read_ahead(start..range.end.min(start.saturating_add(len)));
-        }
-    }
-}
-
 static PAGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// How many bytes all of this process's [`Paging`]s have seen read from the disk.
+/// How many bytes all of this process's [`Paging`]s have seen read from the disk. Only Linux and
+/// Android tell such reads from other page faults, so elsewhere it stays zero.
 pub fn paged_bytes() -> u64 {
     PAGED_BYTES.load(Relaxed)
 }
@@ -69,10 +57,11 @@ pub struct Paging {
 impl Paging {
     /// Runs `work`, which reads so many `pieces` on this thread, and tells it whether to fetch them first.
     pub fn watch<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
-        let before = system::blocks_read();
+        // A needless fetch costs a system call, and a missing one a wait for the disk.
+        let Some(before) = hints::loaded_bytes() else { return work(true) };
         let outcome = work(self.is_likely());
-        let bytes = (system::blocks_read() - before) as u64 * BLOCK_BYTES;
-        if bytes > 0 {
+        let bytes = hints::loaded_bytes().map_or(0, |after| after.saturating_sub(before));
+        if bytes > 0 && hints::COUNTS_DISK_READS {
             PAGED_BYTES.fetch_add(bytes, Relaxed);
         }
         self.note(pieces as f32, bytes as f32 / PAGE_BYTES);

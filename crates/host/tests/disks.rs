@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::Command;
+use std::sync::Arc;
 
-use cellsync_host::{Advice, Disk, Fault, Host, MemoryDisk, RealDisk, is_unreadable};
+use bytes::Bytes;
+use cellsync_host::{Advice, Disk, Fault, File, Host, MemoryDisk, RealDisk, files, is_unreadable};
 
 fn read(disk: &dyn Disk, path: &str) -> Option<Vec<u8>> {
     let file = disk.open(Path::new(path)).ok()?;
@@ -67,7 +67,9 @@ fn both_disks_keep_the_contract() {
     keeps_the_contract(&*MemoryDisk::new(0), Path::new("/"));
 }
 
+/// Windows cuts no mapped file, so `windows.rs` stages this in another way.
 #[test]
+#[cfg(unix)]
 fn a_mapped_page_that_the_kernel_cannot_read_is_zeros_and_is_reported() {
     let dir = tempfile::tempdir().unwrap();
     let [file, other] =
@@ -82,26 +84,6 @@ fn a_mapped_page_that_the_kernel_cannot_read_is_zeros_and_is_reported() {
     assert_eq!(bytes, [vec![7; 1 << 16], vec![0; 3 << 16]].concat());
     assert_eq!(others, [7; 1 << 18][..]);
     assert!(file.has_bad_sectors() && !other.has_bad_sectors());
-}
-
-#[test]
-#[allow(unsafe_code)]
-fn a_fault_in_another_mapping_of_the_process_still_ends_it() {
-    const NAME: &str = "a_fault_in_another_mapping_of_the_process_still_ends_it";
-    let Some(dir) = std::env::var_os(NAME) else {
-        let (dir, program) = (tempfile::tempdir().unwrap(), std::env::current_exe().unwrap());
-        let ended =
-            Command::new(program).arg(NAME).env(NAME, dir.path()).current_dir(&dir).output();
-        return assert_eq!(ended.unwrap().status.signal(), Some(libc::SIGBUS));
-    };
-    let path = Path::new(&dir).join("file");
-    let file = RealDisk.create(&path).unwrap();
-    file.write_at(0, b"short").unwrap();
-    let _ours = file.map(0..5).unwrap();
-    let file = std::fs::File::open(path).unwrap();
-    // SAFETY: nothing writes to the file. Reading past its end is what the test is for.
-    let theirs = unsafe { memmap2::MmapOptions::new().len(1 << 20).map(&file).unwrap() };
-    std::hint::black_box(theirs[1 << 19]);
 }
 
 #[test]
@@ -142,6 +124,74 @@ fn a_file_that_is_removed_keeps_what_it_had_mapped_and_asks_to_be_replaced() {
     assert_eq!(file.read_at(6, &mut bytes).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert!(is_unreadable(&file.write_at(14, b"more").unwrap_err()));
     file.sync().unwrap();
+}
+
+fn write_and_map(path: &Path, content: &[u8]) -> (Arc<dyn File>, Bytes) {
+    let file = RealDisk.create(path).unwrap();
+    file.write_at(0, content).unwrap();
+    let bytes = file.map(0..content.len() as u64).unwrap();
+    (file, bytes)
+}
+
+#[test]
+fn a_mapped_file_can_be_replaced_or_removed_and_its_name_used_again() {
+    let root = tempfile::tempdir().unwrap();
+    let _lock = RealDisk.lock(root.path()).unwrap();
+    let (outer, inner) = (root.path().join("outer"), root.path().join("outer/inner"));
+    let (path, draft) = (inner.join("file"), inner.join("draft"));
+    RealDisk.create_dir_all(&inner).unwrap();
+
+    let replaced = write_and_map(&path, b"replaced");
+    let removed = write_and_map(&draft, b"removed");
+    RealDisk.rename(&draft, &path).unwrap();
+    assert!(!removed.0.is_removed());
+    assert_eq!(files::read(&RealDisk, &path).unwrap().unwrap(), b"removed");
+    RealDisk.remove_file(&path).unwrap();
+    let with_folder = write_and_map(&path, b"removed with its folder");
+    assert_eq!(RealDisk.list(&inner).unwrap(), ["file"]);
+    RealDisk.remove_dir_all(&inner).unwrap();
+    RealDisk.remove_dir_all(&outer).unwrap();
+
+    assert_eq!(RealDisk.list(root.path()).unwrap(), [""; 0]);
+    let still_mapped = [replaced, removed, with_folder].map(|(_, bytes)| bytes);
+    assert_eq!(still_mapped, ["replaced", "removed", "removed with its folder"]);
+    drop(still_mapped);
+    let left = std::fs::read_dir(&root).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
+    assert_eq!(left.sum::<u64>(), 0);
+}
+
+#[test]
+fn a_file_grows_while_it_is_mapped_and_can_be_cut_afterwards() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, bytes) = write_and_map(&dir.path().join("file"), b"mapped");
+    file.set_size(8).unwrap();
+    file.allocate(10).unwrap();
+    assert_eq!(file.map(0..10).unwrap(), "mapped\0\0\0\0");
+    drop(bytes);
+    file.set_size(3).unwrap();
+    drop(file.map(0..1).unwrap());
+    file.set_size(2).unwrap();
+    assert_eq!(file.size().unwrap(), 2);
+}
+
+#[test]
+fn errors_tell_a_missing_name_from_one_of_the_wrong_kind() {
+    use ErrorKind::{AlreadyExists, IsADirectory, NotADirectory, NotFound};
+    let root = tempfile::tempdir().unwrap();
+    let [file, folder, missing] = ["file", "folder", "missing"].map(|name| root.path().join(name));
+    RealDisk.create(&file).unwrap();
+    RealDisk.create_dir_all(&folder).unwrap();
+    assert_eq!(RealDisk.list(&file).unwrap_err().kind(), NotADirectory);
+    assert_eq!(RealDisk.open(&file.join("inside")).unwrap_err().kind(), NotADirectory);
+    assert_eq!(RealDisk.create(&file.join("inside")).unwrap_err().kind(), NotADirectory);
+    assert_eq!(RealDisk.open(&folder).unwrap_err().kind(), IsADirectory);
+    assert_eq!(RealDisk.rename(&file, &folder).unwrap_err().kind(), IsADirectory);
+    assert_eq!(RealDisk.create(&folder).unwrap_err().kind(), AlreadyExists);
+    assert_eq!(RealDisk.create_dir_all(&file).unwrap_err().kind(), AlreadyExists);
+    assert_eq!(RealDisk.create(&missing.join("inside")).unwrap_err().kind(), NotFound);
+    assert_eq!(RealDisk.remove_file(&missing).unwrap_err().kind(), NotFound);
+    assert_eq!(RealDisk.free_bytes(&missing).unwrap_err().kind(), NotFound);
+    assert_eq!(RealDisk.lock(&missing).err().unwrap().kind(), NotFound);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The real disk in a process that forks, or has a crash reporter. Each test runs in a child.
 
+#![cfg(unix)]
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
@@ -98,4 +99,23 @@ fn a_crash_reporter_makes_only_the_faults_of_others_fatal() {
     RealDisk.open(&path).unwrap().set_size(0).unwrap();
     let bytes = if std::env::var("WHOSE").unwrap() == "ours" { &ours[..] } else { &theirs[..] };
     assert!(bytes.iter().all(|&byte| byte == 0) && file.has_bad_sectors());
+}
+
+#[test]
+fn a_fault_in_another_mapping_of_the_process_still_ends_it() {
+    const NAME: &str = "a_fault_in_another_mapping_of_the_process_still_ends_it";
+    let Some(dir) = std::env::var_os(NAME) else {
+        let (dir, program) = (tempfile::tempdir().unwrap(), std::env::current_exe().unwrap());
+        let ended =
+            Command::new(program).arg(NAME).env(NAME, dir.path()).current_dir(&dir).output();
+        return assert_eq!(ended.unwrap().status.signal(), Some(libc::SIGBUS));
+    };
+    let path = Path::new(&dir).join("file");
+    let file = RealDisk.create(&path).unwrap();
+    file.write_at(0, b"short").unwrap();
+    let _ours = file.map(0..5).unwrap();
+    let file = std::fs::File::open(path).unwrap();
+    // SAFETY: nothing writes to the file. Reading past its end is what the test is for.
+    let theirs = unsafe { memmap2::MmapOptions::new().len(1 << 20).map(&file).unwrap() };
+    std::hint::black_box(theirs[1 << 19]);
 }

@@ -73,7 +73,7 @@ impl File for MemoryFile {
         if let Some(left) = state.failing_reads.checked_sub(1) {
             state.failing_reads = left;
             self.lender.has_bad_sectors.store(true, Relaxed);
-            return Err(super::inode::bad_sector());
+            return Err(crate::unreadable());
         }
         let inode = self.inode.lock();
         let bytes = inode.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

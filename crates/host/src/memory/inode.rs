@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::lent::{Lender, Loan, Loans};
-use crate::disk::{PAGE_BYTES, overwrites_lent_bytes};
+use crate::disk::{PAGE_BYTES, overwrites_lent_bytes, unreadable};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -122,7 +122,7 @@ impl Inode {
     }
 
     pub fn check_readable(&self, range: Range<usize>) -> io::Result<()> {
-        self.bad_pages_in(range).next().map_or(Ok(()), |_| Err(bad_sector()))
+        self.bad_pages_in(range).next().map_or(Ok(()), |_| Err(unreadable()))
     }
 
     /// A write mends the bad pages that it covers whole. To change part of one, it must read it.
@@ -154,10 +154,6 @@ impl Inode {
             }
         }
     }
-}
-
-pub fn bad_sector() -> io::Error {
-    io::Error::from_raw_os_error(libc::EIO)
 }
 
 /// How likely each unsynced change is to survive. "None" and "all" would be too rare by chance.

@@ -1,7 +1,6 @@
 //! A file of the operating system.
 
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -9,10 +8,8 @@ use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::param::page_size;
 
-use super::mapping::Mapping;
-use super::{advise_memory, flush, system};
+use super::system::{self, FileExt, Mapping, hints, page_size};
 use crate::disk::overwrites_lent_bytes;
 use crate::files::{if_found, insist, is_unusable};
 use crate::{Advice, File, fetch, is_unreadable, unreadable};
@@ -71,19 +68,19 @@ impl fmt::Debug for RealFile {
 }
 
 impl RealFile {
-    pub fn open(path: &Path, options: &fs::OpenOptions) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile {
+    pub fn shared(path: &Path, descriptor: fs::File) -> Arc<dyn File> {
+        Arc::new(RealFile {
             path: path.to_owned(),
-            descriptor: Mutex::new(Some(open_descriptor(path, options)?)),
+            descriptor: Mutex::new(Some(adopt(descriptor))),
             view: Mutex::default(),
             has_failed_a_read: false.into(),
-        }))
+        })
     }
 
     /// The open descriptor, or else one for this call alone.
     fn reader(&self) -> io::Result<Arc<fs::File>> {
         let held = self.descriptor.lock().clone();
-        held.map_or_else(|| self.reopen(fs::File::options().read(true)), Ok)
+        held.map_or_else(|| self.reopen(false), Ok)
     }
 
     /// A descriptor that stays open, so that a later sync hears of any write that failed.
@@ -92,13 +89,13 @@ impl RealFile {
         if let Some(descriptor) = &*held {
             return Ok(descriptor.clone());
         }
-        let opened = if_found(self.reopen(&super::private_file()))?.ok_or_else(unreadable)?;
+        let opened = if_found(self.reopen(true))?.ok_or_else(unreadable)?;
         Ok(held.insert(opened).clone())
     }
 
     /// A file that someone has removed counts as having bad sectors, so that its data is moved.
-    fn reopen(&self, options: &fs::OpenOptions) -> io::Result<Arc<fs::File>> {
-        let opened = insist(|| open_descriptor(&self.path, options)).map_err(|error| {
+    fn reopen(&self, to_write: bool) -> io::Result<Arc<fs::File>> {
+        let opened = insist(|| system::open(&self.path, to_write).map(adopt)).map_err(|error| {
             // Its name no longer leads to it.
             let is_gone = is_unusable(&error) && !is_unreadable(&error);
             if is_gone { io::Error::new(io::ErrorKind::NotFound, error) } else { error }
@@ -122,29 +119,29 @@ impl RealFile {
                 let bytes = self.map(range.clone())?;
                 // Reading around the pages that searches have loaded takes a request for each gap,
                 // and the next search would queue behind them all. Reading afresh takes one.
-                if system::uncached_runs(&bytes) > MOST_WARMING_REQUESTS {
+                if hints::uncached_runs(&bytes) > MOST_WARMING_REQUESTS {
                     self.try_advise(range.clone(), Advice::Cold)?;
                 }
                 let has_huge_pages =
-                    advice == Advice::Hot && system::load_huge(&*self.reader()?, range).is_ok();
+                    advice == Advice::Hot && hints::load_huge(&*self.reader()?, range).is_ok();
                 map_pages(&bytes);
                 if has_huge_pages {
-                    system::collapse(&bytes);
+                    hints::collapse(&bytes);
                 }
             }
-            Advice::Passed => system::evict(&*self.reader()?, range),
+            Advice::Passed => hints::evict(&*self.reader()?, range),
             Advice::Cold => {
-                // The mapping is shared and read-only, so a later read finds the same bytes.
-                advise_memory(&self.map(range.clone())?, libc::MADV_DONTNEED)?;
-                system::evict(&*self.reader()?, range);
+                system::unmap_pages(&self.map(range.clone())?);
+                hints::evict(&*self.reader()?, range);
             }
         }
         Ok(())
     }
 }
 
-fn open_descriptor(path: &Path, options: &fs::OpenOptions) -> io::Result<Arc<fs::File>> {
-    options.open(path).inspect(system::read_sparingly).map(Arc::new)
+fn adopt(descriptor: fs::File) -> Arc<fs::File> {
+    hints::read_sparingly(&descriptor);
+    Arc::new(descriptor)
 }
 
 fn map_pages(bytes: &[u8]) {
@@ -179,19 +176,19 @@ impl File for RealFile {
         let mut view = self.view.lock();
         view.take_back(size)?;
         view.known_size = 0;
-        self.writer()?.set_len(size)
+        if Mapping::IS_BOUND_TO_FILE_SIZE {
+            view.newest = Bytes::new();
+        }
+        system::set_size(&*self.writer()?, size)
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(self.writer()?, rustix::fs::FallocateFlags::empty(), 0, size) {
-            Err(rustix::io::Errno::OPNOTSUPP) => self.set_size(size),
-            outcome => Ok(outcome?),
-        }
+        system::allocate(&*self.writer()?, size)
     }
 
     fn sync(&self) -> io::Result<()> {
         // A file that has to be found by its name has had no write since its last sync.
-        if_found(self.reader())?.map_or(Ok(()), |file| flush::sync(&file, &self.path))
+        if_found(self.reader())?.map_or(Ok(()), |file| system::sync(&file, &self.path))
     }
 
     fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
@@ -216,7 +213,9 @@ impl File for RealFile {
     }
 
     fn expect_size(&self, bytes: u64) {
-        self.view.lock().capacity = bytes;
+        if !Mapping::IS_BOUND_TO_FILE_SIZE {
+            self.view.lock().capacity = bytes;
+        }
     }
 
     fn close_descriptor(&self) {
@@ -224,10 +223,8 @@ impl File for RealFile {
     }
 
     fn is_removed(&self) -> bool {
-        match self.reader().and_then(|file| file.metadata()) {
-            Ok(metadata) => metadata.nlink() == 0,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        }
+        let is_removed = self.reader().and_then(|file| system::is_removed(&file));
+        is_removed.unwrap_or_else(|error| error.kind() == io::ErrorKind::NotFound)
     }
 
     fn has_bad_sectors(&self) -> bool {
@@ -244,14 +241,13 @@ impl File for RealFile {
     }
 
     fn watch_reads(&self, are_watched: bool) {
-        let advice = if are_watched { libc::MADV_NORMAL } else { libc::MADV_RANDOM };
         for mapping in self.view.lock().all.iter().filter_map(Weak::upgrade) {
-            let _ = advise_memory((*mapping).as_ref(), advice);
+            system::watch_reads((*mapping).as_ref(), are_watched);
         }
     }
 
     fn touch(&self, range: Range<u64>) -> bool {
         let offset = range.start;
-        self.map(range).is_ok_and(|bytes| system::touch(&self.path, offset, &bytes))
+        self.map(range).is_ok_and(|bytes| hints::touch(&self.path, offset, &bytes))
     }
 }

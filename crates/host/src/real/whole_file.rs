@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
+use super::system;
 use crate::files::if_found;
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -27,7 +28,9 @@ impl WholeFile {
             return Err(io::Error::other("it is not a regular file"));
         }
         let path = follow_links(std::path::absolute(path)?)?;
-        let draft = NamedTempFile::with_prefix_in(".cellsync", folder_of(&path))?;
+        let draft = tempfile::Builder::new()
+            .prefix(".cellsync")
+            .make_in(folder_of(&path), system::create_private)?;
         Ok(WholeFile { draft: BufWriter::with_capacity(BUFFER_BYTES, draft), path })
     }
 
@@ -37,7 +40,7 @@ impl WholeFile {
         draft.as_file().sync_all()?;
         let bytes = draft.persist(&self.path)?.metadata()?.len();
         // A USB stick may be pulled as soon as this returns.
-        fs::File::open(folder_of(&self.path))?.sync_all()?;
+        system::sync_dir(folder_of(&self.path))?;
         Ok(bytes)
     }
 }
@@ -65,7 +68,7 @@ fn follow_links(mut path: PathBuf) -> io::Result<PathBuf> {
         }
         path = folder.join(path.read_link()?);
     }
-    Err(rustix::io::Errno::LOOP.into())
+    Err(io::Error::from_raw_os_error(system::LOOP_OF_LINKS))
 }
 
 fn folder_of(file: &Path) -> &Path {

@@ -1,4 +1,4 @@
-//! Stands in for `linux.rs` on systems that have none of its hints.
+//! Stand-ins for the hints about the page cache that only Linux takes.
 
 use std::fs::File;
 use std::io;
@@ -13,29 +13,17 @@ pub fn load_huge(_: &File, _: Range<u64>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-pub fn page_out(_bytes: &[u8]) {}
-
 pub fn collapse(_: &[u8]) {}
 
 pub fn touch(_: &Path, _: u64, _: &[u8]) -> bool {
     true
 }
 
-pub fn blocks_read() -> i64 {
+pub fn uncached_runs(_: &[u8]) -> usize {
     0
 }
 
 /// Unknown on this system.
 pub fn heap_bytes() -> Option<u64> {
     None
-}
-
-pub fn cache_bytes() -> Option<u64> {
-    None
-}
-
-pub fn lower_priority() {}
-
-pub fn uncached_runs(_: &[u8]) -> usize {
-    0
 }

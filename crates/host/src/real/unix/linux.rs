@@ -111,14 +111,17 @@ pub fn lower_priority() {
     }
 }
 
-/// How many blocks this thread has had read from a disk.
+pub const COUNTS_DISK_READS: bool = true;
+
+/// How many bytes this thread has had read from a disk.
 #[allow(unsafe_code)]
-pub fn blocks_read() -> i64 {
+pub fn loaded_bytes() -> Option<u64> {
+    const BLOCK_BYTES: u64 = 512;
     // SAFETY: all zeros are a valid `rusage`, and the call writes only to it.
     unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
         libc::getrusage(RUSAGE_THREAD, &mut usage);
-        usage.ru_inblock as _
+        Some(usage.ru_inblock as u64 * BLOCK_BYTES)
     }
 }
 

@@ -14,7 +14,7 @@ use rustix::fs::{major, minor};
 
 /// What makes a mounted file system flush the drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Flush {
+enum Flush {
     OnSync,
     OnCheckpoint,
     Never,
@@ -22,7 +22,7 @@ pub(super) enum Flush {
 
 impl Flush {
     /// That of the file system which holds a file. The mount table is read once for each.
-    pub fn of(file: &fs::Metadata) -> Flush {
+    fn of(file: &fs::Metadata) -> Flush {
         static KNOWN: Mutex<BTreeMap<u64, Flush>> = Mutex::new(BTreeMap::new());
         *KNOWN.lock().entry(file.dev()).or_insert_with(|| {
             let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
@@ -45,8 +45,12 @@ impl Flush {
     }
 }
 
+pub fn can_flush(dir: &Path) -> bool {
+    fs::metadata(dir).map_or(true, |folder| Flush::of(&folder) != Flush::Never)
+}
+
 /// Makes the writes to `file`, which is or was at `path`, durable.
-pub(super) fn sync(file: &fs::File, path: &Path) -> io::Result<()> {
+pub fn sync(file: &fs::File, path: &Path) -> io::Result<()> {
     file.sync_data()?;
     if Flush::of(&file.metadata()?) != Flush::OnCheckpoint {
         return Ok(());

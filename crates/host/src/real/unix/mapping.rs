@@ -20,13 +20,16 @@ use memmap2::{Mmap, MmapOptions};
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
-/// A read-only mapping of a file from its start. It may reach past the file's end.
-pub(super) struct Mapping {
+/// A read-only mapping of a file from its start.
+pub struct Mapping {
     memory: Mmap,
     slot: &'static Slot,
 }
 
 impl Mapping {
+    /// A mapping may reach past its file's end, and the file may be cut while the mapping lasts.
+    pub const IS_BOUND_TO_FILE_SIZE: bool = false;
+
     pub fn new(file: &fs::File, len: usize) -> io::Result<Mapping> {
         HANDLER.get_or_init(install_handler);
         // SAFETY: a file's handle refuses to change the bytes that it has lent, and the folder's

@@ -23,7 +23,7 @@ fn folders() -> MutexGuard<'static, Vec<fs::File>> {
     FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-pub(super) struct FolderLock {
+pub struct FolderLock {
     descriptor: RawFd,
     process: u32,
 }

@@ -58,6 +58,49 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Ids"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/count:
+    post:
+      summary: Counts exactly the records that a search would choose from
+      requestBody:
+        description: 1 MiB at most.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {$ref: "#/components/schemas/Filter"}
+                by:
+                  type: [string, "null"]
+                  description: A field or a path, with up to 100,000 values among the matches.
+                region: {type: string, description: Count only this region.}
+                own_captures:
+                  type: boolean
+                  default: false
+                  description: Count only the ids under the device's own name. Not with `region`.
+            example: {filter: {year: {lt: 1990}}, by: kind}
+      responses:
+        "200":
+          description: How many records match, and how many of those have each value, largest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [count, groups, versions, complete]
+                properties:
+                  count: {type: integer}
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [value, count]
+                      properties: {value: {$ref: "#/components/schemas/Scalar"}, count: {type: integer}}
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  complete: {$ref: "#/components/schemas/Complete"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/delete:
     post:
       summary: Deletes ids under the device's own name, and answers once that is durable
@@ -155,10 +198,20 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [vector]
+              anyOf: [{required: [vector]}, {required: [like]}]
               properties:
                 vector: {$ref: "#/components/schemas/Vector"}
                 k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                like:
+                  description: A record whose vector is the query, in place of `vector`. It is left out. An absent one is 404, and an ambiguous one 409.
+                  type: object
+                  additionalProperties: false
+                  required: [id]
+                  properties: {id: {type: string}, region: {type: [string, "null"]}}
+                group_by: {type: [string, "null"], description: A field or a path. No two hits then share a value of it.}
+                after:
+                  type: [string, "null"]
+                  description: The `next` of the page before. Only `k` may change between pages.
                 filter: {$ref: "#/components/schemas/Filter"}
                 region: {type: string, description: Search only this region.}
                 own_captures:
@@ -174,7 +227,7 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [hits, versions, complete, took_us]
+                required: [hits, next, versions, complete, took_us]
                 properties:
                   hits:
                     type: array
@@ -192,6 +245,7 @@ paths:
                   versions: {$ref: "#/components/schemas/Versions"}
                   complete: {$ref: "#/components/schemas/Complete"}
                   took_us: {type: integer}
+                  next: {type: string, description: "The cursor of the next page, for up to 10,000 hits in all."}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:

@@ -252,10 +252,20 @@ paths:
           application/json:
             schema:
               type: object
-              required: [vector]
+              anyOf: [{required: [vector]}, {required: [like]}]
               properties:
                 vector: {$ref: "#/components/schemas/Vector"}
                 k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                like:
+                  description: A record whose vector is the query, in place of `vector`. It is left out. An absent one is 404.
+                  type: object
+                  additionalProperties: false
+                  required: [id]
+                  properties: {id: {type: string}, region: {type: [string, "null"]}}
+                group_by: {type: [string, "null"], description: A field or a path. No two hits then share a value of it.}
+                after:
+                  type: [string, "null"]
+                  description: The `next` of the page before. Only `k` may change between pages.
                 filter: {type: object, description: "Any of the forms in filters.md."}
             example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
       responses:
@@ -266,7 +276,7 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [hits, versions, complete, took_us]
+                required: [hits, next, versions, complete, took_us]
                 properties:
                   hits:
                     type: array
@@ -282,6 +292,7 @@ paths:
                   versions: {$ref: "#/components/schemas/Versions"}
                   complete: {type: boolean}
                   took_us: {type: integer}
+                  next: {type: string, description: "The cursor of the next page, for up to 10,000 hits in all."}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/parts:
     parameters: [{$ref: "#/components/parameters/region"}]

@@ -6,6 +6,8 @@ import cellsync.Cancellation
 import cellsync.Capture
 import cellsync.CellsyncException
 import cellsync.Device
+import cellsync.GroupCount
+import cellsync.Like
 import cellsync.Options
 import cellsync.Scope
 import cellsync.SyncProgress
@@ -78,6 +80,13 @@ fun main(args: Array<String>) {
         val own = device.search(query, scope = Scope.OwnCaptures).hits.single()
         check(device.search(query, filter = """{"kind": "photo"}""").hits.single().id == own.id)
         check(device.record(own.id)?.vector.contentEquals(photo))
+
+        val similar = device.search(like = Like("valve"), k = 1u, groupBy = "kind")
+        val more = device.search(like = Like("valve"), groupBy = "kind", after = similar.next)
+        check((similar.hits + more.hits).map { it.id } == listOf(own.id, "pump"))
+        check("another query" in refused<CellsyncException.Invalid> { device.search(query, after = more.next) })
+        val counted = device.count(by = "kind")
+        check(counted.count == 3uL && counted.groups == listOf(GroupCount("\"photo\"", 1uL))) { counted }
         println("synced to ${status.versions}; the nearest record is ${best.id}")
     }
 }

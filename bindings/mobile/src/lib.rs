@@ -3,14 +3,18 @@
 mod error;
 mod values;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync::{CancellationToken, Filter, List, Search, SyncOptions, Watcher};
+use cellsync::{
+    CancellationToken, CountRequest, Filter, List, SearchRequest, SyncOptions, Watcher,
+};
 
 use error::{CellsyncError, Result};
 use values::{
-    Capture, Exported, Found, Options, Page, Record, Scope, Status, SyncProgress, Vector,
+    Capture, Counted, Exported, Found, Like, Options, Page, Record, Scope, Status, SyncProgress,
+    Vector,
 };
 
 uniffi::setup_scaffolding!("cellsync");
@@ -59,19 +63,48 @@ impl Device {
         Ok(Device(cellsync::Device::open(folder, options)?))
     }
 
-    /// The k nearest records. It never waits on the network. The filter is JSON text.
-    #[uniffi::method(default(k = 10, filter = None, scope = None))]
+    /// The k records nearest to `query`, or to the record `like`. It never waits on the network.
+    /// The filter is JSON text. `groupBy` gives only the best hit for each value of a field. For the
+    /// next page, repeat the call with the answer's `next` as `after`.
+    #[uniffi::method(default(
+        query = None, k = 10, filter = None, scope = None, like = None, group_by = None, after = None
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "they are named, and have defaults")]
     pub fn search(
         &self,
-        query: Vector,
+        query: Option<Vector>,
         k: u32,
         filter: Option<String>,
         scope: Option<Scope>,
+        like: Option<Like>,
+        group_by: Option<String>,
+        after: Option<String>,
     ) -> Result<Found> {
-        let filter = parse_filter(filter)?;
-        let scope = scope.as_ref().map(Scope::borrowed).unwrap_or_default();
-        let search = Search { vector: &query.0, k: k as usize, filter: filter.as_ref(), scope };
-        Ok(self.0.search_with(search)?.into())
+        let (region, own_captures) = Scope::fields(scope);
+        let request = SearchRequest {
+            vector: query.map(|query| query.0.into()),
+            like: like.map(Into::into),
+            k: Some(k as usize),
+            filter: parse_filter(filter)?.map(Cow::Owned),
+            group_by: group_by.map(Cow::from),
+            after: after.map(Cow::from),
+            region,
+            own_captures,
+        };
+        Ok(self.0.search_with(request)?.into())
+    }
+
+    /// Counts exactly the records that match, and those with each value of the field `by`.
+    #[uniffi::method(default(filter = None, by = None, scope = None))]
+    pub fn count(
+        &self,
+        filter: Option<String>,
+        by: Option<String>,
+        scope: Option<Scope>,
+    ) -> Result<Counted> {
+        let (filter, by) = (parse_filter(filter)?.map(Cow::Owned), by.map(Cow::from));
+        let (region, own_captures) = Scope::fields(scope);
+        Ok(self.0.count(CountRequest { filter, by, region, own_captures })?.into())
     }
 
     /// A page of the records that match, in an order that never changes. Give its `next` as `after`

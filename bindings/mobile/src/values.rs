@@ -1,8 +1,9 @@
 //! The plain values that cross into Kotlin and Swift. Payloads are JSON text.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 
-pub use cellsync::{Exported, Metric, Refused};
+pub use cellsync::{Exported, GroupCount, Metric, Refused};
 
 /// In Swift, `Progress` is Foundation's.
 pub type SyncProgress = cellsync::Progress;
@@ -100,11 +101,34 @@ pub enum Scope {
 }
 
 impl Scope {
+    /// A request's `region` and `own_captures`.
+    pub fn fields(scope: Option<Scope>) -> (Option<Cow<'static, str>>, bool) {
+        match scope {
+            Some(Scope::Region { name }) => (Some(name.into()), false),
+            other => (None, other.is_some()),
+        }
+    }
+
     pub fn borrowed(&self) -> cellsync::Scope<'_> {
         match self {
             Scope::Region { name } => cellsync::Scope::Region(name),
             Scope::OwnCaptures => cellsync::Scope::Captures,
         }
+    }
+}
+
+/// Names the record of a search for more like it.
+#[derive(uniffi::Record)]
+pub struct Like {
+    id: String,
+    /// It is needed only if two regions have different records of that id.
+    #[uniffi(default = None)]
+    region: Option<String>,
+}
+
+impl From<Like> for cellsync::Like<'_> {
+    fn from(Like { id, region }: Like) -> Self {
+        cellsync::Like { id: id.into(), region: region.map(Cow::from) }
     }
 }
 
@@ -118,6 +142,9 @@ pub struct Found {
     /// False during a first download or a repair, when records may be missing.
     complete: bool,
     took_us: u64,
+    /// What to give as `after` for the next page.
+    #[uniffi(default = "")]
+    next: String,
 }
 
 /// One result of a search.
@@ -140,13 +167,10 @@ impl From<cellsync::Found> for Found {
         };
         Found {
             hits: found.hits.into_iter().map(hit).collect(),
-            versions: found
-                .versions
-                .iter()
-                .map(|(name, version)| (name.clone(), *version))
-                .collect(),
+            versions: BTreeMap::clone(&found.versions).into_iter().collect(),
             complete: found.complete,
             took_us: found.took_us,
+            next: found.next,
         }
     }
 }
@@ -179,6 +203,32 @@ pub struct Page {
 impl From<cellsync::Page> for Page {
     fn from(cellsync::Page { records, next }: cellsync::Page) -> Page {
         Page { records: records.into_iter().map(Record::from).collect(), next }
+    }
+}
+
+/// The answer to a count.
+#[derive(uniffi::Record)]
+pub struct Counted {
+    count: u64,
+    /// How many records have each value of the field `by`, largest first.
+    groups: Vec<GroupCount>,
+    versions: HashMap<String, u64>,
+    /// False during a first download or a repair, when records may be missing.
+    complete: bool,
+}
+
+/// How many records have one value of a field.
+#[uniffi::remote(Record)]
+pub struct GroupCount {
+    /// JSON text, so a string has its quotes.
+    pub value: String,
+    pub count: u64,
+}
+
+impl From<cellsync::Counted> for Counted {
+    fn from(cellsync::Counted { count, groups, versions, complete }: cellsync::Counted) -> Counted {
+        let versions = BTreeMap::clone(&versions).into_iter().collect();
+        Counted { count, groups, versions, complete }
     }
 }
 

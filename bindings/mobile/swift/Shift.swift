@@ -60,4 +60,12 @@ let own = try device.search(query: query, scope: .ownCaptures).hits.map(\.id)
 let photos = try device.search(query: query, filter: #"{"kind": "photo"}"#).hits.map(\.id)
 let original = try device.record(id: ids[0])?.vector
 precondition(own == ids && photos == ids && original == photo)
+
+let similar = try device.search(k: 1, like: Like(id: "valve"), groupBy: "kind")
+let more = try device.search(like: Like(id: "valve"), groupBy: "kind", after: similar.next)
+precondition((similar.hits + more.hits).map(\.id) == ids + ["pump"])
+guard case .Invalid = refusal({ try device.search(query: query, after: more.next) })
+else { fatalError("a cursor from another query is refused as invalid") }
+let counted = try device.count(by: "kind")
+precondition(counted.count == 3 && counted.groups == [GroupCount(value: #""photo""#, count: 1)])
 print("synced to \(status.versions); the nearest record is \(best.id)")

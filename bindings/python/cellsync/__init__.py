@@ -3,7 +3,7 @@
 A `Device` is a tablet's index. `cellsync.cloud.Cloud` is a client of the cloud's admin API.
 """
 
-from ._native import VERSION, Device, Exported, Found, Page, Progress, Record, Status
+from ._native import VERSION, Counted, Device, Exported, Found, Page, Progress, Record, Status
 from .errors import (
     ClosedError,
     CloudError,
@@ -24,6 +24,7 @@ __all__ = [
     "ClosedError",
     "CloudError",
     "ConflictError",
+    "Counted",
     "Device",
     "DiskFullError",
     "Error",

@@ -8,7 +8,17 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from typing_extensions import Self
 
-__all__ = ["VERSION", "Device", "Exported", "Found", "Page", "Progress", "Record", "Status"]
+__all__ = [
+    "VERSION",
+    "Counted",
+    "Device",
+    "Exported",
+    "Found",
+    "Page",
+    "Progress",
+    "Record",
+    "Status",
+]
 
 _Path: TypeAlias = str | PathLike[str]
 
@@ -42,19 +52,35 @@ class Device:
 
     def search(
         self,
-        query: ArrayLike,
+        query: ArrayLike | None = None,
         k: int = 10,
         *,
+        like: str | Mapping[str, str | None] | None = None,
+        group_by: str | None = None,
+        after: str | None = None,
         filter: Mapping[str, Any] | None = None,
         region: str | None = None,
         own_captures: bool = False,
     ) -> Found:
         """The `k` nearest records, up to 1,000. It never waits on the network.
 
-        A filter is `{"FIELD": VALUE or [VALUES] or {"gte": N, "lt": N}}` on top-level payload
-        fields, or any other form in docs/filters.md. `region` or `own_captures` limits the search
-        to that part of the device.
+        `like` is an id, or `{"id": ID, "region": R}`. That record's vector is then the query, and
+        the record is left out. `group_by` gives only the best hit for each value of a field. For
+        the next page, repeat the call with the answer's `next` as `after`.
+
+        A filter is `{"FIELD": VALUE or [VALUES] or {"gte": N, "lt": N}}`, or any other form in
+        docs/filters.md. `region` or `own_captures` limits the search to that part of the device.
         """
+
+    def count(
+        self,
+        filter: Mapping[str, Any] | None = None,
+        *,
+        by: str | None = None,
+        region: str | None = None,
+        own_captures: bool = False,
+    ) -> Counted:
+        """Count exactly the records that match, and those with each value of the field `by`."""
 
     def list(
         self,
@@ -129,6 +155,10 @@ class Found:
     @property
     def payloads(self) -> list[Any]: ...
     @property
+    def next(self) -> str:
+        """What to give as `after` for the next page."""
+
+    @property
     def versions(self) -> dict[str, int]:
         """The version searched, of each region whose first download is complete."""
 
@@ -153,6 +183,14 @@ class Page:
     records: Final[list[Record]]
     """Without their vectors. It is empty at the end."""
     next: Final[str]
+
+@final
+class Counted:
+    count: Final[int]
+    groups: Final[list[tuple[Any, int]]]
+    """Each value of the field `by` with its count, largest first."""
+    versions: Final[dict[str, int]]
+    complete: Final[bool]
 
 @final
 class Exported:

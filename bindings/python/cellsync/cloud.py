@@ -180,12 +180,30 @@ class Cloud:
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
 
     def search(
-        self, region: str, query: ArrayLike, k: int = 10, *, filter: Mapping[str, Any] | None = None
+        self,
+        region: str,
+        query: ArrayLike | None = None,
+        k: int = 10,
+        *,
+        like: str | Mapping[str, str | None] | None = None,
+        group_by: str | None = None,
+        after: str | None = None,
+        filter: Mapping[str, Any] | None = None,
     ) -> dict[str, Any]:
-        """The answer of the HTTP API: `hits`, `versions`, `complete` and `took_us`."""
-        path = _path("regions", region, "search")
-        vector = as_vector(query).tolist()
-        return self._http.call_for("hits", "POST", path, vector=vector, k=k, filter=filter)
+        """Search one region, as `Device.search` does.
+
+        The answer is that of the HTTP API: `hits`, `next`, `versions`, `complete` and `took_us`.
+        """
+        fields = {
+            "vector": None if query is None else as_vector(query).tolist(),
+            "like": {"id": like} if isinstance(like, str) else like,
+            "k": k,
+            "group_by": group_by,
+            "after": after,
+            "filter": filter,
+        }
+        given = {name: value for name, value in fields.items() if value is not None}
+        return self._http.call_for("hits", "POST", _path("regions", region, "search"), **given)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.

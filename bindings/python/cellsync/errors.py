@@ -18,7 +18,7 @@ class ConflictError(Error):
 
 
 class NotFoundError(Error, LookupError):
-    """The cloud has no such region, record or device."""
+    """The cloud has no such region, record or device, or `like` names no record."""
 
 
 class InUseError(Error):

@@ -60,6 +60,11 @@ impl Found {
     }
 
     #[getter]
+    fn next(&self) -> &str {
+        &self.found.next
+    }
+
+    #[getter]
     fn versions(&self) -> &BTreeMap<String, u64> {
         &self.found.versions
     }
@@ -129,6 +134,33 @@ impl Page {
 impl Page {
     fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
         describe(this, &["records", "next"])
+    }
+}
+
+/// The answer to a count.
+#[pyclass(frozen, get_all, module = "cellsync")]
+pub struct Counted {
+    count: u64,
+    groups: Py<PyList>,
+    versions: BTreeMap<String, u64>,
+    complete: bool,
+}
+
+impl Counted {
+    pub fn new(py: Python<'_>, counted: cellsync::Counted) -> PyResult<Counted> {
+        let cellsync::Counted { count, groups, versions, complete } = counted;
+        let texts = Vec::from_iter(groups.iter().map(|group| group.value.as_str()));
+        let values: Vec<Py<PyAny>> = from_json(py, &format!("[{}]", texts.join(",")))?.extract()?;
+        let pairs = values.into_iter().zip(groups.iter().map(|group| group.count));
+        let (groups, versions) = (PyList::new(py, pairs)?.unbind(), BTreeMap::clone(&versions));
+        Ok(Counted { count, groups, versions, complete })
+    }
+}
+
+#[pymethods]
+impl Counted {
+    fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
+        describe(this, &["count", "groups", "versions", "complete"])
     }
 }
 

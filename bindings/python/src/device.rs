@@ -1,15 +1,19 @@
 //! `cellsync.Device`. Every call releases the GIL while it works.
 
+use std::borrow::Cow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, process};
 
-use cellsync::{Capture, Filter, List, MAX_K, MAX_LIST, Options, Scope, Search, SyncOptions};
+use cellsync::{
+    Capture, CountRequest, Filter, Like, List, MAX_K, MAX_LIST, Options, Scope, SearchRequest,
+    SyncOptions,
+};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-use crate::answers::{Exported, Found, Page, Progress, Record, Status};
+use crate::answers::{Counted, Exported, Found, Page, Progress, Record, Status};
 use crate::convert::{self, Matrix, column, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
@@ -100,11 +104,19 @@ impl Device {
     }
 
     /// The `k` nearest records. It never waits on the network.
-    #[pyo3(signature = (query, k=10, *, filter=None, region=None, own_captures=false))]
+    #[pyo3(signature = (
+        query=None, k=10, *, like=None, group_by=None, after=None, filter=None, region=None,
+        own_captures=false,
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn search(
         &self,
-        query: &Bound<'_, PyAny>,
+        py: Python<'_>,
+        query: Option<&Bound<'_, PyAny>>,
         k: i64,
+        like: Option<&Bound<'_, PyAny>>,
+        group_by: Option<&str>,
+        after: Option<&str>,
         filter: Option<&Bound<'_, PyAny>>,
         region: Option<&str>,
         // Off by default, as the whole region is usually wanted. It keeps to this device's own ids;
@@ -114,10 +126,33 @@ impl Device {
     ) -> PyResult<Found> {
         let k = usize::try_from(k)
             .map_err(|_| invalid(format!("k is {k}, but must be from 1 to {MAX_K}")))?;
-        let scope = Scope::of(region, own_captures).map_err(raise)?;
-        let filter = filter.map(parse_filter).transpose()?;
-        let search = Search { vector: &convert::vector(query)?, k, filter: filter.as_ref(), scope };
-        self.call(query.py(), |device| device.search_with(search)).map(Found::from)
+        let request = SearchRequest {
+            vector: query.map(convert::vector).transpose()?.map(Cow::from),
+            like: like.map(parse_like).transpose()?,
+            k: Some(k),
+            filter: filter.map(parse_filter).transpose()?.map(Cow::Owned),
+            group_by: group_by.map(Cow::from),
+            after: after.map(Cow::from),
+            region: region.map(Cow::from),
+            own_captures,
+        };
+        self.call(py, |device| device.search_with(request)).map(Found::from)
+    }
+
+    /// How many records match, and how many of those have each value of the field `by`.
+    #[pyo3(signature = (filter=None, *, by=None, region=None, own_captures=false))]
+    fn count(
+        &self,
+        py: Python<'_>,
+        filter: Option<&Bound<'_, PyAny>>,
+        by: Option<&str>,
+        region: Option<&str>,
+        own_captures: bool,
+    ) -> PyResult<Counted> {
+        let filter = filter.map(parse_filter).transpose()?.map(Cow::Owned);
+        let (by, region) = (by.map(Cow::from), region.map(Cow::from));
+        let request = CountRequest { filter, by, region, own_captures };
+        Counted::new(py, self.call(py, |device| device.count(request))?)
     }
 
     /// A page of the records that match, with no vector.
@@ -251,6 +286,15 @@ fn watcher(callback: Py<PyAny>) -> cellsync::Watcher {
 
 fn read_ca(path: PathBuf) -> PyResult<Vec<u8>> {
     std::fs::read(&path).map_err(|error| invalid(format!("ca: {}: {error}", path.display())))
+}
+
+/// An id, or a mapping with `id` and `region`.
+fn parse_like(like: &Bound<'_, PyAny>) -> PyResult<Like<'static>> {
+    match like.extract::<String>() {
+        Ok(id) => Ok(Like { id: id.into(), region: None }),
+        Err(_) => serde_json::from_str(&to_json(like, "like")?)
+            .map_err(|error| invalid(format!("like: {error}"))),
+    }
 }
 
 fn parse_filter(filter: &Bound<'_, PyAny>) -> PyResult<Filter> {

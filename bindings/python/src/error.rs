@@ -6,6 +6,7 @@ use pyo3::{PyErr, import_exception};
 import_exception!(cellsync.errors, InvalidError);
 import_exception!(cellsync.errors, ForbiddenError);
 import_exception!(cellsync.errors, ConflictError);
+import_exception!(cellsync.errors, NotFoundError);
 import_exception!(cellsync.errors, InUseError);
 import_exception!(cellsync.errors, ClosedError);
 import_exception!(cellsync.errors, DiskFullError);
@@ -17,6 +18,7 @@ import_exception!(cellsync.errors, CloudError);
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
     match error.kind() {
+        _ if matches!(error, Error::NoRecord(_)) => NotFoundError::new_err(message),
         ErrorKind::Invalid => InvalidError::new_err(message),
         ErrorKind::Forbidden => ForbiddenError::new_err(message),
         ErrorKind::Conflict => ConflictError::new_err(message),

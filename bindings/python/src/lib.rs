@@ -9,7 +9,7 @@ mod sync;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::answers::{Exported, Found, Page, Progress, Record, Status};
+    use crate::answers::{Counted, Exported, Found, Page, Progress, Record, Status};
     #[pymodule_export]
     use crate::device::Device;
 

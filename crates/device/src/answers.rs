@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct Found {
     /// Best first.
     pub hits: Vec<Hit>,
+    /// What to give as `after` for the next page.
+    #[serde(default)]
+    pub next: String,
     /// The version searched, of each region whose first download is complete.
     pub versions: Arc<BTreeMap<String, u64>>,
     /// False during a first download or a repair, when records may be missing.
@@ -54,6 +57,29 @@ pub struct Page {
     pub records: Vec<Record>,
     /// What to give as `after` for the next page.
     pub next: String,
+}
+
+/// The answer to a count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counted {
+    /// How many records match.
+    pub count: u64,
+    /// How many of those have each value of the field `by`, largest first.
+    pub groups: Vec<GroupCount>,
+    /// The version counted, of each region whose first download is complete.
+    pub versions: Arc<BTreeMap<String, u64>>,
+    /// False during a first download or a repair, when records may be missing.
+    pub complete: bool,
+}
+
+/// How many records have one value of a field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCount {
+    /// JSON text, so a string has its quotes.
+    #[serde(with = "json_value")]
+    pub value: String,
+    /// How many records.
+    pub count: u64,
 }
 
 /// What an export has written.
@@ -120,6 +146,20 @@ pub struct Refused {
     pub id: String,
     /// The cloud's reason.
     pub reason: String,
+}
+
+/// Keeps a value as text in Rust, and embeds it as it is in JSON.
+mod json_value {
+    use cellsync_index::RawJson;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(text: &str, to: S) -> Result<S::Ok, S::Error> {
+        RawJson(text.into()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<String, D::Error> {
+        Ok(RawJson::deserialize(from)?.0.into_owned())
+    }
 }
 
 /// Keeps a payload as text in Rust, and embeds it as it is in JSON.

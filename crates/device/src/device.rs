@@ -26,8 +26,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Capture, Engine, Error, Exported, Found, HttpTransport, List, Options, Page, Record, Result,
-    Search, Status, SyncOptions, Watcher,
+    Capture, CountRequest, Counted, Engine, Error, Exported, Found, HttpTransport, List, Options,
+    Page, Record, Result, Search, SearchRequest, Status, SyncOptions, Watcher,
 };
 
 /// Background computation gets half of a tablet's cores, or all for a plain index, within these bounds.
@@ -122,8 +122,8 @@ impl Device {
         self.search_with(Search::new(vector, k))
     }
 
-    /// A search with a filter or a scope. Both apply before the top k is chosen.
-    pub fn search_with(&self, search: Search<'_>) -> Result<Found> {
+    /// Runs a [`SearchRequest`] or a [`Search`]. Filters and scopes apply before the top k is chosen.
+    pub fn search_with<'a>(&self, search: impl Into<SearchRequest<'a>>) -> Result<Found> {
         self.with(|engine| engine.search(search))
     }
 
@@ -154,6 +154,11 @@ impl Device {
     /// A page of the records that match a filter, captures included, in an order that never changes.
     pub fn list(&self, list: List<'_>) -> Result<Page> {
         self.with(|engine| engine.list(list))
+    }
+
+    /// Counts exactly the records that a search with the same filter and scope would choose from.
+    pub fn count(&self, request: CountRequest<'_>) -> Result<Counted> {
+        self.with(|engine| engine.count(request))
     }
 
     /// How the device stands.

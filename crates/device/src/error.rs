@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use cellsync_codec::VectorError;
+use cellsync_index::RequestError;
 use cellsync_protocol::RecordError;
 
 /// The result of a device's call.
@@ -51,6 +52,9 @@ pub enum Error {
         /// Two that have it.
         regions: [String; 2],
     },
+    /// The device has no record with the id that a search's `like` names.
+    #[error("like: there is no record {0:?}")]
+    NoRecord(String),
     /// The token, model, bundle or settings don't belong with this folder or with each other.
     #[error("{0}")]
     Mismatch(String),
@@ -135,6 +139,7 @@ impl Error {
             Error::Record { .. }
             | Error::Query(_)
             | Error::Invalid(_)
+            | Error::NoRecord(_)
             | Error::Mismatch(_)
             | Error::Format(_) => ErrorKind::Invalid,
             Error::ForeignId { .. } => ErrorKind::Forbidden,
@@ -146,6 +151,15 @@ impl Error {
             Error::Timeout { .. } => ErrorKind::Timeout,
             Error::Budget | Error::Cancelled => ErrorKind::Stopped,
             Error::Unauthorized(_) | Error::Forked(_) | Error::Refused { .. } => ErrorKind::Cloud,
+        }
+    }
+}
+
+impl From<RequestError> for Error {
+    fn from(error: RequestError) -> Error {
+        match error {
+            RequestError::Vector(cause) => Error::Query(cause),
+            error => Error::Invalid(error.to_string()),
         }
     }
 }

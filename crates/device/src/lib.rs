@@ -45,10 +45,12 @@ mod unloaded;
 mod upgrade;
 mod view;
 
-pub use answers::{Exported, Found, Hit, Page, Record, Refused, Status};
+pub use answers::{Counted, Exported, Found, GroupCount, Hit, Page, Record, Refused, Status};
 pub use cellsync_codec::Metric;
 pub use cellsync_host::Host;
-pub use cellsync_index::{Filter, MAX_K};
+pub use cellsync_index::{
+    CountRequest, Filter, Like, MAX_COUNT_GROUPS, MAX_K, MAX_PAGED_HITS, SearchRequest,
+};
 pub use cellsync_protocol::Collection;
 pub use cellsync_replica::Bundle;
 pub use cellsync_sync::{Body, HttpTransport, Progress, SyncOptions, Transport, Watcher};

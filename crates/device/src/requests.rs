@@ -1,6 +1,8 @@
 //! What an app asks of a device.
 
-use cellsync_index::Filter;
+use std::borrow::Cow;
+
+use cellsync_index::{Filter, SearchRequest};
 
 use crate::{Error, Result};
 
@@ -35,7 +37,7 @@ impl<'a> Capture<'a> {
     }
 }
 
-/// What to look for.
+/// A search by a vector alone. A [`SearchRequest`] can ask for more.
 #[derive(Clone, Copy, Debug)]
 pub struct Search<'a> {
     /// The query.
@@ -65,6 +67,17 @@ impl<'a> Search<'a> {
     }
 }
 
+impl<'a> From<Search<'a>> for SearchRequest<'a> {
+    fn from(Search { vector, k, filter, scope }: Search<'a>) -> Self {
+        SearchRequest {
+            filter: filter.map(Cow::Borrowed),
+            region: scope.region().map(Cow::from),
+            own_captures: scope == Scope::Captures,
+            ..SearchRequest::near(vector).k(k)
+        }
+    }
+}
+
 /// A part of what a device holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Scope<'a> {
@@ -85,6 +98,14 @@ impl<'a> Scope<'a> {
             (None, true) => Ok(Scope::Captures),
             (Some(region), false) => Ok(Scope::Region(region)),
             (Some(_), true) => Err(Error::Invalid("give region or own_captures, not both".into())),
+        }
+    }
+
+    /// The name of the one region that it is, if it is one.
+    pub fn region(self) -> Option<&'a str> {
+        match self {
+            Scope::Region(name) => Some(name),
+            Scope::All | Scope::Captures => None,
         }
     }
 }

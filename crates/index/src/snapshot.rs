@@ -1,7 +1,8 @@
 //! One commit of an index, as readers see it.
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, CellSum, Key, Member};
+use cellsync_codec::{Anchors, CellSum, Key, Member, Metric};
+use cellsync_kernels::{Isa, dense};
 
 use crate::ReserveHandle;
 use crate::records::{Records, StoredRecord};
@@ -52,6 +53,18 @@ impl Snapshot {
     pub fn get(&self, id: &str) -> Option<StoredRecord<'_>> {
         let rows = self.records.rows_of([Key::of(id)]);
         rows.into_iter().filter_map(|row| self.records.checked(row)).find(|record| record.id == id)
+    }
+
+    /// The point that one of its records' codes stands for, as a query.
+    pub fn point_of(&self, record: &StoredRecord<'_>) -> Option<Vec<f32>> {
+        let space = self.anchors().space();
+        let mut point = vec![0.0; space.width()];
+        self.anchors().decode(record.code, &mut point).ok()?;
+        if space.metric() == Metric::Cosine {
+            let length = dense::dot(Isa::best(), &point, &point).sqrt();
+            point.iter_mut().for_each(|value| *value /= length);
+        }
+        Some(point)
     }
 
     /// Whether a record has this key. It reads no record.

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
 use cellsync::{
-    Capture, Device, ErrorKind, Filter, List, Page, Record, Scope, Search, Status, SyncOptions,
+    Capture, Counted, Device, ErrorKind, Filter, List, Page, Record, Scope, Status, SyncOptions,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,8 +21,8 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use cellsync_server::{
-    ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, SearchRequest,
-    Vector, check_query, counted, discard, parse, parse_optional, read_body, search_response,
+    ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Vector,
+    check_query, counted, discard, parse, parse_optional, parse_search, read_body, search_response,
     with_json_errors,
 };
 
@@ -52,6 +52,7 @@ pub fn device_router(device: Arc<Device>, key: Key) -> Router {
         .route("/healthz", get(async || Json(json!({"status": "ok"}))))
         .route("/v1/search", post(search))
         .route("/v1/list", post(list))
+        .route("/v1/count", post(count))
         .route("/v1/add", post(add))
         .route("/v1/delete", post(delete))
         .route("/v1/sync", post(sync))
@@ -88,20 +89,16 @@ async fn allow(local: &Local, request: Request, known: &str) -> Result<Request, 
 }
 
 async fn search(Allowed(local, request): Allowed) -> Result<Response, ApiError> {
-    let asked = SearchRequest::from_request(request, &()).await?;
-    let scope = Scope::of(asked.region.as_deref(), asked.own_captures).map_err(api_error)?;
-    let (vector, filter) = (&asked.vector.0, asked.filter.as_ref());
-    let found = local
-        .device
-        .search_with(Search { vector, k: asked.k(), filter, scope })
-        .map_err(api_error)?;
+    let asked = parse_search(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
+    let found = local.device.search_with(asked).map_err(api_error)?;
     let hits = found.hits.iter().map(|hit| HitView {
         id: &hit.id,
         region: &hit.region,
         score: hit.score,
         payload: hit.payload.as_deref().unwrap_or_default(),
     });
-    Ok(search_response(hits, &found.versions, found.complete, Duration::from_micros(found.took_us)))
+    let took = Duration::from_micros(found.took_us);
+    Ok(search_response(hits, &found.next, &found.versions, found.complete, took))
 }
 
 #[derive(Deserialize)]
@@ -136,6 +133,11 @@ async fn list(Allowed(local, request): Allowed) -> Answer<Page> {
         device.list(list).map_err(api_error)
     })
     .await
+}
+
+async fn count(Allowed(local, request): Allowed) -> Answer<Counted> {
+    let asked = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
+    off_thread(&local, move |device| device.count(asked).map_err(api_error)).await
 }
 
 #[derive(Deserialize)]
@@ -255,6 +257,7 @@ async fn record(State(local): State<Arc<Local>>, request: Request) -> Answer<Rec
 
 fn api_error(error: cellsync::Error) -> ApiError {
     match error.kind() {
+        _ if matches!(error, cellsync::Error::NoRecord(_)) => ApiError::not_found(error),
         ErrorKind::Invalid => ApiError::invalid(error),
         ErrorKind::Forbidden => ApiError::forbidden(error),
         ErrorKind::Conflict | ErrorKind::InUse => ApiError::conflict(error),

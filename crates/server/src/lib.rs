@@ -19,6 +19,6 @@ pub use json::{Json, parse, parse_optional, parse_row};
 pub use key::{Key, KeyError, bearer};
 pub use lists::{Counted, counted};
 pub use pace::Pace;
-pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};
+pub use search::{HitView, MAX_SEARCH_BYTES, parse_search, search_response};
 pub use uri::{Path, Query, check_query};
 pub use values::{Payload, Vector};

@@ -2,65 +2,26 @@
 
 use std::time::Duration;
 
-use axum::extract::{FromRequest, Request};
 use axum::response::Response;
-use cellsync_index::{Filter, MAX_K};
-use serde::{Deserialize, Serialize};
+use cellsync_index::SearchRequest;
+use serde::Serialize;
 
 use crate::json::json_response;
-use crate::{ApiError, Vector, parse, read_body};
+use crate::{ApiError, Vector, parse};
 
-/// The hits that a search returns unless it asks for another number.
-pub const DEFAULT_K: usize = 10;
 /// The longest body of a search.
 pub const MAX_SEARCH_BYTES: usize = 1 << 20;
 
-/// A search, with its `k` checked. It is an extractor.
-#[derive(Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SearchRequest {
-    /// The query.
-    pub vector: Vector,
-    k: Option<usize>,
-    /// Which records may be hits.
-    pub filter: Option<Filter>,
-    /// Search only this region.
-    pub region: Option<String>,
-    /// Search only the device's own captures.
-    // Off by default, as the whole region is usually wanted. It keeps to this device's own ids; no
-    // gain was measured. Turn it on to show a technician their own captures. It has no journal
-    // entry.
-    #[serde(default)]
-    pub own_captures: bool,
-}
-
-impl SearchRequest {
-    /// How many hits it asks for.
-    pub fn k(&self) -> usize {
-        self.k.unwrap_or(DEFAULT_K)
-    }
-
-    /// Parses a body.
-    pub fn parse(body: &[u8]) -> Result<SearchRequest, ApiError> {
-        let search = parse_usual(body).map_or_else(|| parse(body), Ok)?;
-        match search.k() {
-            1..=MAX_K => Ok(search),
-            k => Err(ApiError::invalid(format!("k is {k}, but must be from 1 to {MAX_K}"))),
-        }
-    }
-}
-
-impl<S: Sync> FromRequest<S> for SearchRequest {
-    type Rejection = ApiError;
-
-    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        SearchRequest::parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)
-    }
+/// Parses and checks the body of a search.
+pub fn parse_search(body: &[u8]) -> Result<SearchRequest<'static>, ApiError> {
+    let search = parse_usual(body).map_or_else(|| parse(body), Ok)?;
+    search.check().map_err(ApiError::invalid)?;
+    Ok(search)
 }
 
 /// Reads the vector apart, because `serde_json` would take longer over it than most searches do.
 /// It gives up on any body that is unusual or wrong.
-fn parse_usual(body: &[u8]) -> Option<SearchRequest> {
+fn parse_usual(body: &[u8]) -> Option<SearchRequest<'static>> {
     const FIELD: &[u8] = br#""vector""#;
     let (before, rest) = body.split_at(body.windows(FIELD.len()).position(|text| text == FIELD)?);
     // With no object opened or quote escaped since the body began, the field is the body's own.
@@ -70,7 +31,7 @@ fn parse_usual(body: &[u8]) -> Option<SearchRequest> {
     let list = rest[FIELD.len()..].trim_ascii_start().strip_prefix(b":")?;
     let (vector, after) = Vector::split_from(list.trim_ascii_start())?;
     let others = serde_json::from_slice(&[before, FIELD, b":[]", after].concat()).ok()?;
-    Some(SearchRequest { vector, ..others })
+    Some(SearchRequest { vector: Some(vector.0.into()), ..others })
 }
 
 /// One hit of an answer.
@@ -89,6 +50,7 @@ pub struct HitView<'a> {
 /// The answer to a search. It is written by hand so that payloads are copied, and not parsed again.
 pub fn search_response<'a>(
     hits: impl IntoIterator<Item = HitView<'a>>,
+    next: &str,
     versions: &impl Serialize,
     complete: bool,
     took: Duration,
@@ -108,7 +70,8 @@ pub fn search_response<'a>(
             out.extend_from_slice(text.as_bytes());
         }
     }
-    put(&mut out, r#"],"versions":"#, versions);
+    put(&mut out, r#"],"next":"#, next);
+    put(&mut out, r#","versions":"#, versions);
     put(&mut out, r#","complete":"#, &complete);
     put(&mut out, r#","took_us":"#, &took.as_nanos().div_ceil(1000));
     out.push(b'}');

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use cellsync_host::Host;
 use cellsync_server::{
-    ApiError, Key, MAX_RECORDS, Payload, SearchRequest, Vector, parse, read_body,
+    ApiError, Key, MAX_RECORDS, Payload, Vector, parse, parse_search, read_body,
 };
 use futures::StreamExt;
 use proptest::prelude::*;
@@ -111,7 +111,7 @@ proptest! {
         after in r#"|,"k": 4|,|\]"#,
     ) {
         let body = format!(r#"{{{before} "vector" : [{}]{after}}}"#, numbers.join(","));
-        let [quick, general] = [SearchRequest::parse(body.as_bytes()), parse(body.as_bytes())];
+        let [quick, general] = [parse_search(body.as_bytes()), parse(body.as_bytes())];
         prop_assert_eq!(format!("{quick:?}"), format!("{general:?}"), "{}", body);
     }
 

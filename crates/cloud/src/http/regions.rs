@@ -10,8 +10,8 @@ use axum::response::Response;
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
 use cellsync_server::{
-    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Query, SearchRequest,
-    Vector, check_count, parse, read_body, search_response,
+    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Query, Vector,
+    check_count, parse, parse_search, read_body, search_response,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -26,7 +26,6 @@ use crate::Error;
 use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Served};
-use crate::publisher::SearchQuery;
 use crate::region::history::RawRecord;
 use crate::region::{Batch, Head, Write, fault};
 use crate::requests::{Attempt, Once, Scope};
@@ -192,28 +191,28 @@ pub(super) async fn search(
     let dim = access.control().collection().map_or(0, |collection| collection.dim);
     let values = body.iter().filter(|byte| b",:".contains(byte)).count().saturating_sub(dim);
     let _filter = room.take(values * FILTER_VALUE_BYTES)?;
-    let request = SearchRequest::parse(&body)?;
-    if request.own_captures || request.region.as_ref().is_some_and(|other| *other != region) {
+    let request = parse_search(&body)?;
+    let mut named = request.region.iter().chain(request.like.iter().flat_map(|like| &like.region));
+    if request.own_captures || named.any(|other| *other != region) {
         return Err(ApiError::invalid("the cloud searches only the region in the path"));
     }
     let (head, published) = caught_up(&cloud, access.control(), &region).await?;
-    let Some((served, _)) = published else {
-        let versions = BTreeMap::from([(&region, head.state.version)]);
-        return Ok(search_response([], &versions, true, Default::default()));
+    let started = Instant::now();
+    let (version, page) = match (published, &request.like) {
+        (Some((served, _)), _) => served.publication.search(request).await?,
+        (None, Some(_)) => {
+            return Err(ApiError::not_found(format!("like: {region} has no records")));
+        }
+        (None, None) => (head.state.version, Default::default()),
     };
-    let space = cloud.vectors(access.control())?.space.clone();
-    let mut point = vec![0.0; space.width()];
-    space.project(&request.vector.0, &mut point).map_err(ApiError::invalid)?;
-    let (started, k) = (Instant::now(), request.k());
-    let query = SearchQuery { point, k, filter: request.filter };
-    let (version, hits) = served.publication.search(query).await?;
-    let hits = hits.iter().map(|hit| HitView {
+    let hits = page.hits.iter().map(|(score, hit)| HitView {
         id: &hit.id,
         region: &region,
-        score: space.score(hit.distance),
+        score: *score,
         payload: &hit.payload,
     });
-    Ok(search_response(hits, &BTreeMap::from([(&region, version)]), true, started.elapsed()))
+    let versions = BTreeMap::from([(&region, version)]);
+    Ok(search_response(hits, &page.next, &versions, true, started.elapsed()))
 }
 
 impl From<RawRecord> for Record {

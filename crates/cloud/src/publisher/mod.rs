@@ -59,7 +59,6 @@ pub(crate) use self::import::ImportIds;
 pub use self::import::ImportPart;
 use self::import::Parts;
 pub(crate) use self::publish::{Goal, Published};
-pub(crate) use self::search::SearchQuery;
 use self::snapshot::Snapshot;
 use self::storage::{Blobs, Cache};
 pub use self::tuning::PublishTuning;

@@ -6,8 +6,8 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_codec::{Anchors, Record, Scorer};
-use cellsync_index::{Filter, Query};
+use cellsync_codec::{Anchors, Scorer};
+use cellsync_index::{Candidate, HitPage, Plan, Round, Rounds, SearchRequest};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Publication;
@@ -15,54 +15,63 @@ use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::Coded;
 use super::storage::{Entry, decode};
-use crate::Result;
+use crate::{Error, Result};
 
 /// How many stretches of a region one scan reads and scores at once.
 const PARALLEL_STRETCHES: usize = 8;
 
-/// A [`Query`] that owns its parts.
-pub(crate) struct SearchQuery {
-    pub point: Vec<f32>,
-    pub k: usize,
-    pub filter: Option<Filter>,
-}
-
-/// One result.
-pub(crate) struct Hit {
-    pub distance: f32,
-    pub id: String,
-    pub payload: String,
-}
-
-impl Hit {
-    fn new(distance: f32, record: Record) -> Hit {
-        Hit { distance, id: record.id.into(), payload: record.payload.into() }
-    }
-}
-
 impl Publication {
-    /// The best hits in the snapshot in memory or a later one, and that version.
-    pub async fn search(self: &Arc<Self>, query: SearchQuery) -> Result<(u64, Vec<Hit>)> {
+    /// The hits in the snapshot in memory or a later one, and that version.
+    pub async fn search(
+        self: &Arc<Self>,
+        request: SearchRequest<'static>,
+    ) -> Result<(u64, HitPage)> {
+        let region = Arc::from(self.name.as_str());
+        let plan = Arc::new(self.plan(request, &region).await?);
         let (shared, snapshot) = (&self.shared, self.covering(0).await?);
         let (replica, version) =
             (self.search_replica(snapshot.record_bytes), snapshot.manifest.version);
         self.advance_replica(&replica, version).await;
-        let query = Arc::new(query);
         // The replica may become ready while a scan waits for its turn.
         let _scan = match replica.at(version) {
             Some(_) => None,
             None => shared.context.jobs.scans.acquire().await.ok(),
         };
         if let Some((version, records)) = replica.at(version) {
-            let (_turn, query) = (shared.context.jobs.searches.acquire().await, query.clone());
-            if let Some(hits) = shared.offload(move || query.search_in(&records)).await {
-                return Ok((version, hits));
+            let _turn = shared.context.jobs.searches.acquire().await;
+            let (plan, region) = (plan.clone(), region.clone());
+            let search = move || search_replica(&plan, &region, records);
+            if let Some(page) = shared.offload(search).await {
+                return Ok((version, page));
             }
         }
-        self.reading(version, |snapshot| self.scan(snapshot, &query)).await
+        self.reading(version, |snapshot| self.scan(snapshot, &plan, &region)).await
     }
 
-    async fn scan(&self, snapshot: Latest, query: &Arc<SearchQuery>) -> Result<(u64, Vec<Hit>)> {
+    /// Checks a request, and looks up the original vector of any `like`.
+    async fn plan(
+        &self,
+        request: SearchRequest<'static>,
+        region: &Arc<str>,
+    ) -> Result<Plan<'static>> {
+        let space = &self.shared.space;
+        let mut plan = Plan::new(request, space, None).map_err(Error::invalid)?;
+        if let Some(like) = plan.like() {
+            let absent = || Error::NotFound(format!("like: there is no record {:?}", like.id));
+            let record = self.record(&like.id).await?.ok_or_else(absent)?;
+            let mut point = vec![0.0; space.width()];
+            space.project(&record.vector, &mut point).map_err(Error::invalid)?;
+            plan.resolve_like(point, vec![region.clone()]);
+        }
+        Ok(plan)
+    }
+
+    async fn scan(
+        &self,
+        snapshot: Latest,
+        plan: &Arc<Plan<'static>>,
+        region: &Arc<str>,
+    ) -> Result<(u64, HitPage)> {
         let (blobs, cells) = (&self.blobs, &snapshot.trees.cells);
         let (anchors, tuning) = (
             &RegionMetadata::load(&self.shared.space, blobs, &snapshot).await?.anchors,
@@ -72,46 +81,55 @@ impl Publication {
         let stretches = blocks.chunks(tuning.blob_bytes.div_ceil(tuning.block_bytes));
         let stretches =
             Vec::from_iter(stretches.map(|some| *some[0].start()..=*some[some.len() - 1].end()));
-        let score = |stretch: RangeInclusive<u128>| async move {
-            let (anchors, query) = (anchors.clone(), query.clone());
-            let entries = cells.read(blobs, vec![stretch]).await?;
-            self.shared.offload(move || query.score(&anchors, &entries)).await
-        };
-        let mut scored = stream::iter(stretches).map(score).buffered(PARALLEL_STRETCHES);
-        let mut hits = Vec::new();
-        while let Some(more) = scored.try_next().await? {
-            hits.extend(more);
-            hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-            hits.truncate(query.k);
+        let mut rounds = Rounds::new(plan);
+        while let Some(round) = rounds.next_round() {
+            let score = |stretch: RangeInclusive<u128>| async move {
+                let (anchors, plan) = (anchors.clone(), plan.clone());
+                let (round, region) = (round.clone(), region.clone());
+                let entries = cells.read(blobs, vec![stretch]).await?;
+                self.shared
+                    .offload(move || best_of(&plan, &round, &region, &anchors, &entries))
+                    .await
+            };
+            let mut scored =
+                stream::iter(stretches.clone()).map(score).buffered(PARALLEL_STRETCHES);
+            let mut best = Vec::new();
+            while let Some(more) = scored.try_next().await? {
+                plan.merge(round, &mut best, more);
+            }
+            drop(scored);
+            rounds.take(best);
         }
-        Ok((snapshot.manifest.version, hits))
+        Ok((snapshot.manifest.version, rounds.finish()))
     }
 }
 
-impl SearchQuery {
-    /// The hits in a replica, unless that turns out to be damaged.
-    fn search_in(&self, snapshot: &cellsync_index::Snapshot) -> Option<Vec<Hit>> {
-        let query = Query { point: &self.point, k: self.k, filter: self.filter.as_ref() };
-        // Nothing is assumed of a node's disk, so its cache may go bad at any time.
-        let snapshot = snapshot.clone().distrusted();
-        let hits = cellsync_index::search(&[&snapshot], query).hits.into_iter();
-        (!snapshot.is_damaged())
-            .then(|| hits.map(|hit| Hit::new(hit.distance, hit.record.as_record())).collect())
-    }
+/// The hits in a replica, unless that turns out to be damaged.
+fn search_replica(
+    plan: &Plan<'_>,
+    region: &Arc<str>,
+    records: cellsync_index::Snapshot,
+) -> Option<HitPage> {
+    // Nothing is assumed of a node's disk, so its cache may go bad at any time.
+    let records = records.distrusted();
+    Some(plan.search(&[(region, &records)], |_| {})).filter(|_| !records.is_damaged())
+}
 
-    /// The best of some entries of the tree of cells.
-    fn score(&self, anchors: &Anchors, entries: &[Entry]) -> Result<Vec<Hit>> {
-        let mut scorer = Scorer::default();
-        scorer.set_query(anchors, &self.point);
-        let mut scored = Vec::with_capacity(entries.len());
-        for (_, coded) in entries {
-            let Coded { record, .. } = decode(coded)?;
-            scored.push((scorer.distance(anchors, record.code), record));
-        }
-        scored.retain(|one| one.0.is_finite());
-        scored.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let accepted = |one: &(f32, Record)| self.filter.as_ref().is_none_or(|f| f.accepts(one.1));
-        let best = scored.into_iter().filter(accepted).take(self.k);
-        Ok(best.map(|(distance, record)| Hit::new(distance, record)).collect())
+/// The best of some entries of the tree of cells.
+fn best_of(
+    plan: &Plan<'_>,
+    round: &Round,
+    region: &Arc<str>,
+    anchors: &Anchors,
+    entries: &[Entry],
+) -> Result<Vec<Candidate>> {
+    let mut scorer = Scorer::default();
+    scorer.set_query(anchors, plan.point());
+    let mut scored = Vec::with_capacity(entries.len());
+    for (_, coded) in entries {
+        let Coded { record, .. } = decode(coded)?;
+        scored.push((scorer.distance(anchors, record.code), record));
     }
+    scored.retain(|one| one.0.is_finite());
+    Ok(plan.best_of(round, region, scored))
 }

@@ -27,8 +27,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::core::Core;
 use crate::{
-    Bundle, Capture, Error, Exported, Found, Host, List, Options, Page, Record, Result, Search,
-    Status, SyncOptions, Transport, Watcher,
+    Bundle, Capture, CountRequest, Counted, Error, Exported, Found, Host, List, Options, Page,
+    Record, Result, SearchRequest, Status, SyncOptions, Transport, Watcher,
 };
 
 /// Idle upkeep wakes this many times in each poll interval.
@@ -102,10 +102,15 @@ impl Engine {
     }
 
     /// See [`crate::Device::search_with`].
-    pub fn search(&self, search: Search<'_>) -> Result<Found> {
+    pub fn search<'a>(&self, search: impl Into<SearchRequest<'a>>) -> Result<Found> {
         let (started, context) = (Instant::now(), &self.core.context);
-        let found = context.view.load().search(&context.space, &context.device, search)?;
+        let found = context.view.load().search(&context.space, &context.device, search.into())?;
         Ok(Found { took_us: started.elapsed().as_micros() as u64, ..found })
+    }
+
+    /// See [`crate::Device::count`].
+    pub fn count(&self, request: CountRequest<'_>) -> Result<Counted> {
+        self.core.context.view.load_full().count_matches(&self.core.context.device, request)
     }
 
     /// See [`crate::Device::get`].

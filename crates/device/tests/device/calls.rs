@@ -182,7 +182,8 @@ fn answers_have_the_documented_json() {
     let mut found = engine.search(Search::new(&one, 10)).unwrap();
     (found.took_us, found.hits[0].score) = (5, 1.0);
     let hit = json!({"id": "t/a", "region": "r", "score": 1.0, "payload": {"pole": 7}});
-    let expected = json!({"hits": [hit], "versions": {}, "complete": false, "took_us": 5});
+    let expected =
+        json!({"hits": [hit], "versions": {}, "complete": false, "took_us": 5, "next": found.next});
     assert_eq!(serde_json::to_value(&found).unwrap(), expected);
     assert_eq!(
         serde_json::from_str::<cellsync::Found>(&serde_json::to_string(&found).unwrap()).unwrap(),

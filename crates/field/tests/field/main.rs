@@ -11,6 +11,7 @@ mod link;
 mod links;
 mod listing;
 mod months;
+mod queries;
 mod regions;
 mod roaming;
 mod sharing;

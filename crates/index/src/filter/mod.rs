@@ -1,6 +1,7 @@
 //! Conditions on the fields of payloads. `docs/filters.md` is the manual.
 
 mod condition;
+mod exclusion;
 mod list;
 mod parse;
 mod selection;

@@ -1,6 +1,7 @@
 //! The rows that match a filter, as a bitmap that is worked out once for each search.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use cellsync_codec::Record;
 use cellsync_host::Paging;
@@ -60,6 +61,12 @@ impl Selection {
     #[inline]
     pub fn test(&self, rows: &[[u8; 4]], lanes: &mut Vec<u16>) {
         signs::members(Isa::best(), bytemuck::cast_slice(&self.bits), rows, lanes);
+    }
+
+    /// The bits of a range of rows that starts and ends on words. Trailing zeros may be left off.
+    pub fn words(&self, rows: Range<Row>) -> &[u64] {
+        let word = |row: Row| self.bits.len().min(row as usize / 64);
+        &self.bits[word(rows.start)..word(rows.end)]
     }
 
     /// How many rows it contains.

@@ -34,15 +34,12 @@ use crate::leaves::Branch;
 use crate::records::{Records, StoredRecord};
 use crate::{Filter, Snapshot};
 
-/// The most hits that one search returns.
-pub const MAX_K: usize = 1000;
-
 /// What to look for.
 #[derive(Clone, Copy, Debug)]
 pub struct Query<'a> {
     /// The projected query vector.
     pub point: &'a [f32],
-    /// How many hits, up to [`MAX_K`].
+    /// How many hits.
     pub k: usize,
     /// Which records may be hits.
     pub filter: Option<&'a Filter>,
@@ -143,7 +140,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
         None => parts.iter().map(|part| part.records.count()).sum(),
         Some(selections) => selections.iter().map(Selection::at_most).sum(),
     };
-    let k = query.k.min(MAX_K).min(wanted);
+    let k = query.k.min(wanted);
     if k == 0 {
         return Found::default();
     }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
 
+mod counts;
 mod crashes;
 mod damage;
 mod filters;

@@ -114,7 +114,8 @@ impl Client {
         decode(self.send(Method::GET, path, Bytes::new()).await?).await
     }
 
-    async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+    /// Sends JSON to the route `/v1/PATH`, for a call that has no method here.
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         decode(self.json(Method::POST, path, body).await?).await
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
+use serde_json::value::RawValue;
 
 use super::{Result, done, escape, region_path};
 use crate::api::*;
@@ -73,6 +74,15 @@ impl Client {
             Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
             outcome => outcome.map(Some),
         }
+    }
+
+    /// [`Client::search`], with the answer as JSON text. Long numbers in payloads keep their digits.
+    pub async fn search_raw(
+        &self,
+        region: &str,
+        request: &impl Serialize,
+    ) -> Result<Box<RawValue>> {
+        self.post(&region_path(region, "/search"), request).await
     }
 
     /// Searches a region. The request and the answer are as on a device.

@@ -154,9 +154,7 @@ async fn check_reads(world: &World, node: &Publisher) {
     }
     // At once, which may take a scan, and again when the replica has caught up.
     for _ in 0..2 {
-        let point = vec![0.0; collection().space().unwrap().width()];
-        let (version, hits) =
-            region.search(SearchQuery { point, k: 1000, filter: None }).await.unwrap();
+        let (version, hits) = search(&region, &vec![1.0; collection().dim], 1000, None).await;
         assert!(version == newest.version && hits.is_sorted_by_key(|hit| hit.distance));
         let mut found = Vec::from_iter(hits.iter().map(|hit| (&hit.id, &hit.payload)));
         found.sort();

@@ -27,7 +27,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::snapshot::IdHash;
-use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, SearchQuery, Training};
+use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, Training};
 use crate::context::Context;
 use crate::region::DeviceTimes;
 use crate::region::history::{Change, Commit, History, LoggedChange, RawRecord, Undo};
@@ -358,4 +358,16 @@ fn meaning(receipts: &[Receipt]) -> Vec<Receipt> {
     receipts.reverse();
     receipts.dedup_by(|a, b| kind(a).is_some() && kind(a) == kind(b));
     receipts
+}
+
+/// The version that a search of `region` covers, and its hits.
+async fn search(
+    region: &Arc<Publication>,
+    vector: &[f32],
+    k: usize,
+    filter: Option<serde_json::Value>,
+) -> (u64, Vec<cellsync_index::Candidate>) {
+    let request = serde_json::json!({"vector": vector, "k": k, "filter": filter}).to_string();
+    let (version, page) = region.search(serde_json::from_str(&request).unwrap()).await.unwrap();
+    (version, page.hits.into_iter().map(|(_, hit)| hit).collect())
 }

@@ -325,13 +325,10 @@ async fn a_search_that_scans_the_store_finds_what_the_replica_does() {
         tagged.map(|given| Change::Upsert(RawRecord { payload: "{\"n\":1}".into(), ..given })),
     );
     world.publish(&node).await;
-    let space = collection().space().unwrap();
-    for filter in [None, Some(serde_json::json!({"n": 1}).try_into().unwrap())] {
-        let (region, mut point) = (world.node().region(REGION), vec![0.0; space.width()]);
-        space.project(&world.record(String::new()).vector, &mut point).unwrap();
+    for filter in [None, Some(serde_json::json!({"n": 1}))] {
+        let (region, vector) = (world.node().region(REGION), world.record(String::new()).vector);
         let search = async || {
-            let query = SearchQuery { point: point.clone(), k: 10, filter: filter.clone() };
-            let hits = region.search(query).await.unwrap().1;
+            let hits = search(&region, &vector, 10, filter.clone()).await.1;
             Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
         };
         let turn = region.shared.context.jobs.replica_fills.acquire().await;
@@ -349,12 +346,10 @@ async fn leaves_that_go_bad_in_a_nodes_cache_hide_no_record() {
     let (node, records) = (world.node_on(disk.clone()), world.records(0..1500));
     world.import(&node, records.clone()).await;
     world.publish(&node).await;
-    let (region, space) = (node.region(REGION), collection().space().unwrap());
+    let region = node.region(REGION);
     let assert_all_are_found = async || {
         for record in records.iter().step_by(25) {
-            let mut point = vec![0.0; space.width()];
-            space.project(&record.vector, &mut point).unwrap();
-            let hits = region.search(SearchQuery { point, k: 10, filter: None }).await.unwrap().1;
+            let hits = search(&region, &record.vector, 10, None).await.1;
             assert!(hits.iter().any(|hit| hit.id == record.id), "{} is missed", record.id);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -386,12 +381,8 @@ async fn a_node_with_no_room_on_its_disk_publishes_imports_and_epochs() {
         assert_eq!(world.publish(&node).await.epoch, 2);
         Tablet::new("ada").sync(&world, &node).await;
 
-        let (region, point) =
-            (node.region(REGION), vec![0.0; collection().space().unwrap().width()]);
-        assert_eq!(
-            region.search(SearchQuery { point, k: 10, filter: None }).await.unwrap().1.len(),
-            10
-        );
+        let region = node.region(REGION);
+        assert_eq!(search(&region, &vec![1.0; collection().dim], 10, None).await.1.len(), 10);
         assert_eq!(region.verify().await.unwrap(), [""; 0]);
     }
 }

@@ -14,7 +14,7 @@ use cellsync_host::fetch_all;
 use cellsync_kernels::{prefetch, prefetch_start};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::postings::{Matches, Postings, PostingsWriter};
+use super::postings::{Bitmap, Matches, Postings, PostingsWriter};
 use super::shard::{Sections, section, values};
 use crate::records::FETCH_GAP_BYTES;
 
@@ -151,6 +151,28 @@ impl<'a> Dictionary<'a> {
         }
         let start = if from.order.is_some() { from.positions.start } else { from.positions.end };
         self.postings.mark(std::slice::from_ref(&(start..to.positions.start)), &mut matches.sure);
+    }
+
+    /// Visits each key that some `selected` rows have, with their number. A truncated key also comes
+    /// with one of those rows, whose payload has the rest of the key.
+    pub fn count_each(&self, selected: &Bitmap, mut visit: impl FnMut(&[u8], u64, Option<u16>)) {
+        let (mut rest, mut key, mut start) = (self.entries, Vec::new(), 0);
+        let mut frequent = self.postings.count_frequent(selected).peekable();
+        while let Some(Entry { shared, suffix, is_truncated, positions }) = Entry::take(&mut rest) {
+            key.truncate(shared);
+            key.extend_from_slice(suffix);
+            let rows = self.postings.rows(start..start + positions);
+            let mut rows =
+                rows.filter(|&row| selected[usize::from(row / 64)] >> (row % 64) & 1 == 1);
+            let count = match frequent.next_if(|&(position, _)| position == start) {
+                Some((_, count)) => count,
+                None => rows.clone().count() as u64,
+            };
+            if count > 0 {
+                visit(&key, count, is_truncated.then(|| rows.next()).flatten());
+            }
+            start += positions;
+        }
     }
 
     /// Starts reading from the disk the tables that the other two `fetch` methods read.

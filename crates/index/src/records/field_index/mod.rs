@@ -27,7 +27,7 @@ pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches};
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
-pub(crate) use value::{Kind, Place, Value, with_value};
+pub(crate) use value::{Kind, Place, Value, json_of_key, with_value};
 
 /// Shards start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;

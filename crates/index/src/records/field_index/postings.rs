@@ -77,6 +77,19 @@ impl<'a> Postings<'a> {
         self.bitmaps.get(start..start + usize::from(chunk.bitmap_words)).unwrap_or_default()
     }
 
+    /// The position of each frequent value, rising, and how many `selected` rows have that value.
+    pub fn count_frequent(&self, selected: &Bitmap) -> impl Iterator<Item = (usize, u64)> {
+        let starts = [0].into_iter().chain(self.chunks.iter().map(|chunk| chunk.end as usize));
+        let is_frequent = |&(start, chunk): &(usize, &Chunk)| {
+            chunk.end as usize == start + 1 && chunk.bitmap_words > 0
+        };
+        starts.zip(self.chunks).filter(is_frequent).map(move |(position, chunk)| {
+            let words = self.bitmap(chunk).iter().zip(selected);
+            let both = words.map(|(&word, selected)| u64::from_le_bytes(word) & selected);
+            (position, both.map(|word| u64::from(word.count_ones())).sum())
+        })
+    }
+
     /// Starts reading from the disk what [`Postings::list_bytes`] reads.
     pub fn fetch_chunks(&self) {
         fetch(bytemuck::cast_slice(self.chunks));

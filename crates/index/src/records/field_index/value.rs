@@ -88,3 +88,27 @@ fn ordered(float: f64) -> u64 {
     let (zero, size) = (1u64 << 63, float.abs().to_bits());
     if float < 0.0 { zero - size } else { zero + size }
 }
+
+/// The JSON text of the value that has this key. A whole number is written with no point.
+pub(crate) fn json_of_key(kind: Kind, key: &[u8]) -> String {
+    match kind {
+        Kind::Constant => String::from_utf8_lossy(key).into(),
+        Kind::Number => json_of_number(key),
+        _ => serde_json::to_string(&String::from_utf8_lossy(key)).expect("plain text"),
+    }
+}
+
+/// Undoes [`number_key`] or [`long_integer_key`].
+fn json_of_number(key: &[u8]) -> String {
+    let byte = |at: usize| key.get(at).copied().unwrap_or(0);
+    let (zero, ordered) = (1u64 << 63, u64::from_be_bytes(std::array::from_fn(byte)));
+    let size = f64::from_bits(ordered.abs_diff(zero));
+    let (float, sign, flip) = if ordered < zero { (-size, "-", 0xff) } else { (size, "", 0) };
+    if let Some(digits @ [_, ..]) = key.get(10..) {
+        sign.chars().chain(digits.iter().map(|digit| char::from(digit ^ flip))).collect()
+    } else if float.fract() == 0.0 && size < 1e38 {
+        (float as i128 + i128::from(u16::from_be_bytes([byte(8), byte(9)]))).to_string()
+    } else {
+        serde_json::Value::from(float).to_string()
+    }
+}

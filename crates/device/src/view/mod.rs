@@ -1,16 +1,19 @@
 //! What searches see: one immutable view, swapped by one pointer.
 
+mod count;
+mod search;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
-use cellsync_codec::{Key, Space};
-use cellsync_index::{Filter, Original, Query, Snapshot};
+use cellsync_codec::Key;
+use cellsync_index::{Filter, Original, Snapshot, StoredRecord};
 use parking_lot::Mutex;
 
 use crate::unloaded::Unloaded;
-use crate::{Error, Found, Hit, MAX_K, Record, Result, Scope, Search};
+use crate::{Error, Record, Result, Scope};
 
 /// Past this many replaced views, a writer frees them rather than wait for upkeep.
 const MAX_REPLACED_VIEWS: usize = 256;
@@ -40,6 +43,12 @@ pub struct RegionView {
     pub complete: bool,
     /// Whether it lacks captures that the disk doesn't give for now.
     pub lacks_captures: bool,
+}
+
+/// A record, in the form that a region has it in.
+enum Held<'a> {
+    Indexed(&'a Snapshot, StoredRecord<'a>),
+    Unindexed(Original),
 }
 
 impl RegionView {
@@ -72,22 +81,30 @@ impl RegionView {
     }
 
     pub fn try_get(&self, id: &str) -> Result<Option<Record>> {
-        let payload = match self.unindexed().find(|original| original.id == id) {
-            Some(original) => original.payload.clone(),
-            None => match self.snapshots().find_map(|snapshot| snapshot.get(id)) {
-                Some(record) => record.payload,
-                None => {
-                    let (key, mut payload) = (Key::of(id), None);
-                    let take = |read: &Original| payload = Some(read.payload.clone());
-                    if let Some(unloaded) = &self.unloaded {
-                        unloaded.visit_all(|other| other == key, take)?;
-                    }
-                    let Some(payload) = payload else { return Ok(None) };
-                    payload
-                }
-            },
-        };
-        Ok(Some(record(&self.name, id.into(), payload)))
+        let payload = self.find(id)?.map(|held| match held {
+            Held::Indexed(_, record) => record.payload,
+            Held::Unindexed(capture) => capture.payload,
+        });
+        Ok(payload.map(|payload| record(&self.name, id.into(), payload)))
+    }
+
+    fn find(&self, id: &str) -> Result<Option<Held<'_>>> {
+        let in_memtable = self.unindexed().find(|capture| capture.id == id).cloned();
+        let in_index = |index| Some(Held::Indexed(index, index.get(id)?));
+        let mut found =
+            in_memtable.map(Held::Unindexed).or_else(|| self.snapshots().find_map(in_index));
+        if let (None, Some(unloaded)) = (&found, &self.unloaded) {
+            let key = Key::of(id);
+            let take = |capture: &Original| found = Some(Held::Unindexed(capture.clone()));
+            unloaded.visit_all(|other| other == key, take)?;
+        }
+        Ok(found)
+    }
+
+    /// Visits each capture that no index has, and says whether all could be read.
+    fn visit_unindexed(&self, mut visit: impl FnMut(&Original)) -> bool {
+        self.unindexed().for_each(&mut visit);
+        self.unloaded.as_ref().is_none_or(|unloaded| unloaded.visit(|_| true, visit))
     }
 
     fn unindexed(&self) -> impl Iterator<Item = &Original> {
@@ -131,10 +148,6 @@ pub fn record(region: &Arc<str>, id: String, payload: String) -> Record {
     Record { id, region: region.clone(), payload, vector: None }
 }
 
-fn owned(payload: &str) -> Option<String> {
-    (!payload.is_empty()).then(|| payload.to_owned())
-}
-
 impl Scope<'_> {
     /// `filter`, and for [`Scope::Captures`] also the test of whose id a record has.
     pub(crate) fn narrow<'a>(
@@ -157,14 +170,6 @@ pub struct View {
     /// By name.
     pub regions: Vec<Arc<RegionView>>,
     pub versions: Arc<BTreeMap<String, u64>>,
-}
-
-/// A hit that borrows from a view.
-struct Candidate<'a> {
-    distance: f32,
-    region: &'a Arc<str>,
-    id: Cow<'a, str>,
-    payload: Cow<'a, str>,
 }
 
 impl View {
@@ -193,57 +198,6 @@ impl View {
         let region = self.regions.iter().find(|region| &*region.name == name);
         let unknown = || Error::Invalid(format!("the device has no region {name:?}"));
         region.map(std::slice::from_ref).ok_or_else(unknown)
-    }
-
-    pub fn search(&self, space: &Space, device: &str, search: Search<'_>) -> Result<Found> {
-        let Search { vector, k, filter, scope } = search;
-        if !(1..=MAX_K).contains(&k) {
-            return Err(Error::Invalid(format!("k is {k}, but must be from 1 to {MAX_K}")));
-        }
-        let regions = self.regions_in(scope)?;
-        let mut point = vec![0.0; space.width()];
-        space.project(vector, &mut point)?;
-
-        let (mut parts, mut names) = (Vec::new(), Vec::new());
-        for region in regions {
-            for snapshot in region.snapshots().filter(|part| part.count() > 0) {
-                parts.push(snapshot);
-                names.push(&region.name);
-            }
-        }
-        let narrowed = scope.narrow(filter, device);
-        let query = Query { point: &point, k, filter: narrowed.as_deref() };
-        let indexed = cellsync_index::search(&parts, query).hits;
-        let mut best = Vec::with_capacity(k + 1);
-        best.extend(indexed.iter().map(|hit| Candidate {
-            distance: hit.distance,
-            region: names[hit.part],
-            id: Cow::Borrowed(&hit.record.id),
-            payload: Cow::Borrowed(&hit.record.payload),
-        }));
-        let mut has_read_all = true;
-        for region in regions {
-            let mut consider = |Original { id, payload, point: unindexed }: &Original| {
-                let distance = space.distance(&point, unindexed);
-                let is_near = best.get(k - 1).is_none_or(|worst| distance < worst.distance);
-                if is_near && filter.is_none_or(|filter| filter.matches(payload)) {
-                    let rank = best.partition_point(|other| other.distance <= distance);
-                    let (id, payload) = (id.clone().into(), payload.clone().into());
-                    best.insert(rank, Candidate { distance, region: &region.name, id, payload });
-                    best.truncate(k);
-                }
-            };
-            region.unindexed().for_each(&mut consider);
-            has_read_all &= region.unloaded.as_ref().is_none_or(|it| it.visit(|_| true, consider));
-        }
-        let hits = best.iter().map(|hit| Hit {
-            id: hit.id.to_string(),
-            region: hit.region.clone(),
-            score: space.score(hit.distance),
-            payload: owned(&hit.payload),
-        });
-        let complete = has_read_all && regions.iter().all(|region| region.covers_all());
-        Ok(Found { hits: hits.collect(), versions: self.versions.clone(), complete, took_us: 0 })
     }
 }
 

@@ -1,0 +1,99 @@
+//! A search of a view.
+
+use std::sync::Arc;
+
+use cellsync_codec::{Space, fingerprint, fingerprint_in};
+use cellsync_index::{Like, Plan, SearchRequest};
+
+use super::{Held, RegionView, View};
+use crate::{Error, Found, Hit, Result, Scope};
+
+impl View {
+    pub fn search(&self, space: &Space, device: &str, request: SearchRequest<'_>) -> Result<Found> {
+        let regions =
+            self.regions_in(Scope::of(request.region.as_deref(), request.own_captures)?)?;
+        let mut plan = Plan::new(request, space, Some(device))?;
+        if let Some(like) = plan.like() {
+            let (point, regions) = self.liked(like)?;
+            plan.resolve_like(point, regions);
+        }
+        let indexes = Vec::from_iter(regions.iter().flat_map(|region| {
+            region.snapshots().filter(|index| index.count() > 0).map(|index| (&region.name, index))
+        }));
+        let mut has_read_all = true;
+        let page = plan.search(&indexes, |visit| {
+            for region in regions {
+                has_read_all &= region.visit_unindexed(|capture| visit(&region.name, capture));
+            }
+        });
+        let hits = page.hits.into_iter().map(|(score, hit)| Hit {
+            score,
+            id: hit.id,
+            region: hit.region,
+            payload: Some(hit.payload).filter(|payload| !payload.is_empty()),
+        });
+        Ok(Found {
+            hits: hits.collect(),
+            next: page.next,
+            versions: self.versions.clone(),
+            complete: has_read_all && regions.iter().all(|region| region.covers_all()),
+            took_us: 0,
+        })
+    }
+
+    /// The point of the record that `like` names, and all the regions that have that very record.
+    fn liked(&self, Like { id, region: named }: &Like<'_>) -> Result<(Vec<f32>, Vec<Arc<str>>)> {
+        let possible = self.regions_in(named.as_deref().map_or(Scope::All, Scope::Region))?;
+        let mut copies = Vec::new();
+        for region in &self.regions {
+            copies.extend(region.content_of(id)?.map(|content| (&region.name, content)));
+        }
+        let is_possible = |name: &str| named.as_deref().is_none_or(|named| named == name);
+        let Some((region, liked)) = copies.iter().find(|(name, _)| is_possible(name)) else {
+            return Err(match possible.iter().any(|region| region.hides_records()) {
+                true => Error::Damaged(format!(
+                    "the disk doesn't give some records for now, and {id:?} may be one of them"
+                )),
+                false => Error::NoRecord(id.to_string()),
+            });
+        };
+        let (same, others): (Vec<_>, Vec<_>) = copies.iter().partition(|(_, copy)| {
+            (copy.fingerprint, &copy.payload) == (liked.fingerprint, &liked.payload)
+        });
+        if let (None, Some((other, _))) = (named, others.first()) {
+            let regions = [region, other].map(ToString::to_string);
+            return Err(Error::Ambiguous { id: id.to_string(), regions });
+        }
+        Ok((liked.point.clone(), same.into_iter().map(|(name, _)| Arc::clone(name)).collect()))
+    }
+}
+
+/// One region's record of some id.
+struct Content {
+    point: Vec<f32>,
+    /// Each region codes a vector in its own way, so only this tells whether two points are the same.
+    fingerprint: Option<u16>,
+    payload: String,
+}
+
+impl RegionView {
+    fn content_of(&self, id: &str) -> Result<Option<Content>> {
+        Ok(self.find(id)?.and_then(|held| match held {
+            Held::Unindexed(capture) => Some(Content {
+                fingerprint: Some(fingerprint(&capture.point)),
+                point: capture.point,
+                payload: capture.payload,
+            }),
+            Held::Indexed(index, record) => Some(Content {
+                point: index.point_of(&record)?,
+                fingerprint: fingerprint_in(record.code),
+                payload: record.payload,
+            }),
+        }))
+    }
+
+    /// Whether the device has records that it can't read for now.
+    fn hides_records(&self) -> bool {
+        self.lacks_captures || self.snapshots().any(|index| index.is_damaged())
+    }
+}

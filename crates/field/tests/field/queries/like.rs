@@ -1,0 +1,75 @@
+use cellsync::Error;
+
+use super::*;
+
+fn like(id: &str, region: Option<&str>) -> Value {
+    json!({"like": {"id": id, "region": region}})
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_finds_the_neighbours_of_downloaded_records_and_of_captures() {
+    let mut records = Vec::from_iter((0..1000).map(|n| given(n, json!(n))));
+    let (mut site, tablet) = synced(&records).await;
+    for found in search_cloud(&mut site, &like("7", None)).await {
+        assert!(overlap(&found, &ranked(&records, &records[7].vector)[1..=10]) >= 9);
+        assert!(found.hits.len() == 10 && !ids(&found).contains(&"7"));
+    }
+    // The last of these are in no index yet.
+    records.extend((1000..1020).map(|n| capture(&tablet, given(n, json!(n)))));
+    let mut hit = 0;
+    for record in &records[970..] {
+        let found = search(&tablet, &like(&record.id, None));
+        assert!(found.hits.len() == 10 && !ids(&found).contains(&record.id.as_str()));
+        let by_vector = search(&tablet, &json!({"vector": record.vector}));
+        assert!((found.hits[0].score - by_vector.hits[1].score).abs() < 0.01);
+        hit += overlap(&found, &ranked(&records, &record.vector)[1..=10]);
+    }
+    assert!(hit >= 475, "{hit} of 500 neighbours were found");
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_leaves_out_the_record_but_not_the_rest_of_its_group() {
+    let record = |n| Given { vector: frame(n % 4, n, 0.1), ..given(n, json!({"asset": n % 4})) };
+    let (mut site, tablet) = synced(&Vec::from_iter((0..200).map(record))).await;
+    let request = json!({"like": {"id": "2"}, "group_by": "asset"});
+    for found in
+        search_cloud(&mut site, &request).await.into_iter().chain([search(&tablet, &request)])
+    {
+        assert!(found.hits.len() == 4 && found.hits[0].id != "2");
+        assert_eq!(found.hits[0].payload.as_deref(), Some(r#"{"asset":2}"#));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_needs_a_region_only_for_an_id_with_two_different_records() {
+    let (same, other) = (given(1, json!("same")), given(2, json!("other")));
+    let (site, _) = synced(&[same.clone(), other.clone()]).await;
+    upsert(&site, "b", &[same, Given { vector: vector(3, DIM), ..other }]).await;
+    let tablet = site.tablet_of(&["a", "b"]).await;
+    tablet.sync().await;
+    let places = |request: Value| {
+        let hits = search(&tablet, &request).hits.into_iter();
+        let mut places = Vec::from_iter(hits.map(|hit| format!("{}:{}", hit.region, hit.id)));
+        places.sort();
+        places
+    };
+    assert_eq!(places(like("1", None)), ["a:2", "b:2"]);
+    assert!(matches!(try_search(&tablet, &like("2", None)), Err(Error::Ambiguous { .. })));
+    assert_eq!(places(like("2", Some("a"))), ["a:1", "b:1", "b:2"]);
+    assert_eq!(places(json!({"like": {"id": "2", "region": "a"}, "region": "b"})), ["b:1", "b:2"]);
+    assert!(matches!(try_search(&tablet, &like("2", Some("c"))), Err(Error::Invalid(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_refuses_a_deleted_record() {
+    let (site, tablet) = synced(&[given(1, json!(1)), given(2, json!(2))]).await;
+    let shared = capture(&tablet, given(3, json!(3)));
+    site.call("POST", "regions/a/changes", json!({"delete": ["1"]})).await;
+    tablet.sync().await;
+    let pending = capture(&tablet, given(4, json!(4)));
+    tablet.engine.delete(&[&shared.id, &pending.id]).unwrap();
+    for id in ["1", &shared.id, &pending.id, "never there"] {
+        assert!(matches!(try_search(&tablet, &like(id, None)), Err(Error::NoRecord(_))), "{id}");
+    }
+    assert!(search(&tablet, &like("2", None)).hits.is_empty());
+}

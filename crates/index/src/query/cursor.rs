@@ -1,0 +1,85 @@
+//! The `next` of a search: a hash of each hit and group that its pages have shown.
+//!
+//! A last score would be shorter. But a sync may change a record's score, which would repeat the
+//! record, and a neighbour that one page missed would lie before that score for good.
+//!
+//! The text is URL-safe base64 of little-endian 64-bit words: the hash of the query, the number of
+//! hits so far, the hashes of those and of their groups, and an xxh3 of all that.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{RequestError, SearchRequest};
+
+/// A search has no more pages once they have shown more hits than this.
+pub const MAX_PAGED_HITS: usize = 10_000;
+
+/// A hit whose list has many values counts as one hit for each this many hashes. So a cursor has
+/// under 430 KB, which leaves room in a request's body.
+const HASHES_PER_HIT: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Cursor {
+    query: u64,
+    /// How many hits the earlier pages had.
+    pub hits: usize,
+    shown: FxHashSet<u64>,
+}
+
+impl Cursor {
+    /// Where `request` goes on from. Without `after`, or with an empty one, that is the start.
+    pub fn of(request: &SearchRequest<'_>) -> Result<Cursor, RequestError> {
+        let query = query_hash(request);
+        let Some(text) = request.after.as_deref().filter(|text| !text.is_empty()) else {
+            return Ok(Cursor { query, hits: 0, shown: FxHashSet::default() });
+        };
+        match Cursor::decode(text) {
+            None => Err(RequestError::NotACursor),
+            Some(cursor) if cursor.query != query => Err(RequestError::CursorOfAnotherQuery),
+            Some(cursor) if cursor.hits > MAX_PAGED_HITS => Err(RequestError::CursorPastLimit),
+            Some(cursor) => Ok(cursor),
+        }
+    }
+
+    fn decode(text: &str) -> Option<Cursor> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let mut words = body.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let (query, hits) = (words.next()?, words.next()?.try_into().ok()?);
+        let is_intact = xxh3_64(body).to_le_bytes() == *checksum;
+        is_intact.then(|| Cursor { query, hits, shown: words.collect() })
+    }
+
+    /// Whether an earlier page had the hit or the group with this hash.
+    pub fn has_shown(&self, hash: u64) -> bool {
+        self.shown.contains(&hash)
+    }
+
+    /// The text of the cursor after a page of so many `hits`, which has shown these `hashes`.
+    pub fn advanced(&self, hits: usize, hashes: &[u64]) -> String {
+        let count = self.shown.len() + hashes.len();
+        let hits = (self.hits + hits).max(count.div_ceil(HASHES_PER_HIT));
+        // A cursor past the limit is only ever refused.
+        let kept = if hits > MAX_PAGED_HITS { 0 } else { count };
+        let mut shown = Vec::from_iter(self.shown.iter().chain(hashes).take(kept));
+        shown.sort_unstable();
+        let mut bytes = Vec::with_capacity(8 * (kept + 3));
+        for word in [self.query, hits as u64].iter().chain(shown) {
+            bytes.extend(word.to_le_bytes());
+        }
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        BASE64_URL_SAFE_NO_PAD.encode(bytes)
+    }
+}
+
+/// A hash of everything that must stay the same from page to page.
+fn query_hash(request: &SearchRequest<'_>) -> u64 {
+    let SearchRequest { vector, like, k: _, filter, group_by, after: _, region, own_captures } =
+        request;
+    let filter = filter.as_deref().and_then(|filter| filter.canonical_json());
+    let others = postcard::to_stdvec(&(like, filter, group_by, region, own_captures));
+    let vector = bytemuck::cast_slice(vector.as_deref().unwrap_or_default());
+    xxh3_64_with_seed(&others.expect("plain data"), xxh3_64(vector))
+}

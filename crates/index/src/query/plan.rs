@@ -1,0 +1,84 @@
+//! A search that has been checked against a collection.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::cursor::Cursor;
+use super::{Candidate, DEFAULT_K, Like, RequestError, SearchRequest};
+use crate::Filter;
+
+/// A search that is ready to run, once any [`Plan::like`] has been [resolved](Plan::resolve_like).
+#[derive(Debug)]
+pub struct Plan<'a> {
+    pub(super) space: Space,
+    /// The projected query.
+    pub(super) point: Vec<f32>,
+    pub(super) k: usize,
+    pub(super) filter: Option<Cow<'a, Filter>>,
+    pub(super) group_by: Option<Cow<'a, str>>,
+    pub(super) cursor: Cursor,
+    like: Option<Like<'a>>,
+    /// The regions that have the record of `like`.
+    pub(super) liked_in: Vec<Arc<str>>,
+    device: Option<&'a str>,
+}
+
+impl<'a> Plan<'a> {
+    /// Checks a request to the named `device`, or to the cloud. Its `region` is left to the caller.
+    pub fn new(
+        request: SearchRequest<'a>,
+        space: &Space,
+        device: Option<&'a str>,
+    ) -> Result<Plan<'a>, RequestError> {
+        request.check()?;
+        let mut point = vec![0.0; space.width()];
+        if let Some(vector) = &request.vector {
+            space.project(vector, &mut point)?;
+        }
+        let cursor = Cursor::of(&request)?;
+        let SearchRequest { like, k, mut filter, group_by, own_captures, .. } = request;
+        if let Some(owner) = device.filter(|_| own_captures) {
+            filter = Some(Cow::Owned(filter.unwrap_or_default().into_owned().owned_by(owner)));
+        }
+        let (space, k, liked_in) = (space.clone(), k.unwrap_or(DEFAULT_K), Vec::new());
+        Ok(Plan { space, point, k, filter, group_by, cursor, like, liked_in, device })
+    }
+
+    /// The record whose point the caller has to look up.
+    pub fn like(&self) -> Option<&Like<'a>> {
+        self.like.as_ref()
+    }
+
+    /// Takes the point of [`Plan::like`], and the regions in which that record is to be left out.
+    pub fn resolve_like(&mut self, point: Vec<f32>, regions: Vec<Arc<str>>) {
+        (self.point, self.liked_in) = (point, regions);
+    }
+
+    /// The projected query.
+    pub fn point(&self) -> &[f32] {
+        &self.point
+    }
+
+    /// The score that users see for a hit.
+    pub(super) fn score(&self, hit: &Candidate) -> f32 {
+        self.space.score(hit.distance)
+    }
+
+    pub(super) fn is_liked(&self, region: &Arc<str>, id: &str) -> bool {
+        self.like().is_some_and(|like| like.id == id && self.liked_in.contains(region))
+    }
+
+    /// What a cursor knows a hit by. The region of a device's own capture is no part of that, since a
+    /// reassignment may move the capture between two pages.
+    pub(super) fn cursor_hash(&self, hit: &Candidate) -> u64 {
+        let is_own = hit.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device);
+        record_hash(if is_own { "" } else { &hit.region }, &hit.id)
+    }
+}
+
+pub(super) fn record_hash(region: &str, id: &str) -> u64 {
+    xxh3_64_with_seed(id.as_bytes(), xxh3_64(region.as_bytes()))
+}

@@ -1,0 +1,161 @@
+//! Filling a page with hits, by as many plain searches as that takes.
+//!
+//! A round asks for the hits of the earlier pages again, and drops them. So a later page searches as
+//! deep as all the pages together, and finds what an earlier one missed. Only `group_by` takes a second
+//! round, whose filter leaves out the groups that are settled.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+
+use super::Plan;
+use super::groups::{Group, groups_of};
+use super::plan::record_hash;
+use crate::Filter;
+
+/// How many records a round asks for, for each group that it needs, until it knows better.
+const LEAST_RECORDS_PER_GROUP: usize = 3;
+/// A filter gets past a larger group sooner than reading all of its records does.
+const MOST_RECORDS_PER_GROUP: usize = 200;
+/// The most records that a round asks for in search of groups, which bounds its memory.
+const MOST_ROUND_RECORDS: usize = 4096;
+
+/// A record that may be a hit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Candidate {
+    /// Lower is better.
+    pub distance: f32,
+    /// The record's region.
+    pub region: Arc<str>,
+    /// The record's id.
+    pub id: String,
+    /// JSON text, or empty for none.
+    pub payload: String,
+}
+
+/// The answer to a search.
+#[derive(Debug, Default)]
+pub struct HitPage {
+    /// Best first, each with the score that users see.
+    pub hits: Vec<(f32, Candidate)>,
+    /// What to give as `after` for the next page.
+    pub next: String,
+}
+
+/// One plain search of a [`Plan`].
+#[derive(Clone, Debug)]
+pub struct Round {
+    pub(super) k: usize,
+    /// The plan's filter without the settled groups, once there are any.
+    narrowed: Option<Arc<Filter>>,
+}
+
+impl Round {
+    pub(super) fn filter<'a>(&'a self, plan: &'a Plan<'_>) -> Option<&'a Filter> {
+        self.narrowed.as_deref().or(plan.filter.as_deref())
+    }
+}
+
+/// A search under way. It reads nothing itself, so that the caller may wait for a store.
+#[derive(Debug)]
+pub struct Rounds<'a> {
+    plan: &'a Plan<'a>,
+    next: Option<Round>,
+    hits: Vec<Candidate>,
+    /// The hashes of the hits and of their groups, for the cursor.
+    shown: Vec<u64>,
+    /// The hashes of the groups that can have no further hit, and of the records met that have no group.
+    settled: FxHashSet<u64>,
+}
+
+/// What a round's candidates have shown about the groups.
+#[derive(Default)]
+struct Findings {
+    settled: Vec<Group>,
+    /// How many of the candidates no filter on groups will leave out.
+    recurring: usize,
+}
+
+impl<'a> Rounds<'a> {
+    /// Starts a search.
+    pub fn new(plan: &'a Plan<'a>) -> Rounds<'a> {
+        let wanted = plan.cursor.hits + plan.k;
+        let records = match plan.group_by {
+            Some(_) => (wanted * LEAST_RECORDS_PER_GROUP).min(MOST_ROUND_RECORDS),
+            None => wanted,
+        };
+        let next = Some(Round { k: records + plan.liked_in.len(), narrowed: None });
+        let (hits, shown) = (Vec::with_capacity(plan.k), Vec::with_capacity(plan.k));
+        Rounds { plan, next, hits, shown, settled: FxHashSet::default() }
+    }
+
+    /// The round to run now. There is none once the page is full, or no record is left.
+    pub fn next_round(&self) -> Option<&Round> {
+        self.next.as_ref()
+    }
+
+    /// Takes what that round found, best first.
+    pub fn take(&mut self, candidates: Vec<Candidate>) {
+        let Some(round) = self.next.take() else { return };
+        let (is_last, mut findings) = (candidates.len() < round.k, Findings::default());
+        for candidate in candidates {
+            self.consider(candidate, &mut findings);
+            if self.hits.len() == self.plan.k {
+                return;
+            }
+        }
+        self.next = (!is_last).then(|| self.round_after(&round, findings));
+    }
+
+    fn consider(&mut self, candidate: Candidate, findings: &mut Findings) {
+        let Rounds { plan, hits, shown, settled, .. } = self;
+        if plan.is_liked(&candidate.region, &candidate.id) {
+            findings.recurring += 1;
+            return;
+        }
+        let hash = plan.cursor_hash(&candidate);
+        let mut groups = groups_of(&candidate.payload, plan.group_by.as_deref());
+        let is_taken =
+            |group: &Group| settled.contains(&group.hash) || plan.cursor.has_shown(group.hash);
+        let is_best_of_group = if groups.is_empty() {
+            findings.recurring += 1;
+            settled.insert(record_hash(&candidate.region, &candidate.id))
+        } else if groups.iter().any(is_taken) {
+            groups.retain(is_taken);
+            false
+        } else {
+            true
+        };
+        if is_best_of_group && !plan.cursor.has_shown(hash) {
+            shown.extend(groups.iter().map(|group| group.hash).chain([hash]));
+            hits.push(candidate);
+        }
+        findings.settled.extend(groups.into_iter().filter(|group| settled.insert(group.hash)));
+    }
+
+    fn round_after(&self, last: &Round, Findings { settled, recurring }: Findings) -> Round {
+        let plan = self.plan;
+        let unmet = (plan.cursor.hits + plan.k).saturating_sub(self.settled.len());
+        let wanted = unmet.max(plan.k - self.hits.len());
+        let records_per_group = match (last.k - recurring).div_ceil(settled.len().max(1)) {
+            size @ ..=MOST_RECORDS_PER_GROUP => (size + size / 4).max(LEAST_RECORDS_PER_GROUP),
+            _ => LEAST_RECORDS_PER_GROUP,
+        };
+        let narrowed = plan.group_by.as_deref().map(|field| {
+            let filter = last.filter(plan).cloned().unwrap_or_default();
+            let values = settled.into_iter().map(|group| (group.kind, group.key));
+            Arc::new(filter.without_values(field, values))
+        });
+        let fresh = (wanted * records_per_group).min(MOST_ROUND_RECORDS);
+        Round { k: recurring + fresh.max(recurring / 4), narrowed }
+    }
+
+    /// The page, once no round is left.
+    pub fn finish(mut self) -> HitPage {
+        // A later round may have found what an earlier one missed.
+        self.hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        let next = self.plan.cursor.advanced(self.hits.len(), &self.shown);
+        let hits = self.hits.into_iter().map(|hit| (self.plan.score(&hit), hit));
+        HitPage { hits: hits.collect(), next }
+    }
+}

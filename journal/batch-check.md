@@ -45,8 +45,6 @@ eighth of each batch looked at first, for about 6. A full region's import was no
 - **One window for a write and the small ones before it.** The earlier records hid 110 odd ones. The write is now looked at alone first.
 - **Looking at a sample first in every write.** Upserts are numbered in the order of their ids' hashes, so a shell is scattered over its write.
 
-## What is left
+## Since then
 
-Odd records that no batch shows, because they come a few at a time among many others, keep ordinary codes. The moves cover their shells, down to 0.945 for three clusters under cosine. Records that huge directions
-dominate have no such cover. With 11 of them in each of ten writes of 800 others, recall is 0.79. That is an open bug, since such records get 0.96 when they come in one write.
-`odd_records_that_come_a_few_at_a_time_among_ordinary_ones_keep_recall` is expected to fail.
+Records that came a few at a time showed in no batch, and got a recall of 0.79. [The encoder now finds them](odd-records-in-the-encoder.md), and this check runs only under l2.

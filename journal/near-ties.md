@@ -82,4 +82,4 @@ limits that were chosen for their cost. The exception to the promise must also n
 
 A full tablet's codes match the larger error or a little more. No single query of the model passed 0.0035.
 
-**Odd records that trickle in are an open bug, and no near-tie.** [The same records](batch-check.md#what-is-left) keep their recall when they come in one write.
+**Odd records that trickle in are no near-tie,** since [finer codes for them alone](odd-records-in-the-encoder.md) restore their recall.

@@ -26,8 +26,10 @@ const THIN: f32 = 0.8;
 /// A batch's shell is thin under this [`Shell::local_thickness`]. That measure is noisier, but a false
 /// alarm costs only the shell a bit, and not its region.
 const LOCALLY_THIN: f32 = 0.55;
+/// Squared lengths that differ by less than this share were meant to be equal.
+const SAME_LENGTH: f32 = 1e-3;
 /// The fewest points of the sample that can show a shell.
-const LEAST_SHELL: usize = 32;
+pub(crate) const LEAST_SHELL: usize = 32;
 /// A point is no part of a shell if its squared distance is off by this many times the usual one,
 /// over the root of the dimension. That is 3.5 deviations of a Gaussian cloud.
 const OUTLYING: f32 = 5.0;
@@ -92,25 +94,19 @@ pub struct OddPoints {
     pub probes: Probes,
 }
 
-/// The members of a `batch`'s thin shells, or all its points if a few directions dominate them. Most
-/// data has none.
+/// The members of a `batch`'s thin shells. Most data has none.
 pub fn odd_points(space: &Space, batch: &[f32]) -> Option<OddPoints> {
     let points = Vec::from_iter(batch.chunks(space.width()));
-    let all = 0..points.len();
-    let (positions, probes) = match rests(space, &spread(&points, PROBES)) {
-        Some(rests) => (all.collect(), rests),
-        None => {
-            let shells = thin_shells(space, batch, Shell::local_thickness, LOCALLY_THIN);
-            let is_member = |&at: &usize| shells.iter().any(|it| it.contains(space, points[at]));
-            (all.filter(is_member).collect(), shells.first()?.probes(space, 1, SHRINK))
-        }
-    };
+    let shells = thin_shells(space, batch, Shell::local_thickness, LOCALLY_THIN);
+    let probes = shells.first()?.probes(space, 1, SHRINK);
+    let is_member = |&at: &usize| shells.iter().any(|it| it.contains(space, points[at]));
+    let positions = (0..points.len()).filter(is_member).collect();
     Some(OddPoints { positions, probes: Probes { points: probes, weight: HEAVY } })
 }
 
-/// Up to `count` of `points`, evenly spaced.
-fn spread<'a>(points: &[&'a [f32]], count: usize) -> Vec<&'a [f32]> {
-    points.iter().copied().step_by(points.len().div_ceil(count).max(1)).collect()
+/// Up to `count` of `items`, evenly spaced.
+pub(crate) fn spread<T: Copy>(items: &[T], count: usize) -> Vec<T> {
+    items.iter().copied().step_by(items.len().div_ceil(count).max(1)).collect()
 }
 
 fn dot(a: &[f32], b: &[f32]) -> f32 {
@@ -121,7 +117,7 @@ fn squared_distance(a: &[f32], b: &[f32]) -> f32 {
     dense::squared_distance(Isa::best(), a, b)
 }
 
-fn median(values: impl Iterator<Item = f32>) -> f32 {
+pub(crate) fn median(values: impl Iterator<Item = f32>) -> f32 {
     let mut values = Vec::from_iter(values);
     let middle = values.len() / 2;
     *values.select_nth_unstable_by(middle, f32::total_cmp).1
@@ -168,15 +164,15 @@ fn as_query(space: &Space, mut point: Vec<f32>, record: &[f32]) -> Vec<f32> {
 }
 
 /// The points that are about as far from a centre.
-struct Shell<'a> {
-    centre: Vec<f32>,
+pub(crate) struct Shell<'a> {
+    pub centre: Vec<f32>,
     squared_radius: f32,
     members: Vec<&'a [f32]>,
 }
 
 impl<'a> Shell<'a> {
     /// The second time around, outliers no longer pull at the centre.
-    fn of(space: &Space, cluster: &[&[f32]], points: &[&'a [f32]]) -> Option<Shell<'a>> {
+    pub fn of(space: &Space, cluster: &[&[f32]], points: &[&'a [f32]]) -> Option<Shell<'a>> {
         Shell::around(space, &Shell::around(space, cluster, points)?.members, points)
     }
 
@@ -190,9 +186,17 @@ impl<'a> Shell<'a> {
         (members.len() >= LEAST_SHELL).then_some(Shell { members, ..shell })
     }
 
-    fn contains(&self, space: &Space, point: &[f32]) -> bool {
+    pub fn contains(&self, space: &Space, point: &[f32]) -> bool {
         let most = OUTLYING * self.squared_radius / (space.dim() as f32).sqrt();
         (squared_distance(point, &self.centre) - self.squared_radius).abs() < most
+    }
+
+    /// Whether it is no shell around the origin, from which codes keep their distances anyway.
+    pub fn is_shifted(&self) -> bool {
+        let squared_lengths = || self.members.iter().map(|point| dot(point, point));
+        let usual = median(squared_lengths());
+        let deviation = median(squared_lengths().map(|square| (square - usual).abs()));
+        deviation > SAME_LENGTH * usual || 2.0 * self.squared_radius < usual
     }
 
     /// The most that the members' squared distances from the centre may vary, going by so few, beside
@@ -209,7 +213,7 @@ impl<'a> Shell<'a> {
 
     /// The thickness between neighbours. It also shows a shell of a few clusters, which lie at different
     /// distances from their mean while the members of each all but tie.
-    fn local_thickness(&self, space: &Space) -> f32 {
+    pub fn local_thickness(&self, space: &Space) -> f32 {
         let radius = |point| squared_distance(point, &self.centre) / self.squared_radius;
         let pairs = self.neighbours();
         let terms = pairs.iter().map(|&(point, nearest, spacing)| {
@@ -316,23 +320,52 @@ fn rests(space: &Space, sample: &[&[f32]]) -> Option<Vec<f32>> {
     if space.metric() != Metric::Dot {
         return None;
     }
-    let (mut basis, mut probes, mut tried) = (Vec::<Vec<f32>>::new(), Vec::new(), 0);
+    let (mut span, mut probes, mut tried) = (Span::default(), Vec::new(), 0);
     for point in sample {
-        let mut rest = point.to_vec();
-        for unit in &basis {
-            let along = dot(&rest, unit);
-            rest.iter_mut().zip(unit).for_each(|(value, unit)| *value -= along * unit);
-        }
-        let (left, whole) = (dot(&rest, &rest), dot(point, point));
-        if left <= LEAST_LEFT * whole {
-            continue;
-        }
-        if basis.len() < SPANNING.min(space.dim() / 4) {
-            basis.push(rest.iter().map(|value| value / left.sqrt()).collect());
+        let Some(rest) = span.rest_of(point) else { continue };
+        if span.units.len() < Span::most_directions(space) {
+            span.add(rest);
         } else {
             tried += space.width();
-            probes.extend(rest.iter().filter(|_| left < MOST_LEFT * whole));
+            if rest.length.powi(2) < MOST_LEFT * dot(point, point) {
+                probes.extend(rest.values);
+            }
         }
     }
     (2 * probes.len() > tried).then_some(probes)
+}
+
+/// The directions of a few points.
+#[derive(Default)]
+pub(crate) struct Span {
+    /// An orthonormal basis.
+    units: Vec<Vec<f32>>,
+}
+
+/// The part of a point that lies outside a [`Span`].
+pub(crate) struct Rest {
+    values: Vec<f32>,
+    pub length: f32,
+}
+
+impl Span {
+    /// How many directions count as a few.
+    pub fn most_directions(space: &Space) -> usize {
+        SPANNING.min(space.dim() / 4)
+    }
+
+    /// What is left of `point` without these directions, unless that is only rounding.
+    pub fn rest_of(&self, point: &[f32]) -> Option<Rest> {
+        let mut values = point.to_vec();
+        for unit in &self.units {
+            let along = dot(&values, unit);
+            values.iter_mut().zip(unit).for_each(|(value, unit)| *value -= along * unit);
+        }
+        let left = dot(&values, &values);
+        (left > LEAST_LEFT * dot(point, point)).then(|| Rest { values, length: left.sqrt() })
+    }
+
+    pub fn add(&mut self, rest: Rest) {
+        self.units.push(rest.values.iter().map(|value| value / rest.length).collect());
+    }
 }

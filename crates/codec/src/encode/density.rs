@@ -1,6 +1,7 @@
 //! How crowded a point's neighbourhood is, and so how large an error its code may have.
 
 use std::array::from_fn;
+use std::rc::Rc;
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
@@ -42,6 +43,8 @@ pub(super) struct Neighbourhood {
     pub balls: Vec<Ball>,
     /// The largest error that its code may have.
     pub tolerance: f32,
+    /// The centre of the [thin shell](super::shells) that it lies in, if any.
+    pub shell_centre: Option<Rc<[f32]>>,
 }
 
 /// The neighbourhoods of the points at `positions`, and for each point the nearest of those that is
@@ -70,8 +73,8 @@ pub(super) fn survey(
         }
         for (&position, balls) in batch.iter().zip(balls(&table, &group.members)) {
             let tolerance = tolerance(&balls, group.length(position), group.distance_without_huge)
-                / group.fineness;
-            neighbourhoods.push(Neighbourhood { balls, tolerance });
+                / group.fineness_of(position);
+            neighbourhoods.push(Neighbourhood { balls, tolerance, shell_centre: None });
         }
     }
     (neighbourhoods, nearest)

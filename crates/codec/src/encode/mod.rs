@@ -8,8 +8,10 @@ mod axes;
 mod budget;
 mod copies;
 mod density;
+mod directions;
 mod length;
 mod placement;
+mod shells;
 mod viterbi;
 
 use std::collections::BTreeSet;
@@ -98,7 +100,7 @@ pub fn encode_group_within(
     let fresh = Copies::among(fresh.chunks(anchors.space().width()));
     let settled = Copies::among(settled.iter().copied());
     let group = Group::new(anchors, &settled, &fresh, budget);
-    let Encoded { codes, anchors, too_coarse } = encode(anchors, first_free, &group, MAX_CUTS);
+    let Encoded { codes, anchors, too_coarse } = encode(anchors, first_free, group, MAX_CUTS);
     let too_coarse = BTreeSet::from_iter(too_coarse);
     let is_too_coarse = |&at: &usize| too_coarse.contains(&settled.kinds[at]);
     Encoded {
@@ -119,16 +121,20 @@ struct Group {
     fineness: f32,
     /// [`Budget::spare_bits`].
     spare_bits: usize,
-    /// [`axes::distance_without_huge`].
+    /// Whether its codes are a region's. Others have spare bits, and need no search for odd members.
+    is_in_region: bool,
+    /// How far apart the members are for a query that lacks any huge dimensions or directions.
     distance_without_huge: Option<f32>,
 }
 
-/// What is known of a point besides its place. Only a settled one has more than the first two.
+/// What is known of a point besides its place. Only a settled one has more than the first three.
 #[derive(Clone, Copy, Default)]
 struct Member {
     fingerprint: u16,
     /// How many of the caller's points or codes it stands for.
     copies: u32,
+    /// What its tolerance is divided by. That is 1 outside [thin shells](shells).
+    thinness: f32,
     /// Its place among the distinct settled codes.
     position: usize,
     anchor: Option<AnchorId>,
@@ -144,7 +150,12 @@ impl Group {
         let mut points =
             Vec::with_capacity((fresh.distinct.len() + settled.distinct.len()) * width);
         for &(point, copies) in &fresh.distinct {
-            members.push(Member { fingerprint: fingerprint(point), copies, ..Member::default() });
+            members.push(Member {
+                fingerprint: fingerprint(point),
+                copies,
+                thinness: 1.0,
+                ..Member::default()
+            });
             points.extend_from_slice(point);
         }
         let mut point = vec![0.0; width];
@@ -155,7 +166,15 @@ impl Group {
             if let Ok(code @ Code { anchor, fingerprint, .. }) = code {
                 let (reach, error) = (code.reach(anchors.space()), code.error(anchors.space()));
                 let error = if underflows(anchors.space(), &point) { 0.0 } else { error };
-                members.push(Member { fingerprint, copies, position, anchor, reach, error });
+                members.push(Member {
+                    fingerprint,
+                    copies,
+                    thinness: 1.0,
+                    position,
+                    anchor,
+                    reach,
+                    error,
+                });
                 points.extend_from_slice(&point);
             }
         }
@@ -169,12 +188,14 @@ impl Group {
             fresh,
             fineness,
             spare_bits,
+            is_in_region: budget.records > 0,
             distance_without_huge: None,
         };
-        Group {
-            distance_without_huge: axes::distance_without_huge(anchors.space(), &group),
-            ..group
-        }
+        let space = anchors.space();
+        let without_longest = (group.is_in_region && space.metric() == Metric::Dot)
+            .then(|| directions::distance_without_longest(space, &group));
+        let distances = [axes::distance_without_huge(space, &group), without_longest.flatten()];
+        Group { distance_without_huge: distances.into_iter().flatten().reduce(f32::min), ..group }
     }
 
     fn len(&self) -> usize {
@@ -187,6 +208,11 @@ impl Group {
 
     fn length(&self, position: usize) -> f32 {
         dense::dot(Isa::best(), self.point(position), self.point(position)).sqrt()
+    }
+
+    /// What the tolerance of one member is divided by.
+    fn fineness_of(&self, position: usize) -> f32 {
+        self.fineness * self.members[position].thinness
     }
 
     /// The points at `positions`, which rise.
@@ -234,20 +260,23 @@ fn distance(a: &[f32], b: &[f32]) -> f32 {
     dense::squared_distance(Isa::best(), a, b).sqrt()
 }
 
-fn encode(anchors: &Anchors, first_free: AnchorId, group: &Group, cuts: usize) -> Encoded {
+fn encode(anchors: &Anchors, first_free: AnchorId, mut group: Group, cuts: usize) -> Encoded {
     if group.fresh * group.len() <= MAX_PAIRS {
-        let (neighbourhoods, nearest_fresh) =
-            density::survey(group, &Vec::from_iter(0..group.fresh));
-        let encoded = placement::encode(anchors, first_free, group, &neighbourhoods);
+        let (mut neighbourhoods, nearest_fresh) =
+            density::survey(&group, &Vec::from_iter(0..group.fresh));
+        if group.is_in_region && anchors.space().metric() != Metric::Dot {
+            shells::mark(anchors.space(), &mut group, &mut neighbourhoods);
+        }
+        let encoded = placement::encode(anchors, first_free, &group, &neighbourhoods);
         return Encoded {
-            too_coarse: too_coarse(group, &neighbourhoods, &nearest_fresh),
+            too_coarse: too_coarse(&group, &neighbourhoods, &nearest_fresh),
             ..encoded
         };
     }
     let mut parts = group.cut(cuts);
     parts.retain(|part| part.first().is_some_and(|&first| first < group.fresh));
     let encode_part =
-        |part: &Vec<usize>| encode(anchors, first_free, &group.part(part), cuts.saturating_sub(1));
+        |part: &Vec<usize>| encode(anchors, first_free, group.part(part), cuts.saturating_sub(1));
     let outcomes: Vec<_> = parts.par_iter().map(encode_part).collect();
     let mut whole = Encoded { codes: vec![Vec::new(); group.fresh], ..Encoded::default() };
     for (part, mut outcome) in parts.into_iter().zip(outcomes) {
@@ -271,7 +300,8 @@ fn too_coarse(
     let exceeds = |i: usize, tolerance: f32| group.members[i].error > SLACK * tolerance;
     let suspect = |&i: &usize| {
         let (distance, nearest) = nearest_fresh[i];
-        exceeds(i, density::least_tolerance(distance.sqrt()) / group.fineness)
+        let distance = distance.sqrt().min(group.distance_without_huge.unwrap_or(f32::INFINITY));
+        exceeds(i, density::least_tolerance(distance) / group.fineness_of(i))
             && exceeds(i, LIKENESS * fresh[nearest].tolerance)
     };
     let suspects: Vec<_> = (group.fresh..group.len()).filter(suspect).collect();

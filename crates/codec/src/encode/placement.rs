@@ -129,7 +129,7 @@ impl Placement<'_> {
 
     /// The ball around fresh point `i` that would save most if its points were all like that one.
     fn best_ball(&self, i: usize, below: f32) -> Option<(Ball, f32)> {
-        let Neighbourhood { balls, tolerance } = &self.neighbourhoods[i];
+        let Neighbourhood { balls, tolerance, .. } = &self.neighbourhoods[i];
         let saving = |ball: &Ball| {
             let spread = (ball.radius * std::f32::consts::FRAC_1_SQRT_2).max(*tolerance);
             (ball.count - 1) as f32 * log2(self.choices[i].distance / spread) - ANCHOR_OVERHEAD
@@ -187,7 +187,7 @@ impl Placement<'_> {
     fn add_site(&mut self, point: &[f32], tolerance: f32) -> usize {
         let mut site = self.nearest(point, MAX_DEPTH - 2).site;
         for _ in 0..2 {
-            let (quantized, enough) = self.quantize(point, site, tolerance, 0);
+            let (quantized, enough) = self.quantize(point, site, tolerance, 0, None);
             let (parent, residual) = (&self.sites[site], quantized.coded());
             if residual.bits == 0 {
                 break;
@@ -220,13 +220,15 @@ impl Placement<'_> {
     }
 
     /// Codes `point` from `site`, and tells whether the widest code was enough for `tolerance`. If it
-    /// needs any bits, it gets the `spare` ones too.
+    /// needs any bits, it gets the `spare` ones too. A `shell_centre` takes the place of the origin as
+    /// what the code [keeps its distance](super::length) from.
     fn quantize(
         &self,
         point: &[f32],
         site: usize,
         tolerance: f32,
         spare: usize,
+        shell_centre: Option<&[f32]>,
     ) -> (Quantized, bool) {
         let residual = self.residual(point, site);
         let length = dense::dot(Isa::best(), &residual, &residual).sqrt();
@@ -236,7 +238,9 @@ impl Placement<'_> {
             Metric::Cosine => length < TIGHT_RADIUS,
             Metric::Dot => false,
         };
-        let whole = keeps_length.then_some(point);
+        let radius = shell_centre
+            .map(|centre| Vec::from_iter(point.iter().zip(centre).map(|(value, at)| value - at)));
+        let whole = radius.as_deref().or(keeps_length.then_some(point));
         let given = if bits > 0 { (bits + spare).min(MAX_BITS) } else { 0 };
         (Quantized::new(&residual, length, given, whole), bits <= MAX_BITS)
     }
@@ -258,7 +262,9 @@ impl Placement<'_> {
             choice.site =
                 self.add_site(point, tolerance * (1 << (BITS_AFTER_OWN_ANCHOR - 1)) as f32);
         }
-        let (quantized, _) = self.quantize(point, choice.site, tolerance, self.group.spare_bits);
+        let (spare, centre) =
+            (self.group.spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
+        let (quantized, _) = self.quantize(point, choice.site, tolerance, spare, centre);
         let residual = quantized.coded();
         let mut stretch = 0.0;
         if self.space.metric() != Metric::L2 {

@@ -62,7 +62,11 @@ fn probes_show_what_a_few_huge_directions_cost_under_dot() {
     vectors.iter_mut().flat_map(|vector| &mut vector[..3]).for_each(|value| *value *= 500.0);
     let turned = Region::new(DIM, Metric::Dot);
     let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
-    assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors), 0.02);
+    // Under l2 the encoder heeds no such directions, as that of 0.2.0 didn't under dot.
+    let Region { anchors, points, codes, .. } = Region::of(Metric::L2, &vectors);
+    let mut region = Region { points, codes, ..turned };
+    anchors.iter().for_each(|(id, anchor)| region.anchors.insert(id, anchor.clone()).unwrap());
+    assert_probes_show_a_loss(&region, 0.02);
 }
 
 /// Vectors that were scaled to unit length, and then shifted by `offset`.
@@ -70,9 +74,10 @@ fn shell(offset: &[f32], count: usize, seed: u64) -> Vec<Vec<f32>> {
     shell_of(offset, &[(count, 1.0)], seed)
 }
 
-/// One of clusters, whose anchors lie far from its centre.
-fn clustered_shell(offset: &[f32], count: usize, seed: u64) -> Vec<Vec<f32>> {
-    shell_of(offset, &[(count / 100, 1.0), (100, 0.7)], seed)
+/// Adds a shell of `clusters` that are encoded apart, as in cells of their own. No group shows that shell.
+fn add_split_shell(region: &mut Region, offset: &[f32], clusters: usize, seed: u64) {
+    let vectors = shell_of(offset, &[(clusters, 1.0), (256, 0.7)], seed);
+    vectors.chunks(256).for_each(|cluster| region.take_in(cluster));
 }
 
 fn shell_of(offset: &[f32], shape: &[(usize, f32)], seed: u64) -> Vec<Vec<f32>> {
@@ -95,7 +100,9 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
         assert!(!is_probed(&nested(&offset, &[(128, 1.0)], &mut random)));
         assert!(is_probed(&shell(&offset, 128, 1)), "{metric}");
     }
-    assert_probes_show_a_loss(&Region::of(Metric::L2, &clustered_shell(&offset, 2000, 1)), 0.03);
+    let mut region = Region::new(DIM, Metric::L2);
+    add_split_shell(&mut region, &offset, 20, 1);
+    assert_probes_show_a_loss(&region, 0.03);
 }
 
 #[test]
@@ -236,11 +243,12 @@ fn a_thin_shell_is_probed_despite_a_few_outliers() {
 #[test]
 fn a_thin_shell_is_probed_among_other_records() {
     let mut random = seeded(11);
-    let mut vectors = nested(&[0.0; DIM], &[(3, 3.0), (300, 1.0)], &mut random);
-    (1..3).for_each(|seed| {
-        vectors.extend(clustered_shell(&near(&[0.0; DIM], 3.0, &mut random), 1500, seed))
-    });
-    assert_probes_show_a_loss(&Region::of(Metric::L2, &vectors), 0.03);
+    let others = nested(&[0.0; DIM], &[(3, 3.0), (300, 1.0)], &mut random);
+    let mut region = Region::of(Metric::L2, &others);
+    for seed in 1..3 {
+        add_split_shell(&mut region, &near(&[0.0; DIM], 3.0, &mut random), 24, seed);
+    }
+    assert_probes_show_a_loss(&region, 0.03);
 }
 
 #[test]

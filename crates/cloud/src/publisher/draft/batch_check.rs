@@ -1,11 +1,12 @@
-//! Finding odd records among the new ones, and giving those alone finer codes.
+//! Finding thin shells among the new records under l2, and giving those alone finer codes.
 //!
-//! The [check of a whole region](super::recall_check) is rare, and its sample misses what is a small share
-//! of the region. But records of one kind tend to be written together, so their batch shows them.
+//! The encoder finds the odd records that gather in a cell. But under l2 a shell that overlaps other records
+//! falls into many cells, and the [check of a whole region](super::recall_check) misses what is a small
+//! share of it. Records of one kind tend to be written together, so their batch shows them.
 
 use std::sync::Arc;
 
-use cellsync_codec::{OddPoints, Space, odd_points};
+use cellsync_codec::{Metric, OddPoints, Space, odd_points};
 use rayon::prelude::*;
 
 use super::Draft;
@@ -44,6 +45,9 @@ impl Draft<'_> {
         first: u64,
         region_check: RegionCheck,
     ) -> Result<()> {
+        if self.shared.space.metric() != Metric::L2 {
+            return Ok(());
+        }
         let (end, batch) = (self.snapshot.next_serial, BATCH_RECORDS as u64);
         self.check_from(first, region_check).await?;
         // Small writes are looked at again, together, each time that they add up to a whole batch.

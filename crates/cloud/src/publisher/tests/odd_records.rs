@@ -20,15 +20,28 @@ struct WideRegion {
     vectors: Vec<Vec<f32>>,
 }
 
+fn node_of(world: &World, metric: Metric) -> Publisher {
+    let collection = Collection { dim: WIDE, metric, ..collection() };
+    let context =
+        Context::new("node", world.host.clone(), world.objects.clone(), Tuning::default());
+    Publisher::new(context, "/cache".into(), &collection, world.tuning.clone()).unwrap()
+}
+
+/// With cells so large, the region's own recall check is never due.
+fn unchecked() -> PublishTuning {
+    PublishTuning { cell_records: 20_000, ..Default::default() }
+}
+
 impl WideRegion {
     fn new(metric: Metric, tuning: PublishTuning) -> WideRegion {
         let world = World::new(1, tuning);
-        let collection = Collection { dim: WIDE, metric, ..collection() };
-        let context =
-            Context::new("node", world.host.clone(), world.objects.clone(), Tuning::default());
-        let node = Publisher::new(context, "/cache".into(), &collection, world.tuning.clone());
-        let space = collection.space().unwrap();
-        WideRegion { world, node: node.unwrap(), space, vectors: Vec::new() }
+        let node = node_of(&world, metric);
+        WideRegion { space: node.shared.space.clone(), world, node, vectors: Vec::new() }
+    }
+
+    /// Goes on with a new node, which has the world's tuning and an empty cache.
+    fn restart(&mut self) {
+        self.node = node_of(&self.world, self.space.metric());
     }
 
     /// `count` vectors that lie about `radius` from `centre`.
@@ -45,21 +58,28 @@ impl WideRegion {
 
     /// Twenty clusters of 50 that were scaled to unit length and then shifted, in no order.
     fn shell(&mut self) -> Vec<Vec<f32>> {
-        let offset = self.cloud(&[0.0; WIDE], 1, 10.0).remove(0);
+        self.shell_of(20, 50, 10.0)
+    }
+
+    /// So many `clusters` of one `size`, at unit length from a point that is `shift` from the origin.
+    fn shell_of(&mut self, clusters: usize, size: usize, shift: f32) -> Vec<Vec<f32>> {
+        let offset = self.cloud(&[0.0; WIDE], 1, shift).remove(0);
         let shift = |vector: Vec<f32>| {
             let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
             vector.iter().zip(&offset).map(|(value, offset)| value / length + offset).collect()
         };
-        let topics = self.cloud(&[0.0; WIDE], 20, 1.0);
-        let vectors = topics.iter().flat_map(|topic| self.cloud(topic, 50, 0.5));
+        let topics = self.cloud(&[0.0; WIDE], clusters, 1.0);
+        let vectors = topics.iter().flat_map(|topic| self.cloud(topic, size, 0.5));
         let mut shell = Vec::from_iter(vectors.map(shift));
         shell.shuffle(&mut self.world.rng);
         shell
     }
 
-    /// Means of 400 records of `shell`.
+    /// Means of two fifths of `shell`.
     fn means(&mut self, shell: &[Vec<f32>]) -> Vec<Vec<f32>> {
-        let mean = |_| kmeans::mean(shell.sample(&mut self.world.rng, 400).map(Vec::as_slice));
+        let mean = |_| {
+            kmeans::mean(shell.sample(&mut self.world.rng, shell.len() * 2 / 5).map(Vec::as_slice))
+        };
         (0..50).map(mean).collect()
     }
 
@@ -96,6 +116,12 @@ impl WideRegion {
         self.world.publish(&self.node).await;
     }
 
+    async fn trickle(&mut self, vectors: &[Vec<f32>]) {
+        for few in vectors.chunks(10) {
+            self.write(few).await;
+        }
+    }
+
     async fn import(&mut self, vectors: &[Vec<f32>]) {
         let records = self.records(vectors);
         self.world.import(&self.node, records).await;
@@ -118,7 +144,8 @@ impl WideRegion {
     async fn recall(&self, queries: &[Vec<f32>]) -> f64 {
         let (region, codes) = (self.node.region(REGION), self.codes().await);
         let snapshot = region.refresh().await.unwrap();
-        assert_eq!(region.verify().await.unwrap(), [""; 0]);
+        let faults = region.verify().await.unwrap();
+        assert_eq!(faults.len(), region.blobs.damage.lost_blobs(), "{faults:?}");
         let metadata = RegionMetadata::load(&self.space, &region.blobs, &snapshot).await.unwrap();
         let project = |vector: &Vec<f32>| {
             let mut point = vec![0.0; self.space.width()];
@@ -145,7 +172,7 @@ impl WideRegion {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shell_is_probed_though_it_is_a_small_share_of_its_region() {
+async fn a_shell_keeps_recall_though_it_is_a_small_share_of_its_region() {
     let mut region = WideRegion::new(Metric::Cosine, PublishTuning::default());
     let (ordinary, shell) = (region.ordinary(66_000), region.shell());
     let means = region.means(&shell);
@@ -157,9 +184,7 @@ async fn a_shell_is_probed_though_it_is_a_small_share_of_its_region() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shell_is_found_though_it_is_scattered_over_a_write_of_ordinary_records() {
-    // With cells so large, the region's own check is never due.
-    let tuning = PublishTuning { cell_records: 20_000, ..Default::default() };
-    let mut region = WideRegion::new(Metric::Cosine, tuning);
+    let mut region = WideRegion::new(Metric::Cosine, unchecked());
     let (ordinary, shell) = (region.ordinary(9000), region.shell());
     let means = region.means(&shell);
     region.write(&[ordinary, shell].concat()).await;
@@ -168,7 +193,7 @@ async fn a_shell_is_found_though_it_is_scattered_over_a_write_of_ordinary_record
 }
 
 #[tokio::test(start_paused = true)]
-async fn codes_are_measured_for_fewer_records_of_what_may_be_a_new_kind() {
+async fn one_small_write_of_dominated_records_keeps_recall() {
     let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
     let (ordinary, (odd, queries)) = (region.ordinary(2000), region.dominated(110));
     region.write(&ordinary).await;
@@ -178,9 +203,9 @@ async fn codes_are_measured_for_fewer_records_of_what_may_be_a_new_kind() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn odd_records_of_small_writes_are_measured_once_those_fill_a_batch() {
+async fn many_small_writes_of_dominated_records_keep_recall() {
     let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
-    // The batch is full at the 3,072nd record, and the region's own check is due at the 3,100th.
+    // The region's own check is not due before the 3,100th record.
     let (ordinary, (odd, queries)) = (region.ordinary(2100), region.dominated(990));
     region.write(&ordinary).await;
     for some in odd.chunks(30) {
@@ -191,24 +216,21 @@ async fn odd_records_of_small_writes_are_measured_once_those_fill_a_batch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_odd_records_of_a_batch_get_finer_codes() {
-    let mut bytes = Vec::new();
-    for most_code_loss in [f32::INFINITY, PublishTuning::default().most_code_loss] {
-        // With cells so large, the region's own check is never due.
-        let tuning = PublishTuning { most_code_loss, cell_records: 10_000, ..Default::default() };
-        let mut region = WideRegion::new(Metric::Cosine, tuning);
-        let vectors = [region.ordinary(1300), region.shell()].concat();
-        region.write(&vectors).await;
-        let codes = region.codes().await;
-        bytes.push([&codes[..1300], &codes[1300..]].map(|some| some.concat().len()));
+async fn ordinary_records_keep_their_bytes_beside_odd_ones() {
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let bytes = async |odd_count| {
+            let mut region = WideRegion::new(metric, unchecked());
+            let ordinary = region.ordinary(1000);
+            let odd = if metric == Metric::Dot { region.dominated(1000).0 } else { region.shell() };
+            region.write(&[&ordinary, &odd[..odd_count]].concat()).await;
+            region.codes().await[..1000].concat().len()
+        };
+        let (alone, beside_odd) = (bytes(0).await, bytes(1000).await);
+        assert!(beside_odd <= alone + alone / 100, "{metric}: {alone} became {beside_odd}");
     }
-    let ([ordinary, odd], [checked_ordinary, checked_odd]) = (bytes[0], bytes[1]);
-    assert!(checked_ordinary == ordinary && checked_odd > odd, "{bytes:?}");
 }
 
-/// A known bug: no batch has enough of them to show, and they are too few for the region's own check.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "recall is only")]
 async fn odd_records_that_come_a_few_at_a_time_among_ordinary_ones_keep_recall() {
     let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
     let (ordinary, (odd, queries)) = (region.ordinary(8000), region.dominated(110));
@@ -216,5 +238,87 @@ async fn odd_records_that_come_a_few_at_a_time_among_ordinary_ones_keep_recall()
         region.write(&[many, few].concat()).await;
     }
     let recall = region.recall(&queries).await;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn shells_that_come_ten_records_at_a_time_keep_recall() {
+    for (metric, clusters, shift) in [(Metric::L2, 600, 1.0), (Metric::Cosine, 20, 10.0)] {
+        let mut region = WideRegion::new(metric, unchecked());
+        let (ordinary, shell) =
+            (region.ordinary(1100), region.shell_of(clusters, 600 / clusters, shift));
+        region.write(&ordinary).await;
+        region.trickle(&shell).await;
+        let means = region.means(&shell);
+        let recall = region.recall(&means).await;
+        assert!(recall >= 0.95, "{metric}: {recall}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn odd_captures_keep_recall_when_a_rollback_encodes_them_again() {
+    let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
+    let (ordinary, (odd, queries)) = (region.ordinary(3000), region.dominated(110));
+    region.write(&ordinary[..2000]).await;
+    let (good, captures) = (region.world.head(), region.records(&odd));
+    region.world.log(captures.into_iter().map(Change::Share));
+    // No loss is low enough for this node, so the next write has the region encoded anew.
+    region.world.tuning.most_code_loss = -1.0;
+    region.restart();
+    region.write(&ordinary[2000..]).await;
+
+    region.world.tuning = PublishTuning::default();
+    region.restart();
+    region.world.log([Change::Rollback(Undo::to(good))]);
+    region.world.publish(&region.node).await;
+    region.vectors.truncate(2110);
+    assert_eq!(region.node.region(REGION).refresh().await.unwrap().codes.extra_bits, 0);
+    let recall = region.recall(&queries).await;
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn odd_records_keep_recall_when_their_lost_codes_are_replaced() {
+    let mut region = WideRegion::new(Metric::Dot, PublishTuning::default());
+    let (ordinary, (odd, queries)) = (region.ordinary(2000), region.dominated(110));
+    region.write(&ordinary[1..]).await;
+    region.write(&odd).await;
+    let publication = region.node.region(REGION);
+    let lost = publication.refresh().await.unwrap().trees.cells.runs()[0].index;
+    super::damage::lose(&mut region.world, &publication, lost).await;
+    region.restart();
+    region.write(&ordinary[..1]).await;
+    let recall = region.recall(&queries).await;
+    assert!(recall >= 0.95, "{recall}");
+}
+
+/// A region under l2 with many cells, and a shell that overlaps its records, and so will fall into many.
+async fn with_overlapping_shell() -> (WideRegion, Vec<Vec<f32>>) {
+    let tuning = PublishTuning { cell_records: 300, group_records: 300, ..Default::default() };
+    let mut region = WideRegion::new(Metric::L2, tuning);
+    let (ordinary, shell) = (region.ordinary(9300), region.shell_of(300, 1, 0.5));
+    region.import(&ordinary).await;
+    region.world.tuning.cell_records = unchecked().cell_records;
+    region.restart();
+    (region, shell)
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_write_of_a_shell_that_falls_into_many_cells_keeps_recall() {
+    let (mut region, shell) = with_overlapping_shell().await;
+    region.write(&shell).await;
+    let means = region.means(&shell);
+    let recall = region.recall(&means).await;
+    assert!(recall >= 0.95, "{recall}");
+}
+
+/// A known bug: neither a cell nor a batch has enough of the shell to show it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "recall is only")]
+async fn a_shell_that_trickles_into_many_cells_under_l2_keeps_recall() {
+    let (mut region, shell) = with_overlapping_shell().await;
+    region.trickle(&shell).await;
+    let means = region.means(&shell);
+    let recall = region.recall(&means).await;
     assert!(recall >= 0.95, "recall is only {recall}");
 }

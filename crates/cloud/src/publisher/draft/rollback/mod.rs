@@ -14,6 +14,7 @@ use cellsync_codec::{AnchorId, Anchors};
 
 use self::since::{KeptWrite, Since};
 use super::Draft;
+use super::batch_check::RegionCheck;
 use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
 use crate::publisher::rollback::SKIPPED;
@@ -217,7 +218,10 @@ impl Draft<'_> {
             let arrivals = self.route(originals.get_many(&blobs, serials).await?).await?;
             self.encode(arrivals).await?;
         }
-        Ok(())
+        match serials.first() {
+            Some(&first) => self.check_batches(first as u64, RegionCheck::NotDue).await,
+            None => Ok(()),
+        }
     }
 
     /// Inserts `entries` of the tree of cells, and those of their `anchors` that have been dropped.

@@ -16,6 +16,7 @@ mod search;
 mod search_index;
 mod snapshot;
 mod transaction;
+mod words;
 mod writer;
 
 pub use blob_store::ReserveHandle;
@@ -29,4 +30,7 @@ pub use records::StoredRecord;
 pub use search::{Found, Hit, Query, Work, search};
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
+pub use words::{
+    DistanceScale, MAX_TEXT_BYTES, Ranker, TextError, TextQuery, WordCounts, WordScore,
+};
 pub use writer::Index;

@@ -19,9 +19,9 @@ use super::segment_files::SegmentFiles;
 
 /// What searches read, the most valuable first. A search reads ten times as many pages of leaves
 /// as of codes, and ten times as many codes as texts.
-const SEARCHED: [Stream; 6] = {
+const SEARCHED: [Stream; 7] = {
     use Stream::*;
-    [ShortLived, Anchors, Leaves, Records, Texts, Filters]
+    [ShortLived, Anchors, Leaves, Records, Texts, Filters, Words]
 };
 /// Positions in that list: of the leaves, and of the first stream that a search reads little of.
 const LEAVES_RANK: usize = 2;
@@ -300,8 +300,8 @@ mod tests {
 
     #[test]
     fn what_other_indexes_need_more_comes_first() {
-        assert_eq!(planned_and_kept(900, [0, 0, 0, 30, 100, 100, 100]), (830, 830));
-        assert_eq!(planned_and_kept(900, [0, 0, 30, 100, 100, 100, 100]), (800, 230));
+        assert_eq!(planned_and_kept(900, [0, 0, 0, 30, 100, 100, 100, 100]), (830, 830));
+        assert_eq!(planned_and_kept(900, [0, 0, 30, 100, 100, 100, 100, 100]), (800, 230));
         assert_eq!(planned_and_kept(900, [1080; _]), (0, 0));
     }
 }

@@ -65,11 +65,11 @@ mod tests {
 
     #[test]
     fn ranks_take_turns_and_an_index_that_is_loading_comes_last() {
-        let region = Wanted { bytes: [0, 0, 200, 600, 100, 0, 0], is_loading: false };
-        let captures = Wanted { bytes: [0, 0, 20, 60, 10, 0, 0], ..region };
+        let region = Wanted { bytes: [0, 0, 200, 600, 100, 0, 0, 0], is_loading: false };
+        let captures = Wanted { bytes: [0, 0, 20, 60, 10, 0, 0, 0], ..region };
         let next_region = Wanted { is_loading: true, ..region };
-        assert_eq!(region.behind(&[captures, next_region]), [0, 0, 20, 80, 90, 90, 90]);
-        assert_eq!(captures.behind(&[region, next_region]), [0, 0, 0, 200, 800, 900, 900]);
+        assert_eq!(region.behind(&[captures, next_region]), [0, 0, 20, 80, 90, 90, 90, 90]);
+        assert_eq!(captures.behind(&[region, next_region]), [0, 0, 0, 200, 800, 900, 900, 900]);
         assert_eq!(next_region.behind(&[region, captures]), [990; _]);
     }
 }

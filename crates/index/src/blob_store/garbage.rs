@@ -35,7 +35,7 @@ fn live_per_garbage(stream: Stream) -> u64 {
     match stream {
         Stream::Records => 32,
         Stream::Leaves | Stream::Anchors => 16,
-        Stream::Tables | Stream::Filters | Stream::Texts => 8,
+        Stream::Tables | Stream::Filters | Stream::Texts | Stream::Words => 8,
         Stream::ShortLived => 2,
     }
 }

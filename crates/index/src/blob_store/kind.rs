@@ -22,6 +22,7 @@ pub const SUMS: u8 = 20;
 pub const DEAD_IN_PAGES: u8 = 21;
 pub const SHARD: u8 = 22;
 pub const OWNERS: u8 = 23;
+pub const WORDS: u8 = 24;
 pub(super) const FIRST_OF_LEAVES: u8 = 32;
 
 /// Blobs that are used alike share segment files, which then empty with little copying, and are
@@ -41,12 +42,14 @@ pub(super) enum Stream {
     Anchors,
     /// Ids and payloads. A search reads those of its hits.
     Texts,
+    /// What only a search for words reads.
+    Words,
 }
 
 impl Stream {
-    pub const ALL: [Stream; 7] = {
+    pub const ALL: [Stream; 8] = {
         use Stream::*;
-        [Records, Tables, Filters, Leaves, ShortLived, Anchors, Texts]
+        [Records, Tables, Filters, Leaves, ShortLived, Anchors, Texts, Words]
     };
 
     pub fn of(kind: u8) -> Stream {
@@ -55,6 +58,7 @@ impl Stream {
             ANCHORS | OFFSETS | DICTIONARY => Stream::Anchors,
             TEXTS | SPARE_DICTIONARY => Stream::Texts,
             KEYS..=DEAD_IN_PAGES => Stream::Tables,
+            WORDS => Stream::Words,
             SHARD..FIRST_OF_LEAVES => Stream::Filters,
             FIRST_OF_LEAVES..64 => Stream::Leaves,
             _ => Stream::ShortLived,
@@ -62,6 +66,7 @@ impl Stream {
     }
 
     pub fn extension(self) -> &'static str {
-        ["records", "tables", "filters", "leaves", "brief", "anchors", "texts"][self as usize]
+        ["records", "tables", "filters", "leaves", "brief", "anchors", "texts", "words"]
+            [self as usize]
     }
 }

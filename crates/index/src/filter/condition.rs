@@ -6,6 +6,7 @@ use std::ops::Range;
 use crate::records::field_index::{
     Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Value, with_value,
 };
+use crate::words::AllWords;
 
 #[derive(Clone, Debug)]
 pub(super) struct Condition {
@@ -20,6 +21,8 @@ pub(super) enum Test {
     /// A range of numbers or of strings, or a prefix. A range of times may have gaps.
     Within(Kind, Vec<Range<Vec<u8>>>),
     Near(Circle),
+    /// The word index answers this one, and no column.
+    Match(AllWords),
 }
 
 impl Test {
@@ -34,6 +37,9 @@ impl Test {
                 kind == *wanted && ranges.iter().any(has_key)
             }
             (Test::Near(circle), Value::Place(place)) => circle.contains(place),
+            (Test::Match(words), Value::Key(Kind::Text, key)) => {
+                str::from_utf8(key).is_ok_and(|string| words.are_in(string))
+            }
             _ => false,
         }
     }
@@ -93,6 +99,7 @@ impl Condition {
                 let places = shard.places(&self.field);
                 places.map(|places| Column::Places(places, circle)).into_iter().for_each(visit);
             }
+            Test::Match(_) => {}
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::records::field_index::Payload;
 use condition::Condition;
 pub use parse::{
     FilterError, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_FIELDS, MAX_FILTER_VALUES,
+    MAX_MATCH_BYTES,
 };
 pub(crate) use selection::Selection;
 
@@ -28,6 +29,7 @@ pub(crate) use selection::Selection;
 /// | `"kind": "pole"`, `"kind": ["pole", "mast"]` | field is that value, or one of those |
 /// | `"day": {"gte": "2025-03", "lt": "2025-06"}` | number or string is in the range |
 /// | `"asset": {"prefix": "BRK-"}` | string starts so |
+/// | `"note": {"match": "oil leak"}` | string has all of those words |
 /// | `"at": {"near": {"lat": 52.5, "lon": 13.4}, "km": 2}` | `{"lat", "lon"}` is that near |
 /// | `"$or": [FILTER, ...]`, `"$and": [FILTER, ...]`, `"$not": FILTER` | fields match so |
 ///

@@ -13,6 +13,7 @@ use super::condition::{Condition, Test};
 use super::time::Time;
 use crate::RawJson;
 use crate::records::field_index::{Circle, Kind, Place, Value, with_value};
+use crate::words::AllWords;
 
 /// The most fields in one object of a filter.
 pub const MAX_FILTER_FIELDS: usize = 16;
@@ -22,6 +23,8 @@ pub const MAX_FILTER_VALUES: usize = 1024;
 pub const MAX_FILTER_CONDITIONS: usize = 64;
 /// How deep `$or`, `$and` and `$not` may nest.
 pub const MAX_FILTER_DEPTH: usize = 8;
+/// The most text in one `match`.
+pub const MAX_MATCH_BYTES: usize = 512;
 
 /// Above any number's key, and any text.
 const ABOVE_ALL: [u8; 11] = [0xff; _];
@@ -56,7 +59,7 @@ pub enum FilterError {
     /// A field is written as an operator would be, but there is no such operator.
     #[error(
         "filters have no operator {0:?}: they have $or, $and and $not, and for a field a value, a \
-         list of values, gt, gte, lt, lte, prefix, and near with km"
+         list of values, gt, gte, lt, lte, prefix, match, and near with km"
     )]
     UnknownOperator(String),
     /// A list holds a list or an object.
@@ -74,6 +77,12 @@ pub enum FilterError {
          \"km\": 0 or more}}"
     )]
     BadPlace(String),
+    /// `match` has no word, too much text or something beside it.
+    #[error(
+        "filter field {0:?} must be {{\"match\": TEXT}} alone, where TEXT is a string of up to \
+         {MAX_MATCH_BYTES} bytes with a letter or a digit"
+    )]
+    BadMatch(String),
 }
 
 type Result<T> = std::result::Result<T, FilterError>;
@@ -179,6 +188,10 @@ fn parse_test(field: &str, json: &str) -> Result<Test> {
         Some(object) if object.contains_key("near") || object.contains_key("km") => {
             return parse_circle(&object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
         }
+        Some(object) if object.contains_key("match") => {
+            return parse_match(field, &object)
+                .ok_or_else(|| FilterError::BadMatch(field.to_owned()));
+        }
         Some(limits) => return parse_range(field, &limits),
         None => as_list(json).unwrap_or_else(|| vec![RawJson(json.into())]),
     };
@@ -256,6 +269,12 @@ fn intersect(these: &[Range<Vec<u8>>], those: &[Range<Vec<u8>>]) -> Vec<Range<Ve
     let pairs = these.iter().flat_map(|one| those.iter().map(move |other| (one, other)));
     let shared = pairs.map(|(a, b)| (&a.start).max(&b.start).clone()..(&a.end).min(&b.end).clone());
     shared.filter(|keys| !keys.is_empty()).collect()
+}
+
+fn parse_match(field: &str, object: &Object<'_>) -> Option<Test> {
+    let text: String = serde_json::from_str(&object.get("match")?.0).ok()?;
+    let is_valid = object.len() == 1 && text.len() <= MAX_MATCH_BYTES;
+    is_valid.then(|| AllWords::new(field, &text)).filter(|words| !words.is_empty()).map(Test::Match)
 }
 
 fn parse_circle(object: &Object<'_>) -> Option<Test> {

@@ -7,9 +7,12 @@ use cellsync_codec::Record;
 use cellsync_host::Paging;
 use cellsync_kernels::{Isa, signs};
 
+use super::condition::Test;
 use super::{Condition, Expression, Filter};
 use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
-use crate::records::{Records, Row, count_set, is_set};
+use crate::records::word_index::Lookup;
+use crate::records::{Records, Row, count_set, is_set, set_bits};
+use crate::words::AllWords;
 
 /// A filter's pages are evicted together. This many shards show that they have been, so that those
 /// of the rest can be fetched.
@@ -76,12 +79,12 @@ impl Selection {
 
     /// The rows that it contains, rising.
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        (0..).step_by(64).zip(&self.bits).flat_map(|(first, &word)| {
-            let clear_lowest = |word: &u64| Some(word & word.wrapping_sub(1));
-            let rests =
-                std::iter::successors(Some(word), clear_lowest).take_while(|&rest| rest != 0);
-            rests.map(move |rest| first + rest.trailing_zeros())
-        })
+        set_bits(self.bits.iter().copied())
+    }
+
+    /// A bit for each row.
+    pub fn bits(&self) -> &[u64] {
+        &self.bits
     }
 }
 
@@ -100,6 +103,11 @@ fn apply_to_shards(
                 filter.expression.for_each_condition(&mut |condition| wave(condition, shard));
             }
         }
+        filter.expression.for_each_condition(&mut |condition| {
+            if let Test::Match(words) = &condition.test {
+                Lookup::new(records, shards.iter().copied()).find(words.terms(), |at| at);
+            }
+        });
     }
     for &shard in shards {
         let [start, end] =
@@ -135,7 +143,10 @@ impl Evaluator<'_> {
         match expression {
             Expression::Condition(condition) => {
                 let mut matches = Matches::default();
-                condition.mark(self.shard, &mut matches);
+                match &condition.test {
+                    Test::Match(wanted) => self.mark_words(wanted, &mut matches),
+                    _ => condition.mark(self.shard, &mut matches),
+                }
                 let accepts =
                     |record: Record<'_>| condition.accepts(&Payload::parse(record.payload));
                 self.keep(&mut matches, accepts, words);
@@ -146,6 +157,15 @@ impl Evaluator<'_> {
             Expression::Any(parts) => subtract(words, |failed| {
                 parts.iter().for_each(|part| subtract(failed, |passed| self.narrow(part, passed)));
             }),
+        }
+    }
+
+    fn mark_words(self, wanted: &AllWords, matches: &mut Matches) {
+        let mut lookup = Lookup::new(self.records, [self.shard]);
+        lookup.find(wanted.terms(), |at| at);
+        match lookup.sound_shards().next() {
+            Some((_, postings)) => wanted.mark(postings, matches),
+            None => matches.unsure.extend((0..=u16::MAX).take(self.shard.rows().len())),
         }
     }
 

@@ -15,6 +15,7 @@ mod read;
 mod repair;
 mod stored;
 mod upkeep;
+pub(crate) mod word_index;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -144,6 +145,7 @@ impl Records {
             _ if pages::stripe_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
             kind::SHARD => self.field_index.moved(id.number, blob),
+            kind::WORDS => self.field_index.words_moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
             kind::CELLS => self.cells.set(id.number, Some(blob)),
             _ => {}
@@ -312,6 +314,18 @@ fn owner_bit(owner: &str) -> u32 {
 #[inline]
 pub(crate) fn is_set(words: &[u64], row: Row) -> bool {
     words.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+}
+
+/// The positions of the bits that are set, rising.
+#[inline]
+pub(crate) fn set_bits(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
+    words.enumerate().flat_map(|(at, mut word)| {
+        std::iter::from_fn(move || {
+            let bit = (word != 0).then(|| word.trailing_zeros())?;
+            word &= word - 1;
+            Some(64 * at as u32 + bit)
+        })
+    })
 }
 
 pub(crate) fn count_set(words: &[u64]) -> usize {

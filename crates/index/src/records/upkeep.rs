@@ -1,6 +1,7 @@
 //! The records' upkeep: frees the space that removed ones still take, and converts what 0.1.0 wrote.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::pages::{STRIPE_ROWS, stripe_of, stripe_rows};
 use super::{Draft, Records, Row, is_set};
@@ -59,7 +60,12 @@ impl Records {
     pub fn needs_purge(&self) -> bool {
         self.should_purge_keys()
             || self.should_drop_unused_anchors()
-            || self.stale_shard().is_some()
+            || self.shard_to_purge().is_some()
+    }
+
+    /// Indexing rows that have no shard takes more space, which a purge would take from the reserve.
+    fn shard_to_purge(&self) -> Option<Range<Row>> {
+        self.stale_shard().filter(|_| !self.lacks_field_index())
     }
 }
 
@@ -72,7 +78,7 @@ impl Draft {
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), store)?;
             if is_intact { Ok(()) } else { self.repair(store) }
-        } else if let Some(rows) = self.records.stale_shard() {
+        } else if let Some(rows) = self.records.shard_to_purge() {
             self.records.index(rows, store)
         } else {
             self.drop_unused_anchors(store)

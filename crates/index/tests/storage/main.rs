@@ -13,3 +13,4 @@ mod originals;
 mod outages;
 mod space;
 mod upgrade;
+mod words;

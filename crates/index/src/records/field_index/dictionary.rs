@@ -77,14 +77,22 @@ impl<'a> Entry<'a> {
         let flags = positions.map_or(0, |_| Entry::HAS_POSITIONS)
             | if self.is_truncated { Entry::TRUNCATED } else { 0 };
         for varint in [self.shared, 4 * self.suffix.len() + flags].into_iter().chain(positions) {
-            out.extend(&*postcard::to_slice(&(varint as u32), &mut [0; 5]).expect("it has room"));
+            push_varint(varint, out);
         }
         out.extend(self.suffix);
     }
 }
 
 #[inline]
-fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+pub(crate) fn push_varint(value: usize, out: &mut Vec<u8>) {
+    match u8::try_from(value) {
+        Ok(short @ ..0x80) => out.push(short),
+        _ => out.extend(&*postcard::to_slice(&(value as u32), &mut [0; 5]).expect("it has room")),
+    }
+}
+
+#[inline]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
     let value: u32;
     (value, *bytes) = match bytes.split_first()? {
         (&short @ ..0x80, rest) => (short.into(), rest),

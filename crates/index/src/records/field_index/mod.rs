@@ -21,10 +21,10 @@ use bytes::Bytes;
 use super::{Records, Row, kind};
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore, Check, Trust};
-pub(crate) use dictionary::Dictionary;
+pub(crate) use dictionary::{Dictionary, push_varint, take_varint};
 pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
-pub(crate) use postings::{Bitmap, Matches};
+pub(crate) use postings::{Bitmap, Matches, set};
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
 pub(crate) use value::{Kind, Place, Value, json_of_key, with_value};
@@ -40,13 +40,16 @@ pub(super) struct FieldIndex {
     shards: Vec<Shard>,
     /// Each one's bytes, by its first row. Every commit that has the shard shares its check.
     checks: BTreeMap<Row, Arc<(Bytes, Check)>>,
+    /// Each one's [word index](super::word_index), by its first row.
+    words: BTreeMap<Row, Bytes>,
     /// The rows from here on are not indexed.
     pub end: Row,
 }
 
 impl FieldIndex {
     pub fn load(store: &BlobStore, end: Row) -> FieldIndex {
-        let mut index = FieldIndex { end, ..FieldIndex::default() };
+        let words = store.blobs(kind::WORDS).map(|(first, blob)| (first, blob.unchecked().clone()));
+        let mut index = FieldIndex { end, words: words.collect(), ..FieldIndex::default() };
         store.blobs(kind::SHARD).for_each(|(first, blob)| index.moved(first, blob));
         index
     }
@@ -58,6 +61,10 @@ impl FieldIndex {
             Ok(position) => self.shards[position] = shard,
             Err(position) => self.shards.insert(position, shard),
         }
+    }
+
+    pub fn words_moved(&mut self, first: Row, bytes: Bytes) {
+        self.words.insert(first, bytes);
     }
 
     fn readable(&self) -> impl Iterator<Item = &Shard> + Clone {
@@ -87,6 +94,11 @@ impl Records {
             self.note_damage();
         }
         is_intact
+    }
+
+    /// The unchecked bytes of a shard's word index.
+    pub(super) fn word_index_of(&self, shard: &Shard) -> &[u8] {
+        self.field_index.words.get(&shard.rows().start).map_or(&[], |bytes| bytes)
     }
 
     /// The live rows that no shard covers, in order.
@@ -121,7 +133,7 @@ impl Records {
             self.field_index.shards.iter().map(|shard| shard.rows().start).collect();
         let nexts = firsts.iter().copied().skip(1).chain([self.field_index.end]);
         for (&first, next) in firsts.iter().zip(nexts) {
-            if store.is_damaged(BlobId { kind: kind::SHARD, number: first }) {
+            if blobs_of(first).into_iter().any(|id| store.is_damaged(id)) {
                 self.index(first..next, store)?;
             }
         }
@@ -132,8 +144,10 @@ impl Records {
     pub(super) fn index(&mut self, mut rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
         let is_replaced = |shard: &mut Shard| rows.contains(&shard.rows().start);
         for shard in self.field_index.shards.extract_if(.., is_replaced) {
-            store.remove(BlobId { kind: kind::SHARD, number: shard.rows().start });
-            self.field_index.checks.remove(&shard.rows().start);
+            let first = shard.rows().start;
+            blobs_of(first).into_iter().for_each(|id| store.remove(id));
+            self.field_index.checks.remove(&first);
+            self.field_index.words.remove(&first);
         }
         while !rows.is_empty() {
             let Range { start: first, end } = first_shard_of(rows.clone());
@@ -143,11 +157,18 @@ impl Records {
                 self.visit(live, |row, record| shard.push((row - first) as u16, record));
                 rows.start += WORD_ROWS;
             }
-            let id = BlobId { kind: kind::SHARD, number: first };
-            self.field_index.moved(first, store.put_blob(id, &shard.finish(rows.start - first))?);
+            let ([id, words_id], (fields, words)) =
+                (blobs_of(first), shard.finish(rows.start - first));
+            self.field_index.moved(first, store.put_blob(id, &fields)?);
+            self.field_index.words_moved(first, store.put(words_id, &words)?);
         }
         Ok(())
     }
+}
+
+/// The blobs of the shard that starts at `first`: its columns, and its word index.
+fn blobs_of(first: Row) -> [BlobId; 2] {
+    [kind::SHARD, kind::WORDS].map(|kind| BlobId { kind, number: first })
 }
 
 fn first_shard_of(rows: Range<Row>) -> Range<Row> {

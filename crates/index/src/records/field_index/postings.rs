@@ -29,6 +29,16 @@ pub(crate) struct Matches {
     pub unsure: Vec<u16>,
 }
 
+impl Matches {
+    /// Leaves a row to its payload, if it was sure.
+    pub fn doubt(&mut self, row: u16) {
+        if crate::records::is_set(&self.sure, row.into()) {
+            self.sure[usize::from(row / 64)] ^= 1 << (row % 64);
+            self.unsure.push(row);
+        }
+    }
+}
+
 impl Default for Matches {
     fn default() -> Matches {
         Matches { sure: [0; _], unsure: Vec::new() }
@@ -153,7 +163,7 @@ impl<'a> Postings<'a> {
 }
 
 #[inline]
-pub(super) fn set(bits: &mut Bitmap, row: u16) {
+pub(crate) fn set(bits: &mut Bitmap, row: u16) {
     bits[usize::from(row / 64)] |= 1 << (row % 64);
 }
 

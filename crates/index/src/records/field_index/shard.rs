@@ -19,14 +19,15 @@ use super::payload::Payload;
 use super::places::{Places, PlacesWriter};
 use super::value::{Kind, Value, with_value};
 use crate::records::Row;
+use crate::records::word_index::WordWriter;
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
-/// their form changes, or the values that a payload gives.
-const LAYOUT: u64 = 4;
+/// their form changes, or the values or terms that a payload gives.
+const LAYOUT: u64 = 5;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
-const MOST_HEAP_BYTES: usize = 20 << 20;
+const MOST_HEAP_BYTES: usize = 32 << 20;
 /// About the heap that an empty column takes.
 const COLUMN_BYTES: usize = 768;
 const USUAL_LABEL_BYTES: usize = 64;
@@ -82,6 +83,13 @@ impl Shard {
         self.first..self.first + self.header.rows
     }
 
+    /// Its stretch of a bitmap of all rows.
+    pub fn bits_in<'a>(&self, bitmap: &'a [u64]) -> &'a [u64] {
+        let [start, end] =
+            [self.rows().start, self.rows().end].map(|row| bitmap.len().min(row as usize / 64));
+        &bitmap[start..end]
+    }
+
     pub(super) fn records(&self) -> usize {
         self.header.records as usize
     }
@@ -130,6 +138,7 @@ impl Shard {
 #[derive(Default)]
 pub(super) struct ShardWriter {
     fields: BTreeMap<String, FieldWriter>,
+    words: WordWriter,
     records: u32,
     heap_bytes: usize,
 }
@@ -153,7 +162,9 @@ impl ShardWriter {
     pub fn push(&mut self, row: u16, record: Record<'_>) {
         Payload::parse(record.payload).for_each_item(|path, item| {
             path.and_then(|path| with_value(item, |value| self.push_value(row, path, value)));
+            self.words.push_item(row, path, item);
         });
+        self.words.end_record(row);
         if let Some((owner, _)) = record.id.split_once('/') {
             self.push_value(row, "", Value::Key(Kind::Owner, owner.as_bytes()));
         }
@@ -171,13 +182,18 @@ impl ShardWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.heap_bytes >= MOST_HEAP_BYTES
+        self.heap_bytes + self.words.heap_bytes() >= MOST_HEAP_BYTES
     }
 
-    pub fn finish(self, rows: Row) -> Vec<u8> {
+    /// The shard's blob, and that of its word index.
+    pub fn finish(mut self, rows: Row) -> (Vec<u8>, Vec<u8>) {
+        (self.finish_columns(rows), self.words.finish())
+    }
+
+    fn finish_columns(&mut self, rows: Row) -> Vec<u8> {
         let (records, is_full) = (self.records, self.is_full().into());
         let mut columns = BTreeMap::new();
-        for (field, FieldWriter { keys, places }) in self.fields {
+        for (field, FieldWriter { keys, places }) in std::mem::take(&mut self.fields) {
             for (kind, keys) in keys {
                 columns.insert((kind, field.clone()), keys.finish(rows as usize));
             }

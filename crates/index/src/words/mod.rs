@@ -1,0 +1,22 @@
+//! Finding records by the words and codes in their payloads. `docs/words.md` is the manual.
+//!
+//! A string is `fold`ed and `split` into *terms*, in one way for payloads and for queries. The word
+//! index, among the records, says which rows have each term.
+
+mod all_words;
+mod fold;
+mod nearness;
+mod query;
+mod rank;
+mod split;
+mod strings;
+mod term;
+mod top;
+
+pub(crate) use all_words::AllWords;
+pub use nearness::DistanceScale;
+pub use query::{MAX_TEXT_BYTES, TextError, TextQuery, WordCounts};
+pub use rank::{Ranker, WordScore};
+pub(crate) use split::for_each_term;
+pub(crate) use strings::for_each_string;
+pub(crate) use term::{BREVITY_BITS, Term, brevity};

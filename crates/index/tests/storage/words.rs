@@ -1,0 +1,293 @@
+//! What words and codes find, and that the word index agrees with reading the payloads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_codec::{Key, Record};
+use cellsync_host::MemoryDisk;
+use cellsync_index::{Filter, FilterError, Index, Ranker, Snapshot, TextQuery, WordCounts};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::model::{POOL, faults, open, rng, settle};
+
+/// Adds records whose ids are their numbers.
+fn insert(index: &mut Index, payloads: impl IntoIterator<Item = (usize, impl ToString)>) {
+    let mut change = index.begin();
+    POOL.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+    for (number, payload) in payloads {
+        let (id, payload) = (&number.to_string(), &payload.to_string());
+        let code = &POOL.codes[number % POOL.codes.len()];
+        change.insert(0, Record { id, payload, code }).unwrap();
+    }
+    change.commit(b"").unwrap();
+}
+
+fn remove(index: &mut Index, numbers: impl IntoIterator<Item = usize>) {
+    let mut change = index.begin();
+    change.remove_all(numbers.into_iter().map(|it| (0, Key::of(&it.to_string())))).unwrap();
+    change.commit(b"").unwrap();
+}
+
+/// An index of `payloads`, and of enough other records that they are all in a shard.
+fn index_of(payloads: impl IntoIterator<Item = impl ToString>) -> Index {
+    let mut index = open(&MemoryDisk::new(0));
+    let others = vec![json!({"note": "nothing to report"}).to_string(); 64];
+    insert(&mut index, payloads.into_iter().map(|it| it.to_string()).chain(others).enumerate());
+    index
+}
+
+fn notes(notes: &[&str]) -> Index {
+    index_of(notes.iter().map(|note| json!({"note": note})))
+}
+
+/// The hits' numbers and scores.
+fn search(parts: &[&Snapshot], text: &str, filter: Value, k: usize) -> Vec<(usize, f32)> {
+    let (query, filter) = (TextQuery::parse(text).unwrap(), Filter::try_from(filter).unwrap());
+    let ranker = Ranker::new(&query, parts, WordCounts::default());
+    let best = (0..parts.len()).flat_map(|part| ranker.best_records(part, Some(&filter), k));
+    let mut hits = Vec::from_iter(
+        best.map(|(it, score)| (it.id.parse().unwrap(), ranker.relevance(score, None))),
+    );
+    hits.sort_by(|a, b| b.1.total_cmp(&a.1));
+    hits.truncate(k);
+    hits
+}
+
+fn found(index: &Index, text: &str) -> Vec<usize> {
+    search(&[&index.snapshot()], text, json!({}), 10).iter().map(|hit| hit.0).collect()
+}
+
+fn matching(index: &Index, field: &str, text: &str) -> BTreeSet<usize> {
+    let (snapshot, filter) =
+        (index.snapshot(), json!({field: {"match": text}}).try_into().unwrap());
+    let listed = snapshot.list(&filter, None, usize::MAX);
+    assert_eq!(snapshot.count_matches(&filter), listed.len(), "{text}");
+    listed.iter().map(|record| record.id.parse().unwrap()).collect()
+}
+
+#[test]
+fn case_accents_and_the_punctuation_in_a_code_are_ignored() {
+    let code =
+        &["arr7613", "ARR 7613", "arr 7613", "arr-7613", "ARR‑7613", "ＡＲＲ７６１３", "7613"][..];
+    let part = &["P/N 17424-580", "pn17424580", "17424-580", "17424580", "17424 580", "17424"][..];
+    let cases = [
+        ("replaced ARR-7613.", code),
+        ("(arr7613)", code),
+        ("ARR 7613 is cracked", code),
+        ("photos/ARR-7613-02.jpg", code),
+        ("ARR-7612,ARR-7613's base", code),
+        ("更换ARR-7613避雷器", code),
+        ("gasket, P/N 17424-580", part),
+        ("P/N:17424-580", part),
+        ("VIN 1HGCM82633A004352", &["1hgcm-82633-a004352"]),
+        ("550e8400-e29b-41d4-a716-446655440000", &["550E8400E29B41D4A716446655440000", "550e8400"]),
+        ("2025-03-15T08:00:00Z", &["2025-03-15"]),
+        ("Câble endommagé", &["cable ENDOMMAGE", "endommage\u{301}"]),
+        ("Hauptstraße in Łódź", &["HAUPTSTRASSE", "lodz"]),
+        ("ΟΔΟΣ ТП-1234 İSTANBUL", &["οδός", "тп1234", "istanbul"]),
+        ("don't open the oil-filled ﬁlter", &["dont", "don’t", "oil filled", "filter"]),
+        ("变压器漏油了", &["漏油", "变压器", "油"]),
+        ("ケーブルが断線している", &["ｹｰﾌﾞﾙ", "断線"]),
+        ("หม้อแปลงน้ำมันรั่ว", &["น้ำมัน"]),
+        ("변압기에서 누유", &["변압기"]),
+        ("तेल रिसाव", &["रिसाव"]),
+    ];
+    for (note, texts) in cases {
+        let index = notes(&["ARR-1, a 油 and 17 others", note]);
+        for text in texts {
+            let is_shared = *text == "油";
+            assert!(
+                found(&index, text)[..=usize::from(is_shared)].contains(&1),
+                "{text} in {note}"
+            );
+            assert!(matching(&index, "note", text).contains(&1), "{text} in {note}");
+        }
+    }
+}
+
+#[test]
+fn text_is_found_in_every_string_but_not_in_names_or_numbers() {
+    let deep = format!(r#"{}"needle"{}"#, r#"{"a":"#.repeat(600), "}".repeat(600));
+    let index = index_of([
+        r#"{"a": {"b": [{"c": "a needle"}]}}"#,
+        r#"{"a": [["x", {"b" : "\"\u006eeedle\""}]]}"#,
+        r#"{"a.b": 1, "a": {"b": "needle"}}"#,
+        &deep,
+        r#"{"needle": 76130, "a": [[{"needle" : 1}]], "b": "needles"}"#,
+        "",
+    ]);
+    assert_eq!(BTreeSet::from_iter(found(&index, "needle 76130")), BTreeSet::from_iter(0..4));
+}
+
+#[test]
+fn match_needs_all_the_words_in_one_string_of_that_field() {
+    let index = index_of([
+        json!({"note": "Leak of OIL"}),
+        json!({"note": ["dry", "oil leak"]}),
+        json!({"note": ["oil", "leak"]}),
+        json!({"note": "oil", "title": "oil leak"}),
+        json!({"note": "boil leaks, ARR-1 and BRK-7613", "a": {"note": "oil leak"}}),
+    ]);
+    assert_eq!(matching(&index, "note", "oil leak"), [0, 1].into());
+    assert_eq!(matching(&index, "a.note", "oil leak"), [4].into());
+    assert_eq!(matching(&index, "a", "oil"), [].into());
+    assert_eq!(matching(&index, "note", "ARR-7613"), [].into());
+    assert_eq!(matching(&index, "note", "BRK-7614"), [].into());
+}
+
+#[test]
+fn a_match_without_words_or_with_too_many_is_refused() {
+    let long = json!({"match": "a ".repeat(300)});
+    for test in
+        [json!({"match": " ?"}), json!({"match": 7}), json!({"match": "a", "lt": "b"}), long]
+    {
+        let error = Filter::try_from(json!({"note": test})).unwrap_err();
+        assert_eq!(error, FilterError::BadMatch("note".into()));
+    }
+}
+
+#[test]
+fn a_rare_code_beats_rare_words_which_beat_common_ones_and_then_the_shorter_record_wins() {
+    let index = notes(&[
+        "oil and a great many other things that are beside the point",
+        "oil",
+        "arrester",
+        "oil on the cracked arrester",
+        "ARR-7613",
+        "ARR-1000",
+    ]);
+    assert_eq!(found(&index, "cracked arrester oil ARR-7613"), [4, 3, 2, 1, 0]);
+}
+
+#[test]
+fn one_typo_in_a_code_still_finds_it() {
+    let index = notes(&["ARR-1000 BRK-7614", "ARR-7613", "P/N 17424-580", "ТП-1234"]);
+    let typos = ["ARR-7614", "ARR-7163", "ARR-763", "arr76133", "AR-7613", "QRR 7613", "ARR-76I3"];
+    let cases = typos.map(|typo| (typo, 1)).into_iter();
+    for (typo, expected) in cases.chain([("P/N 17442-580", 2), ("1742458", 2), ("ТР1234", 3)]) {
+        let hits =
+            search(&[&index.snapshot()], &format!("{typo}: nothing to report"), json!({}), 1);
+        assert_eq!(hits[0].0, expected, "{typo}");
+    }
+    assert_eq!(found(&index, "QRR-7615"), [0; 0]);
+}
+
+#[test]
+fn a_code_is_no_typo_while_a_live_record_of_any_index_has_it_exactly() {
+    let (near, mut exact) = (notes(&["ARR-7614"]), notes(&["", "ARR-7613"]));
+    let numbers = |exact: &Index| {
+        let hits = search(&[&near.snapshot(), &exact.snapshot()], "arr7613", json!({}), 10);
+        Vec::from_iter(hits.iter().map(|hit| hit.0))
+    };
+    assert_eq!(numbers(&exact), [1]);
+    remove(&mut exact, [1]);
+    assert_eq!(numbers(&exact), [0]);
+}
+
+/// Some words are in most records and others in one, so that every form of postings is met.
+fn random_word(rng: &mut ChaCha8Rng) -> String {
+    let rank = 3000f64.powf(rng.random()) as u32;
+    match rng.random_ratio(1, 6) {
+        true => format!("tx{}", rng.random_range(10_000..30_000)),
+        false => rank.to_string().bytes().map(|digit| char::from(digit - b'0' + b'a')).collect(),
+    }
+}
+
+fn random_text(most_words: usize, rng: &mut ChaCha8Rng) -> String {
+    Vec::from_iter((0..rng.random_range(1..=most_words)).map(|_| random_word(rng))).join(" ")
+}
+
+fn random_payload(rng: &mut ChaCha8Rng) -> Value {
+    let tags = Vec::from_iter((0..rng.random_range(0..3)).map(|_| random_text(2, rng)));
+    json!({"note": random_text(12, rng), "tags": tags, "crew": rng.random_range(0..3)})
+}
+
+/// Asserts that `indexes` answer as the payloads alone do, with no index.
+fn check(indexes: &[&Index], model: &[(usize, Value)], queries: usize, rng: &mut ChaCha8Rng) {
+    let snapshots = Vec::from_iter(indexes.iter().map(|index| index.snapshot()));
+    let payloads = Vec::from_iter(model.iter().map(|(_, payload)| payload.to_string()));
+    for _ in 0..queries {
+        let text = random_text(*[2, 5, 60].choose(rng).unwrap(), rng);
+        let (query, mut counts) = (TextQuery::parse(&text).unwrap(), WordCounts::default());
+        payloads.iter().for_each(|payload| counts.add_payload(&query, payload));
+        let (ranker, crews) = (Ranker::new(&query, &[], counts), rng.random_range(1..=3));
+        let mut expected = Vec::new();
+        for ((number, json), payload) in model.iter().zip(&payloads) {
+            let score = ranker.score(payload);
+            if score.is_match() && json["crew"].as_u64() < Some(crews) {
+                expected.push((*number, ranker.relevance(score, None)));
+            }
+        }
+        expected.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let k = *[1, 10, 300].choose(rng).unwrap();
+        let hits = search(&Vec::from_iter(&snapshots), &text, json!({"crew": {"lt": crews}}), k);
+        let scores = |hits: &[(usize, f32)]| Vec::from_iter(hits.iter().take(k).map(|hit| hit.1));
+        assert_eq!(scores(&hits), scores(&expected), "{text}");
+        assert!(hits.iter().all(|hit| expected.contains(hit)), "{text}");
+
+        let (field, text) = (*["note", "tags"].choose(rng).unwrap(), random_text(2, rng));
+        let has_all = |string: &Value| {
+            text.split(' ').all(|word| string.as_str().unwrap().split(' ').any(|it| it == word))
+        };
+        let expected = model.iter().filter(|(_, payload)| match &payload[field] {
+            Value::Array(strings) => strings.iter().any(has_all),
+            string => has_all(string),
+        });
+        let matches = BTreeSet::from_iter(indexes.iter().flat_map(|it| matching(it, field, &text)));
+        assert_eq!(matches, expected.map(|(number, _)| *number).collect(), "{field}: {text}");
+    }
+}
+
+#[test]
+fn words_agree_with_the_payloads_as_two_indexes_grow_and_shrink() {
+    let (rng, mut model, mut next) = (&mut rng(0), Vec::new(), 0..);
+    let mut indexes = [0, 1].map(|_| open(&MemoryDisk::new(0)));
+    for (step, inserts) in [30, 100, 500, 1, 3000, 70].into_iter().enumerate() {
+        let new = Vec::from_iter(next.by_ref().take(inserts).map(|it| (it, random_payload(rng))));
+        insert(&mut indexes[step % 2], new.clone());
+        model.extend(new);
+        let gone = Vec::from_iter(model.extract_if(.., |_| rng.random_bool(0.15)).map(|it| it.0));
+        indexes.iter_mut().for_each(|index| remove(index, gone.clone()));
+        check(&indexes.each_ref(), &model, 40, rng);
+        indexes.iter_mut().for_each(|index| settle(index).unwrap());
+        check(&indexes.each_ref(), &model, 10, rng);
+    }
+}
+
+fn filled_disk(records: usize, rng: &mut ChaCha8Rng) -> (Arc<MemoryDisk>, Vec<(usize, Value)>) {
+    let disk = MemoryDisk::new(0);
+    let model = Vec::from_iter((0..records).map(|number| (number, random_payload(rng))));
+    insert(&mut open(&disk), model.clone());
+    (disk, model)
+}
+
+#[test]
+fn words_agree_with_the_payloads_across_whole_shards() {
+    let rng = &mut rng(1);
+    let (disk, model) = filled_disk(70_000, rng);
+    check(&[&open(&disk)], &model, 15, rng);
+}
+
+#[test]
+fn a_damaged_word_index_gives_right_answers_and_is_made_again() {
+    let rng = &mut rng(2);
+    // The first stride spoils every node, and the last only a few.
+    for stride in [11, 300, 2000] {
+        let (disk, model) = filled_disk(3000, rng);
+        let mut index = open(&disk);
+        check(&[&index], &model, 5, rng);
+        let mut files = disk.files().into_iter();
+        let (path, size) = files.find(|it| it.0.extension() == Some("words".as_ref())).unwrap();
+        (64..size).step_by(stride).for_each(|byte| disk.flip_mapped_bit(&path, 8 * byte).unwrap());
+
+        check(&[&index], &model, 30, rng);
+        assert!(index.snapshot().is_damaged());
+        settle(&mut index).unwrap();
+        check(&[&index], &model, 10, rng);
+        assert!(!index.snapshot().is_damaged());
+        assert_eq!(faults(&disk), Vec::<String>::new());
+    }
+}

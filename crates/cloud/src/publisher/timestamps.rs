@@ -71,18 +71,21 @@ pub struct IdState {
     /// Of the highest delete. No rollback lowers it, since a delete ends held captures for good.
     #[n(2)]
     pub tombstone: Option<Timestamp>,
+    /// Whether the winner is a held add that the back office has promoted.
+    #[n(3)]
+    pub is_promotion: bool,
 }
 
 impl Default for IdState {
     fn default() -> IdState {
-        IdState { winner: Timestamp::NONE, vector: None, tombstone: None }
+        IdState { winner: Timestamp::NONE, vector: None, tombstone: None, is_promotion: false }
     }
 }
 
 impl IdState {
     /// The state after a delete that beats all earlier writes.
     pub fn deleted_at(timestamp: Timestamp) -> IdState {
-        IdState { winner: timestamp, vector: None, tombstone: Some(timestamp) }
+        IdState { winner: timestamp, tombstone: Some(timestamp), ..IdState::default() }
     }
 
     /// Takes in the log's next write to the id, and says whether that write wins.
@@ -93,6 +96,8 @@ impl IdState {
         let wins = write.timestamp.beats(self.winner);
         if wins {
             (self.winner, self.vector) = (write.timestamp, write.vector);
+            // No other write of the back office's has a device's timestamp.
+            self.is_promotion = !write.is_by_device && !write.timestamp.is_of_cloud();
         }
         wins
     }
@@ -103,7 +108,8 @@ impl IdState {
     }
 
     pub fn receipt(self, id: Key) -> Receipt {
-        Receipt::Winner { key: id.0, timestamp: self.winner, vector: self.vector }
+        let IdState { winner: timestamp, vector, is_promotion, .. } = self;
+        Receipt::Winner { key: id.0, timestamp, vector, is_promotion }
     }
 }
 

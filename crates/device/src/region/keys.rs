@@ -58,7 +58,7 @@ impl Region {
             (WriteState::Away, _) if has_fault && slot.content_hash == add.content_hash() => {
                 Ok(KeyMatch::Unread(restored))
             }
-            (WriteState::Shared, Some(shown)) => {
+            (WriteState::Shared | WriteState::Promoted, Some(shown)) => {
                 let has_record = shown.get(&capture_id(&self.context.device, add.key)).is_some();
                 if !has_record && shown.is_complete() {
                     return Ok(KeyMatch::Nothing);

@@ -137,7 +137,7 @@ impl State<'_> {
     /// Whether the version that the receipts have reached may be named.
     fn version_with_receipts(&self) -> Option<u64> {
         let facts = &self.home().facts;
-        (facts.reread != Some(Reread::Missed)).then_some(facts.receipts_through)
+        (facts.reread < Some(Reread::Missed)).then_some(facts.receipts_through)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_index::Snapshot;
+use cellsync_index::{Filter, Snapshot};
 use cellsync_replica::{Replica, View};
 
 use super::{Region, State};
@@ -126,7 +126,12 @@ impl Region {
             keys.extend(later);
         }
         keys.extend(state.records.shown.iter().flat_map(|records| &records.hidden));
+        let doubts_own_records = state.home().doubts_own_records();
         drop(state);
+        if doubts_own_records {
+            let own = Filter::default().owned_by(&self.context.device);
+            keys.extend(view.snapshot.list(&own, None, usize::MAX).iter().map(|it| it.key()));
+        }
         // The lookups are the slow part, so adds go on meanwhile. In order, they read less.
         keys.sort_unstable();
         keys.retain(|&key| view.snapshot.contains(key));

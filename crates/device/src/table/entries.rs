@@ -136,6 +136,8 @@ pub struct Row {
     pub failure: Option<Failure>,
     #[n(10)]
     pub refusal: Option<Refusal>,
+    #[n(11)]
+    pub overruled: Option<()>,
 }
 
 impl From<Slot> for Row {
@@ -155,6 +157,7 @@ impl From<Slot> for Row {
             deletion,
             failure,
             refusal,
+            overruled: None,
         }
     }
 }
@@ -205,6 +208,7 @@ impl Writes {
                 deletion: self.deletions.get(&slot.number).cloned(),
                 failure: self.failures.get(&slot.number).copied(),
                 refusal: self.refusals.get(&slot.number).cloned(),
+                overruled: self.overruled.contains(&slot.number).then_some(()),
                 ..Row::from(*slot)
             };
             let rows = slots[..count].iter().map(row).collect();
@@ -228,7 +232,8 @@ impl Writes {
                 self.unconfirmed.extend(runs(slots.iter().filter(|slot| !slot.is_expired)));
             }
         }
-        for Row { number, deletion, failure, refusal, .. } in rows {
+        for Row { number, deletion, failure, refusal, overruled, .. } in rows {
+            self.overruled.extend(overruled.map(|()| number));
             self.deletions.extend(deletion.map(|it| (number, it)));
             self.failures.extend(failure.map(|it| (number, it)));
             self.refusals.extend(refusal.map(|it| (number, it)));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::clock::millis;
-use super::{Failure, Home, Moment, Slot, Table, WriteState, Writes};
+use super::{Failure, Home, Moment, Reread, Slot, Table, WriteState, Writes};
 use crate::log::Fault;
 
 /// The time between two opens counts for at most this share of the retention, which is padded by as
@@ -162,12 +162,19 @@ impl Table {
             home.deletes.forget(|log, it| follows_unseen(it) || log.is_unsettled(it, region));
             (home.garbage_bytes, home.may_compact) = (0, true);
         }
-        // A region that the device has left may come back from a bundle that is older than a delete.
-        let regions = self.homes.keys().filter(|region| self.is_write_region(region));
-        let regions = Vec::from_iter(regions.cloned());
         judge.spent(&self.deletes, false).into_iter().for_each(|at| self.deletes.expire(at));
+        let mut searched = Vec::new();
+        for region in &self.heard.write_regions {
+            let Some(home) = self.homes.get_mut(region.as_str()) else { continue };
+            let is_missed = |it: &Slot| it.is_expired && self.deletes.is_unsettled(it, region);
+            if !home.facts.has_left {
+                searched.push(region);
+            } else if !home.doubts_own_records() && self.deletes.slots.iter().any(is_missed) {
+                home.facts.edit().reread = Some(Reread::ForgottenDeletes);
+            }
+        }
         self.deletes.forget(|log, slot| {
-            follows_unseen(slot) || regions.iter().any(|region| log.is_unsettled(slot, region))
+            follows_unseen(slot) || searched.iter().any(|region| log.is_unsettled(slot, region))
         });
     }
 }

@@ -73,7 +73,6 @@ impl Home {
     /// Takes a poll's word on `keep_captures`. The adds up to `through` have had their receipts, so
     /// those that are still live are held.
     pub fn keep(&mut self, through: u64, keep: u64) {
-        self.just_ended.retain(|&number| number > through);
         let before = self.facts.keep_captures;
         if before != Some(keep) {
             self.facts.edit().keep_captures = Some(keep);
@@ -101,7 +100,7 @@ impl Home {
 
     /// Brings each add's state in line with whether it is confirmed, and whether its region is left.
     pub(super) fn review_held(&mut self) {
-        use WriteState::{Away, Evicted, Live, Shared, Unreadable};
+        use WriteState::{Away, Evicted, Live, Promoted, Shared, Unreadable};
         let has_left = self.facts.has_left;
         for at in 0..self.adds.slots.len() {
             let Slot { number, state, is_expired, .. } = self.adds.slots[at];
@@ -111,7 +110,7 @@ impl Home {
                 _ if is_expired => {}
                 Away if !has_left || !is_confirmed() => self.set_state(at, Live),
                 Evicted if !is_confirmed() => self.set_state(at, Live),
-                Shared if has_left && !is_confirmed() => self.set_state(at, Live),
+                Shared | Promoted if has_left && !is_confirmed() => self.set_state(at, Live),
                 _ => {}
             }
         }

@@ -34,8 +34,6 @@ pub struct Home {
     pub(super) live: CellSum,
     /// How many adds are [held](WriteState::is_held).
     pub(super) held: usize,
-    /// The adds that the back office has just ended. A receipt may yet say that they came too late.
-    pub(super) just_ended: BTreeSet<u64>,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.
@@ -153,9 +151,9 @@ impl Home {
 
     /// The capture that the device holds under a key, as its own or as a record of the region.
     pub fn capture(&self, key: Key) -> Option<&Slot> {
-        use WriteState::{Live, Shared, Unreadable};
+        use WriteState::{Live, Promoted, Shared, Unreadable};
         let newest = self.adds.newest(key).filter(|slot| !slot.is_expired);
-        newest.filter(|slot| matches!(slot.state, Live | Shared | Unreadable))
+        newest.filter(|slot| matches!(slot.state, Live | Shared | Promoted | Unreadable))
     }
 
     /// The hash of the vector of the region's record, if the receipts have given it.

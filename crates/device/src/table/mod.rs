@@ -10,6 +10,7 @@ mod expiry;
 mod faults;
 mod held;
 mod home;
+mod overruled;
 mod receipts;
 mod segments;
 mod surveys;
@@ -103,6 +104,14 @@ impl Table {
     fn logs_mut(&mut self) -> impl Iterator<Item = &mut Writes> {
         let of_homes = self.homes.values_mut().flat_map(|home| [&mut home.adds, &mut home.deletes]);
         [&mut self.deletes].into_iter().chain(of_homes)
+    }
+
+    fn log(&self, name: LogName<&str>) -> &Writes {
+        match name {
+            LogName::Adds(region) => &self.home(region).adds,
+            LogName::Deletes(Some(region)) => &self.home(region).deletes,
+            LogName::Deletes(None) => &self.deletes,
+        }
     }
 
     fn log_mut(&mut self, name: LogName<&str>) -> &mut Writes {
@@ -273,7 +282,8 @@ impl Table {
     /// Whether a local write takes precedence over the record with this key in `region`.
     pub fn hides(&self, region: &str, key: Key) -> bool {
         let adds = &self.home(region).adds;
-        adds.newest(key).is_some_and(|add| is_searchable(adds, add))
+        self.home(region).doubts_own_records()
+            || adds.newest(key).is_some_and(|add| is_searchable(adds, add))
             || self.deletes_for(region).any(|deletes| {
                 deletes.newest(key).is_some_and(|delete| deletes.is_unsettled(delete, region))
             })

@@ -1,6 +1,6 @@
 //! How local writes retire: by the receipts that come with each version of a region.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cellsync_codec::Key;
 use cellsync_protocol::Held;
@@ -37,6 +37,10 @@ pub enum Reread {
     /// Some writes have missed them, so the device names no version of the region meanwhile.
     #[n(1)]
     Missed,
+    /// Deletes have been forgotten that the region never installed, as the device had left it. An old
+    /// bundle may have their records, so the device also shows none under its own name meanwhile.
+    #[n(2)]
+    ForgottenDeletes,
 }
 
 /// The states that a step's receipts give to adds, by their positions.
@@ -47,6 +51,11 @@ impl Home {
         if self.facts.receipts_through > 0 && self.facts.reread < Some(why) {
             self.facts.edit().reread = Some(why);
         }
+    }
+
+    /// Whether the region's records under the device's name may include deleted ones.
+    pub fn doubts_own_records(&self) -> bool {
+        self.facts.reread == Some(Reread::ForgottenDeletes)
     }
 
     fn set_vector(&mut self, key: Key, vector: Option<VectorHash>) {
@@ -75,31 +84,34 @@ impl Home {
 
     /// An add retires for good with the first winner that is at least as late.
     fn judge_adds(&self, Staged { receipts, restart, .. }: &Staged) -> Verdicts {
-        use WriteState::{EndedByCloud, Live, Replaced, Shared};
+        use WriteState::{EndedByCloud, Live, Promoted, Replaced, Shared};
         let (adds, mut verdicts) = (&self.adds, Verdicts::new());
         for (at, slot) in adds.slots.iter().enumerate().filter(|_| *restart) {
             // What retired it may belong to a history that is lost.
-            if matches!(slot.state, Shared | EndedByCloud) {
+            if matches!(slot.state, Shared | Promoted | EndedByCloud) {
                 verdicts.insert(at, if slot.is_expired { EndedByCloud } else { Live });
             }
         }
-        let mut judge = |at: usize, winner: Timestamp| {
+        let mut judge = |at: usize, winner: Timestamp, is_promotion: bool| {
             let slot = &adds.slots[at];
             let state = verdicts.get(&at).copied().unwrap_or(slot.state);
             match winner.cmp(&adds.timestamp(slot)) {
                 _ if state == Replaced => None,
-                std::cmp::Ordering::Equal => verdicts.insert(at, Shared),
-                std::cmp::Ordering::Less if state != Shared => None,
+                std::cmp::Ordering::Equal => {
+                    verdicts.insert(at, if is_promotion { Promoted } else { Shared })
+                }
+                std::cmp::Ordering::Less if !matches!(state, Shared | Promoted) => None,
                 _ => verdicts.insert(at, EndedByCloud),
             };
         };
         for receipt in &receipts.receipts {
             match *receipt {
-                Receipt::Winner { key, timestamp, .. } => {
-                    adds.newest_position(Key(key)).into_iter().for_each(|at| judge(at, timestamp))
+                Receipt::Winner { key, timestamp, is_promotion, .. } => {
+                    let newest = adds.newest_position(Key(key));
+                    newest.into_iter().for_each(|at| judge(at, timestamp, is_promotion))
                 }
                 Receipt::Cleared { timestamp } => {
-                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp))
+                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp, false))
                 }
                 Receipt::Lost { .. } => {}
             }
@@ -109,12 +121,6 @@ impl Home {
 }
 
 impl Writes {
-    /// Whether `winner` is of the stream that has the last write to `key`.
-    fn has_won(&self, key: Key, winner: Timestamp) -> bool {
-        let stream = self.newest(key).map(|slot| self.write_id(slot).stream);
-        stream.is_some_and(|stream| winner == Timestamp::of_device(winner.time, stream))
-    }
-
     /// An expired delete is never sent to a new write region, so it hides nothing there.
     pub(super) fn settle_expired(&mut self, region: &str) {
         for slot in self.slots.iter().filter(|slot| slot.is_expired) {
@@ -192,15 +198,7 @@ impl Table {
             | Receipt::Cleared { timestamp }) = receipt;
             self.clock.edit_lazily().observe(timestamp.time);
         }
-        let overruled = self.count_overruled(region, &staged.receipts.receipts);
-        if overruled > 0 {
-            tracing::warn!(
-                region,
-                overruled,
-                "writes have lost to others that the device didn't know of"
-            );
-            self.heard.edit().overruled_writes += overruled;
-        }
+        self.count_overruled(region, &staged.receipts.receipts);
 
         let mut changed =
             self.log_mut(LogName::Deletes(None)).settle(region, &staged, BTreeMap::new());
@@ -224,59 +222,6 @@ impl Table {
             (facts.receipts_through, facts.reread) = (0, None);
         }
         facts.receipts_through = facts.receipts_through.max(staged.through);
-    }
-
-    /// How many of the writes that decide what `region` shows have lost to one that the device
-    /// didn't know of when it made them.
-    fn count_overruled(&mut self, region: &str, receipts: &[Receipt]) -> u64 {
-        let mut just_ended = std::mem::take(&mut self.home_mut(region).just_ended);
-        let adds = &self.home(region).adds;
-        let capture = |key| adds.newest(Key(key)).filter(|add| add.state.is_held());
-        let open_delete = |deletes: &Writes, key| {
-            let delete = deletes.newest(Key(key)).filter(|it| deletes.is_unsettled(it, region))?;
-            // A later add of the device's own may have got there first.
-            let is_last = adds.newest(Key(key)).is_none_or(|add| add.time < delete.time);
-            is_last.then(|| deletes.timestamp(delete))
-        };
-        let (mut keys, mut won) = (BTreeSet::new(), BTreeSet::new());
-        for receipt in receipts {
-            match *receipt {
-                Receipt::Lost { key, timestamp } => {
-                    let is_delete = |deletes| open_delete(deletes, key) == Some(timestamp);
-                    let add = adds.newest(Key(key)).filter(|add| adds.timestamp(add) == timestamp);
-                    let is_add = add
-                        .is_some_and(|add| just_ended.remove(&add.number) || add.state.is_held());
-                    keys.extend((is_add || self.deletes_for(region).any(is_delete)).then_some(key));
-                }
-                Receipt::Winner { key, timestamp: winner, .. } => {
-                    // A winner that overtakes a delete settles it before its own receipt can come.
-                    let delete = open_delete(&self.deletes, key);
-                    let delete = delete.filter(|it| *it <= winner && self.is_write_region(region));
-                    match delete {
-                        // A later copy of this folder may have lifted that very delete.
-                        Some(_) if self.deletes.has_won(Key(key), winner) => _ = won.insert(key),
-                        Some(_) if !won.contains(&key) => _ = keys.insert(key),
-                        _ => {}
-                    }
-                    // A held add makes no receipt of its own.
-                    let Some(add) = capture(key).filter(|add| adds.timestamp(add) < winner) else {
-                        continue;
-                    };
-                    let is_unknown = match winner.is_of_cloud() {
-                        true => {
-                            winner.time == self.heard.time_floor || !adds.is_confirmed(add.number)
-                        }
-                        // A later copy of this folder may have lifted that very add.
-                        false => !adds.has_won(Key(key), winner),
-                    };
-                    keys.extend(is_unknown.then_some(key));
-                    just_ended.extend((!keys.contains(&key)).then_some(add.number));
-                }
-                Receipt::Cleared { .. } => {}
-            }
-        }
-        self.home_mut(region).just_ended = just_ended;
-        keys.len() as u64
     }
 }
 
@@ -330,7 +275,7 @@ mod tests {
     }
 
     fn winner(timestamp: Timestamp) -> Receipt {
-        Receipt::Winner { key: KEY.0, timestamp, vector: None }
+        Receipt::Winner { key: KEY.0, timestamp, vector: None, is_promotion: false }
     }
 
     fn install(table: &mut Table, receipts: Vec<Receipt>) {
@@ -360,6 +305,20 @@ mod tests {
         assert_eq!(table.heard.overruled_writes, 0);
         let lost = Receipt::Lost { key: KEY.0, timestamp: add };
         install(&mut table, vec![lost, winner(of_back_office)]);
+        assert_eq!(table.heard.overruled_writes, 1);
+    }
+
+    #[test]
+    fn an_overruled_add_counts_once_though_the_device_restarts_between_its_receipts() {
+        let (mut table, add) = with_add();
+        table.home_mut("r").adds.set_confirmed(only(1), Some(Default::default()));
+        let winner = winner(Timestamp::of_cloud(add.time + 100));
+        let lost = Receipt::Lost { key: KEY.0, timestamp: add };
+        for receipts in [vec![winner], vec![lost, winner], vec![lost, winner]] {
+            install(&mut table, receipts);
+            std::mem::take(&mut table).take_snapshot(&mut |entry| table.replay(entry));
+            table.finish_replay();
+        }
         assert_eq!(table.heard.overruled_writes, 1);
     }
 

@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::uploads::among;
 use super::writes::runs;
-use super::{Arrival, Deletion, Failure, Home, NewDelete, Reread, Retry, Slot, Table};
+use super::{Arrival, Deletion, Failure, Home, NewDelete, Reread, Retry, Slot, Table, WriteState};
 use crate::log::{Fault, Gap, Line, Location, Place, Scan, Segment};
 use crate::upgrade::Remains;
 
@@ -145,6 +145,21 @@ impl Home {
         };
         if let Some(at) = self.adds.position(number).filter(has_moved) {
             self.adds.edit(at).location = location;
+        }
+    }
+
+    /// Drops the unsent add that a `found` one of an earlier release repeats, with no delete between
+    /// them. That release logged a retry anew if the first try was missing.
+    fn drop_first_try(&mut self, found: &Line) {
+        let Some(at) = self.adds.newest_position(found.key) else { return };
+        let first = self.adds.slots[at];
+        if (first.number + 1..=self.facts.converted_through).contains(&found.number)
+            && first.content_hash == found.content_hash
+            && !self.adds.is_confirmed(first.number)
+            && self.deletes.within(first.number..found.number).iter().all(|it| it.key != found.key)
+        {
+            self.set_state(at, WriteState::Replaced);
+            self.adds.expire(at);
         }
     }
 
@@ -325,6 +340,7 @@ impl Table {
         let mut has_found = false;
         for (line, _) in found {
             let is_followed = Remains::has_newer_write(self, line.key);
+            self.home_mut(region).drop_first_try(&line);
             self.adopt_line(region, &line, Arrival::Found);
             // An earlier release's write may be lifted, but never above a later one.
             let Home { adds, deletes, .. } = self.home_mut(region);

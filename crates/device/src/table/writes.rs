@@ -1,6 +1,6 @@
 //! The kept writes of one log, by number and by key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
@@ -30,7 +30,7 @@ pub enum WriteState {
     /// A held add that is no longer among the newest `keep_captures`.
     #[n(3)]
     Evicted,
-    /// An add that is now a record of the region.
+    /// An add that its region has shared, and that is now a record there.
     #[n(4)]
     Shared,
     /// An add whose id was then deleted or overwritten in the cloud.
@@ -45,6 +45,9 @@ pub enum WriteState {
     /// A write that is about to leave the table.
     #[n(8)]
     Forgotten,
+    /// A held add that the back office has made a record of the region.
+    #[n(9)]
+    Promoted,
 }
 
 impl WriteState {
@@ -134,6 +137,8 @@ pub struct Writes {
     pub(super) failures: BTreeMap<u64, Failure>,
     pub(super) refusals: BTreeMap<u64, Refusal>,
     pub(super) deletions: BTreeMap<u64, Deletion>,
+    /// The writes that have been counted as overruled.
+    pub(super) overruled: BTreeSet<u64>,
     /// The numbers of which the journal's word is out of date.
     pub(super) unsaved: RangeSet<u64>,
     /// Whether its word on `last` or `provisional` is.
@@ -335,12 +340,10 @@ impl Writes {
 
     /// Removes the writes that are [`WriteState::Forgotten`], and indexes the others.
     pub(super) fn sweep(&mut self) {
-        let deletions = &mut self.deletions;
-        self.slots.retain(|slot| {
-            let is_kept = slot.state != WriteState::Forgotten;
-            _ = is_kept || deletions.remove(&slot.number).is_some();
-            is_kept
-        });
+        for slot in self.slots.extract_if(.., |slot| slot.state == WriteState::Forgotten) {
+            self.deletions.remove(&slot.number);
+            self.overruled.remove(&slot.number);
+        }
         self.slots.shrink_to_fit();
         let is_used = |numbers: &Range<u64>| !self.within(numbers.clone()).is_empty();
         let streams = self.streams.iter().filter(|(numbers, _)| is_used(numbers));

@@ -124,9 +124,7 @@ async fn an_export_has_the_latest_capture_of_a_key_that_was_used_in_two_regions(
     }
 }
 
-/// A known bug: a receipt doesn't tell a promotion from a shared add.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the promoted capture is exported")]
 async fn an_export_leaves_out_a_capture_that_has_been_promoted() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -134,7 +132,8 @@ async fn an_export_leaves_out_a_capture_that_has_been_promoted() {
     tablet.sync().await;
     site.call("POST", "regions/r/promote", serde_json::json!({"ids": ["t/100"]})).await;
     tablet.sync().await;
-    let host = Host::simulated(tablet.disk.copy(1), 1);
-    let exported = Engine::export(&host, Path::new("/tablet"), &mut Vec::new()).unwrap();
+    let (host, mut lines) = (Host::simulated(tablet.disk.copy(1), 1), Vec::new());
+    let exported = Engine::export(&host, Path::new("/tablet"), &mut lines).unwrap();
     assert_eq!(exported.captures, 1, "the promoted capture is exported");
+    assert_eq!(serde_json::from_slice::<Value>(&lines).unwrap()["id"], "t/101");
 }

@@ -44,6 +44,9 @@ pub enum Receipt {
         /// Of the region's record, unless the write is a delete.
         #[n(2)]
         vector: Option<VectorHash>,
+        /// Whether the write is a held add that the back office has promoted.
+        #[n(3)]
+        is_promotion: bool,
     },
     /// A shared add or a delete of the device's changed no record. A `Winner` for its id follows.
     #[n(1)]

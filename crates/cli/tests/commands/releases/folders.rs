@@ -197,10 +197,8 @@ fn writes_that_are_unsent_at_the_upgrade_beat_those_that_followed_a_restore() {
     assert_eq!(story.records("r"), by_id(&left));
 }
 
-/// A known issue. Each segment is taken back by itself, so the first add isn't compared with its retry.
 #[test]
 #[ignore = "it needs the binary of the release before"]
-#[should_panic(expected = "it arrives twice")]
 fn a_retried_capture_arrives_once_though_both_its_segments_are_missing_at_the_upgrade() {
     let site = Site::offline();
     let story = Story::new(&site, "hold");

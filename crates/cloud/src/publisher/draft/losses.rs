@@ -100,10 +100,10 @@ impl Draft<'_> {
                 receipts::in_entries(&receipts::entries(&blobs, &tree, device, 0, u64::MAX).await?)?
             {
                 match receipt {
-                    Receipt::Winner { key, timestamp, vector } => {
+                    Receipt::Winner { key, timestamp, vector, is_promotion } => {
                         let state = states.entry(CaptureKey { device, id: Key(key) }).or_default();
                         let tombstone = state.tombstone.max(Some(timestamp));
-                        *state = IdState { winner: timestamp, vector, tombstone };
+                        *state = IdState { winner: timestamp, vector, tombstone, is_promotion };
                     }
                     Receipt::Cleared { timestamp } => {
                         states =

@@ -185,7 +185,7 @@ impl Told {
         let own = || ids().filter(|id| id.starts_with(device));
         for (at, receipt) in receipts.iter().enumerate() {
             match (*receipt, receipts.get(at + 1)) {
-                (Receipt::Winner { key, timestamp, vector }, _) => {
+                (Receipt::Winner { key, timestamp, vector, .. }, _) => {
                     self.note(own().find(|id| Key::of(id).0 == key).unwrap(), timestamp, vector);
                 }
                 (

@@ -178,6 +178,23 @@ async fn an_old_bundle_of_a_former_region_shows_no_record_whose_delete_has_expir
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.engine.seed(&cellsync::Bundle::open(bundle).unwrap()).await.unwrap();
     assert_eq!(tablet.found(), set((0..50).chain([60])));
+    assert_eq!(tablet.restart(|_, _| {}).found(), set((0..50).chain([60])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_has_forgotten_a_delete_shows_its_other_records_after_one_sync() {
+    let (site, tablet) = moved_with_an_expired_delete().await;
+    site.upsert("r", [("t/101".into(), 101)]).await;
+    let bundle = site.fetch("GET", "regions/r/bundle", Value::Null).await;
+    let token = site.token("t", &["r"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.engine.seed(&cellsync::Bundle::open(bundle).unwrap()).await.unwrap();
+    assert!(!tablet.engine.status().complete);
+    tablet.sync().await;
+    assert_eq!(
+        (tablet.found(), tablet.engine.status().complete),
+        (set((0..50).chain([101])), true)
+    );
 }
 
 /// A tablet that has moved from `r` to `s`, and whose delete of the capture 100 has expired there.
@@ -220,7 +237,6 @@ async fn journal_bytes_after_deletes(has_moved: bool, count: u64) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a tablet that has moved keeps them")]
 async fn expired_deletes_leave_the_journal_of_a_tablet_that_has_moved() {
     let bound = 2 * journal_bytes_after_deletes(false, 1).await;
     assert!(journal_bytes_after_deletes(false, 2000).await <= bound);

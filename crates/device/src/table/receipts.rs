@@ -92,26 +92,30 @@ impl Home {
                 verdicts.insert(at, if slot.is_expired { EndedByCloud } else { Live });
             }
         }
-        let mut judge = |at: usize, winner: Timestamp, is_promotion: bool| {
+        let mut judge = |at: usize, winner: Timestamp, if_own: WriteState| {
             let slot = &adds.slots[at];
             let state = verdicts.get(&at).copied().unwrap_or(slot.state);
             match winner.cmp(&adds.timestamp(slot)) {
                 _ if state == Replaced => None,
-                std::cmp::Ordering::Equal => {
-                    verdicts.insert(at, if is_promotion { Promoted } else { Shared })
-                }
+                std::cmp::Ordering::Equal if !slot.is_expired => verdicts.insert(at, if_own),
                 std::cmp::Ordering::Less if !matches!(state, Shared | Promoted) => None,
                 _ => verdicts.insert(at, EndedByCloud),
             };
         };
         for receipt in &receipts.receipts {
             match *receipt {
-                Receipt::Winner { key, timestamp, is_promotion, .. } => {
+                Receipt::Winner { key, timestamp, vector, is_promotion } => {
+                    let if_own = match vector {
+                        // A restore may hold an add again that a snapshot had shared.
+                        None => Live,
+                        Some(_) if is_promotion => Promoted,
+                        Some(_) => Shared,
+                    };
                     let newest = adds.newest_position(Key(key));
-                    newest.into_iter().for_each(|at| judge(at, timestamp, is_promotion))
+                    newest.into_iter().for_each(|at| judge(at, timestamp, if_own))
                 }
                 Receipt::Cleared { timestamp } => {
-                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp, false))
+                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp, EndedByCloud))
                 }
                 Receipt::Lost { .. } => {}
             }

@@ -176,8 +176,12 @@ fn a_held_add_of_format_1_is_ended_by_a_later_delete_and_by_no_earlier_one() {
     let state = |table: &Table| table.home("r").adds.all()[0].state;
     let logged = Receipt::Logged { upto: Position { stream: FIRST.id, seq: 1 }, shared: false };
     let touched = Receipt::Touched(Key(1));
-    let deleted =
-        [v2::Receipt::Winner { key: 1, timestamp: Timestamp::of_cloud(FLOOR), vector: None }];
+    let deleted = [v2::Receipt::Winner {
+        key: 1,
+        timestamp: Timestamp::of_cloud(FLOOR),
+        vector: None,
+        is_promotion: false,
+    }];
     // The add's own receipt comes only with the version after the earlier delete's.
     for confirmed in [0, 1] {
         let mut table = converted(ledger(&[(1, Some(State::Live))], confirmed), [add(1, 1)]);
@@ -198,6 +202,11 @@ fn an_old_add_that_a_restore_has_lost_retires_by_receipts_of_format_2() {
     let mut table = converted(ledger(&[(1, Some(State::Live))], 1), [add(1, 1)]);
     survey(&mut table, [0, 0], 0, &[]);
     let timestamp = Timestamp::of_cloud(FLOOR);
-    install(&mut table, &[], &[v2::Receipt::Winner { key: 1, timestamp, vector: None }], true);
+    install(
+        &mut table,
+        &[],
+        &[v2::Receipt::Winner { key: 1, timestamp, vector: None, is_promotion: false }],
+        true,
+    );
     assert_eq!(table.home("r").adds.all()[0].state, WriteState::EndedByCloud);
 }

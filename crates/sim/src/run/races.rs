@@ -32,6 +32,8 @@ struct Folder {
     has_surveyed: bool,
     /// Its writes that came before their open's survey, which lifts them above all that is logged.
     provisional: WriteSet,
+    /// The writes that it has lifted. An older copy has them with their first times.
+    lifted: WriteSet,
     /// How many writes its status counted as overruled at its last sync.
     overruled: u64,
 }
@@ -171,7 +173,7 @@ impl Race<'_> {
             .await
             .required()?;
         let write = self.order.write(&id, tag, self.order.logged());
-        self.order.log(write, region);
+        self.order.log(write, region, false);
         self.check_cloud().await.map(drop)
     }
 
@@ -204,14 +206,20 @@ impl Race<'_> {
                 }
                 if folder.provisional.contains(&write) {
                     self.order.lift(write, &logged);
+                    folder.lifted.insert(write);
                 }
                 last_new.insert(self.order.get(write).0.to_owned(), (write, home));
             }
         }
+        let mut arrivals = Vec::new();
         for (&write, home) in &folder.writes {
             let regions =
                 self.write_regions.iter().filter(|&it| home.is_none_or(|home| home == *it));
-            regions.for_each(|region| self.order.log(write, region));
+            for &region in regions {
+                if self.order.log(write, region, folder.lifted.contains(&write)) {
+                    arrivals.push((write, region));
+                }
+            }
         }
         (folder.known, folder.has_surveyed) = (self.order.logged(), true);
         folder.overruled = status.overruled_writes;
@@ -223,6 +231,16 @@ impl Race<'_> {
                 let belongs = home.map_or(self.write_regions.contains(region), |it| it == region);
                 if belongs && cloud[region].get(id).copied() != self.order.get(write).1 {
                     sim.record(Fault::WriteOverruled);
+                    lost.insert(id.as_str());
+                }
+            }
+            // A write that another copy has lifted may lose with the time that this copy has for it.
+            for &(write, _) in arrivals.iter().filter(|arrival| arrival.1 == region) {
+                let id = self.order.get(write).0;
+                if cloud[region]
+                    .get(id)
+                    .is_some_and(|&tag| self.order.is_lifted_over(write, region, tag))
+                {
                     lost.insert(id);
                 }
             }

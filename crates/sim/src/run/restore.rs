@@ -71,7 +71,7 @@ impl Run {
         self.cluster.heal().await?;
         fork.has_served = sim.chance(0.6);
         if fork.has_served {
-            self.meet_old_store().await?;
+            self.meet_old_store(fork.time).await?;
         }
         let versions = self.tablets.iter().flat_map(|tablet| tablet.acknowledged.values());
         fork.issued = versions.max().copied().unwrap_or_default();
@@ -243,8 +243,8 @@ impl Run {
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
     /// Once one has been told, the cloud takes no write.
-    async fn meet_old_store(&mut self) -> Result<()> {
-        let (admin, sim) = (self.admin.clone(), self.world.sim.clone());
+    async fn meet_old_store(&mut self, put_back_at: Duration) -> Result<()> {
+        let (admin, world, sim) = (self.admin.clone(), self.world.clone(), self.world.sim.clone());
         let mut forks = BTreeMap::new();
         for region in REGIONS {
             forks.insert(region, admin.reuse_versions(region).await?);
@@ -257,9 +257,14 @@ impl Run {
             match &outcome {
                 Ok(_) => {}
                 Err(Error::Forked(_)) => {
+                    // The snapshot may have filled the slot that a witness names, and collected it.
+                    let may_lack_evidence = world.has_expired(put_back_at, sim.elapsed());
                     sleep(NEWS_OF_CLOSURE).await;
-                    ensure!(admin.is_closed(REGIONS[0]).await?, "a fork leaves the cloud open");
-                    sim.record(Fault::CloudClosed);
+                    if admin.is_closed(REGIONS[0]).await? {
+                        sim.record(Fault::CloudClosed);
+                    } else {
+                        ensure!(may_lack_evidence, "a fork leaves the cloud open");
+                    }
                 }
                 Err(Error::Unauthorized(_)) if tablet.is_reenrolled => {}
                 Err(error) => bail!("{} fails to sync: {error}", tablet.name),

@@ -16,8 +16,8 @@ use crate::payload::Payload;
 use crate::world::REGIONS;
 
 pub(super) enum Outage {
-    /// The file has another name.
-    Away(PathBuf),
+    /// The file has another name. These are its bytes.
+    Away(PathBuf, Vec<u8>),
     /// A sector of the file gives read errors. These were its bytes.
     Unreadable(PathBuf, Vec<u8>),
     /// Some reads of any file fail, as through a loose contact.
@@ -72,12 +72,12 @@ impl Tablet {
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);
         self.may_miss_log |= is_segment(&path);
-        self.missed.extend(Payload::tags_in(&self.bytes_of(&path)));
+        let bytes = self.bytes_of(&path);
+        self.missed.extend(Payload::tags_in(&bytes));
         self.outage = Some(if is_away {
             self.rename(&path, &away(&path))?;
-            Outage::Away(path)
+            Outage::Away(path, bytes)
         } else {
-            let bytes = self.bytes_of(&path);
             self.disk.break_sector(&path, bit / 8)?;
             Outage::Unreadable(path, bytes)
         });
@@ -85,14 +85,14 @@ impl Tablet {
     }
 
     pub(super) fn end_outage(&mut self) -> Result<()> {
-        if self.armed.is_some() && matches!(self.outage, Some(Outage::Away(_))) {
+        if self.armed.is_some() && matches!(self.outage, Some(Outage::Away(..))) {
             // That fault is meant for the device's own calls.
             return Ok(());
         }
         let Some(outage) = self.outage.take() else { return Ok(()) };
         self.world.sim.trace(format_args!("{} can read its log again", self.name));
         match &outage {
-            Outage::Away(path) => self.rename(&away(path), path)?,
+            Outage::Away(path, _) => self.rename(&away(path), path)?,
             // Upkeep may have removed a file of which it needed nothing.
             Outage::Unreadable(path, _) => {
                 if_found(self.disk.mend_sectors(path))?;
@@ -137,7 +137,7 @@ impl Tablet {
     /// Whether the disk may refuse some of the log just now. The journal has a second file.
     pub(super) fn has_unreadable_log(&self) -> bool {
         match &self.outage {
-            Some(Outage::Away(_) | Outage::LooseContact) => true,
+            Some(Outage::Away(..) | Outage::LooseContact) => true,
             Some(Outage::Unreadable(path, _)) => is_segment(path),
             None => self.bad_sector().is_some_and(|path| is_segment(path)),
         }
@@ -162,7 +162,7 @@ impl Tablet {
     /// Whether the disk may refuse a write to `id` just now.
     pub(super) fn may_be_unreadable(&self, id: &str) -> bool {
         match &self.outage {
-            Some(Outage::Away(path)) => self.has_key(&self.bytes_of(&away(path)), id),
+            Some(Outage::Away(_, bytes)) => self.has_key(bytes, id),
             Some(Outage::Unreadable(path, bytes)) => {
                 self.has_key(bytes, id) || self.has_key(&self.bytes_of(path), id)
             }

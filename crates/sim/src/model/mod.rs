@@ -98,7 +98,14 @@ impl Model {
 
     fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
-        self.outcomes.push(Outcome { versions, confirmed: false, author, upload: None, mode });
+        self.outcomes.push(Outcome {
+            versions,
+            confirmed: false,
+            author,
+            upload: None,
+            retried_before: None,
+            mode,
+        });
         Batch(self.outcomes.len() - 1)
     }
 

@@ -39,11 +39,17 @@ pub(super) struct Outcome {
     pub author: Option<(String, Saved)>,
     /// For a capture.
     pub upload: Option<Upload>,
+    /// If a retry may have saved the capture anew, the number of the first batch after that.
+    pub retried_before: Option<usize>,
     /// What the region did with it. A held capture makes no version, and any other write is shared.
     pub mode: Mode,
 }
 
 impl Outcome {
+    pub fn is_by(&self, tablet: &str) -> bool {
+        self.author.as_ref().is_some_and(|(author, _)| author == tablet)
+    }
+
     pub fn saved_on(&self, viewer: Option<&str>) -> Saved {
         match &self.author {
             Some((author, Saved::Released)) if viewer == Some(author) => Saved::Maybe,

@@ -16,19 +16,15 @@ impl Model {
 
     /// A retry has saved anew a capture that couldn't be read, which now counts among the newest held.
     pub fn saved_again(&mut self, tablet: &str, id: &str) {
-        if self.writes.contains_key(id) && self.mode != Mode::Shares {
-            let batch = self.open(Some((tablet.to_owned(), Saved::No)), self.mode);
-            self.outcomes[batch.0].upload = Some(Upload::Sent);
+        if let Some(&[(batch, _)]) = self.writes.get(id).map(Vec::as_slice) {
+            self.outcomes[batch.0].retried_before = Some(self.outcomes.len());
             self.release_held(tablet, self.keep_captures);
         }
     }
 
     /// A tablet's writes from `since` on.
-    fn own(&mut self, tablet: &str, since: Batch) -> impl DoubleEndedIterator<Item = &mut Outcome> {
-        let is_own = move |outcome: &&mut Outcome| {
-            outcome.author.as_ref().is_some_and(|(author, _)| author == tablet)
-        };
-        self.outcomes[since.0..].iter_mut().filter(is_own)
+    fn own(&mut self, tablet: &str, since: Batch) -> impl Iterator<Item = &mut Outcome> {
+        self.outcomes[since.0..].iter_mut().filter(move |outcome| outcome.is_by(tablet))
     }
 
     /// A tablet is sending these captures.
@@ -43,8 +39,19 @@ impl Model {
 
     /// Lets a tablet stop searching the held captures that it has sent, all but the `newest`.
     fn release_held(&mut self, tablet: &str, newest: usize) {
-        let held = self.own(tablet, Batch::FIRST).filter(|o| o.mode != Mode::Shares && o.is_sent());
-        held.rev().skip(newest).for_each(Outcome::release);
+        let is_held = |it: &Outcome| it.is_by(tablet) && it.mode != Mode::Shares && it.is_sent();
+        let held = self.outcomes.iter().enumerate().filter(|(_, outcome)| is_held(outcome));
+        let held =
+            Vec::from_iter(held.map(|(batch, it)| (batch, it.retried_before.unwrap_or(batch))));
+        if held.len() <= newest {
+            return;
+        }
+        for &(batch, _) in &held {
+            let newer = held.iter().filter(|&&(other, saved)| other != batch && saved > batch);
+            if newer.count() >= newest {
+                self.outcomes[batch].release();
+            }
+        }
     }
 
     /// A tablet has left the region, and may let go of the captures that it has sent there.
@@ -83,9 +90,7 @@ impl Model {
 
     /// Every capture that a tablet has made, on any of its disks.
     pub fn captures_of(&self, tablet: &str) -> Vec<Tag> {
-        let is_own = |(batch, _): &&Write| {
-            self.outcomes[batch.0].author.as_ref().is_some_and(|(author, _)| author == tablet)
-        };
+        let is_own = |(batch, _): &&Write| self.outcomes[batch.0].is_by(tablet);
         self.writes.values().flatten().filter(is_own).filter_map(|write| write.1).collect()
     }
 
@@ -136,10 +141,10 @@ impl Model {
         later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
     }
 
-    /// Whether a tablet's disk has a delete of `id`.
-    pub fn has_deleted(&self, tablet: &str, id: &str) -> bool {
-        let mut writes = self.writes.get(id).into_iter().flatten();
-        writes.any(|(batch, tag)| {
+    /// Whether a tablet's disk has a delete of `id` that came after the record `tag`.
+    pub fn has_deleted(&self, tablet: &str, id: &str, tag: Tag) -> bool {
+        let writes = self.writes.get(id).into_iter().flatten();
+        writes.skip_while(|write| write.1 != Some(tag)).any(|(batch, tag)| {
             tag.is_none() && self.outcomes[batch.0].saved_on(Some(tablet)) != Saved::No
         })
     }

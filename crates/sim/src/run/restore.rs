@@ -100,7 +100,7 @@ impl Run {
             try_join_all(self.tablets.iter_mut().map(Tablet::enrol_again)).await?;
         }
         for tablet in &mut self.tablets {
-            tablet.is_reenrolled = false;
+            (tablet.is_reenrolled, tablet.has_synced) = (false, false);
             tablet.set_offline(false);
         }
 
@@ -147,17 +147,16 @@ impl Run {
             restored => restored?,
         };
         sim.trace(format_args!("{restored:?}"));
-        if restored.carried.as_ref().is_some_and(|carried| carried.faults.is_empty())
-            && !self.world.short_retention
-            && sim.chance(0.5)
-        {
-            let again = self.restore_after(&lost, false).await?.carried;
-            let again = again.map(|again| Carried { kept: Vec::new(), ..again });
+        let carried = restored.carried.context("a restore doesn't say what it has carried over")?;
+        if carried.faults.is_empty() && !self.world.short_retention && sim.chance(0.5) {
+            let mut again = self.restore_after(&lost, false).await?.carried;
+            // It may list the snapshot's own writes once more.
+            again.iter_mut().for_each(|again| again.kept.retain(|it| !carried.kept.contains(it)));
             ensure!(again == Some(Carried::default()), "a second restore carried {again:?}");
         }
         sleep(NEWS_OF_CLOSURE).await;
         ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
-        restored.carried.context("a restore doesn't say what it has carried over").map(Some)
+        Ok(Some(carried))
     }
 
     /// Restores the store from the `lost` one, and again if a node's collection has overtaken that.
@@ -325,7 +324,9 @@ impl Run {
                 let is_kept = tablet.keeps_writes() || fork.whole.contains(region);
                 // A delete that can no longer be sent again still holds on its own tablet.
                 let is_hidden = |id: &str| {
-                    !is_kept && model.is_in_doubt(id) && model.has_deleted(&tablet.name, id)
+                    !is_kept
+                        && model.is_in_doubt(id)
+                        && model.has_deleted(&tablet.name, id, cloud[id])
                 };
                 let lacks =
                     cloud.keys().find(|id| !contents[region].contains_key(*id) && !is_hidden(id));

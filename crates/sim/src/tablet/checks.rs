@@ -37,7 +37,7 @@ impl Tablet {
         match &outcome {
             Ok(status) => {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
-                self.rolled_back_at = None;
+                (self.rolled_back_at, self.has_synced) = (None, true);
                 ensure!(
                     status.pending <= self.most_writes_left_behind(),
                     "a sync of {} left {} writes pending",
@@ -159,17 +159,21 @@ impl Tablet {
     }
 
     /// Pages through a list, in which each record must come once. The result is by region and id,
-    /// unless the disk refused a part of it.
+    /// unless the tablet has died. A list that lacks a capture fails in place of its last, empty page.
     fn list_all(&self, engine: &Engine, list: List<'_>) -> Result<Option<Listed>> {
         let (mut listed, mut after) = (BTreeMap::new(), None);
         loop {
             let limit = self.world.sim.range(1..60) as usize;
             let page = match engine.list(List { after: after.as_deref(), limit, ..list }) {
+                Err(error) if error.kind() == ErrorKind::Storage && self.is_dead() => {
+                    return Ok(None);
+                }
                 Err(error)
                     if error.kind() == ErrorKind::Storage
-                        && (self.is_dead() || (self.may_miss_log && !engine.status().complete)) =>
+                        && (self.has_opened_in_outage || !self.missed_captures().is_empty())
+                        && !engine.status().complete =>
                 {
-                    return Ok(None);
+                    return Ok(Some(listed));
                 }
                 page => page?,
             };

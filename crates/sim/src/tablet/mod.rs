@@ -63,6 +63,8 @@ pub(crate) struct Tablet {
     pub observer: Arc<LinkObserver>,
     /// When its disk last went back, unless it has synced since.
     pub rolled_back_at: Option<Duration>,
+    /// A sync has returned since it last started, and since any restore. So it has its receipts.
+    pub has_synced: bool,
     /// Its last answer covered everything, and it still has the same disk.
     was_complete: bool,
     /// The regions and versions of the bundles that it has been given.
@@ -127,6 +129,7 @@ impl Tablet {
             token,
             revoked_at: None,
             rolled_back_at: None,
+            has_synced: false,
             was_complete: false,
             seeded: BTreeSet::new(),
             has_been_full: false,
@@ -211,6 +214,7 @@ impl Tablet {
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         self.may_miss_log = self.has_unreadable_log();
+        self.has_synced = false;
         self.has_opened_in_outage = self.may_miss_log;
         // It names no version until it has the receipts of any adds that it finds later.
         self.was_complete &= !self.may_miss_log;

@@ -180,8 +180,8 @@ impl Tablet {
         sim.record(Fault::KeyReused);
         let (vector, payload) = (world.vector(new_tag), Payload::text(new_tag));
         let capture = Capture::new(&vector).key(&id[prefix.len()..]).payload(&payload);
-        let may_lack_receipts =
-            !before.complete || !self.seeded.is_empty() || sim.has_injected(Fault::CloudRestored);
+        let needs_sync = !self.seeded.is_empty() || sim.has_injected(Fault::CloudRestored);
+        let may_lack_receipts = !before.complete || (needs_sync && !self.has_synced);
         let mut is_refused = false;
         let has_returned = self.attempt(|| match engine.add(&[capture]) {
             // Only the receipts tell whether a record has this vector.

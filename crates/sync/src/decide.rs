@@ -61,11 +61,17 @@ impl Cursor {
     pub(crate) fn unfinished_step(&self) -> Option<Step> {
         let mut step = self.pending.clone()?;
         // The region may have gained or lost receipts since the cloud named this step.
-        step.restored |= self.rereads;
+        step.restored = (step.restored || self.rereads) && self.may_reread_with(&step);
         let lacks_some = self.receipts_through < step.target.version;
         step.receipts_after =
             if step.restored { Some(0) } else { lacks_some.then_some(self.receipts_through) };
         Some(step)
+    }
+
+    /// Whether the receipts of `step` may replace all earlier ones. Those of an earlier version
+    /// would have the device name that version, and show what it has since seen deleted.
+    fn may_reread_with(&self, step: &Step) -> bool {
+        step.target.version >= self.receipts_through
     }
 
     /// Whether the cloud has called the pending step off, or most of the records that it adds are
@@ -112,7 +118,12 @@ impl Cursor {
             (Next::InStep, _) => {
                 return Err(WireError::Malformed("its version is not the device's"));
             }
-            (Next::Step(step), _) => Decision::Step(if rereads { restart(step) } else { step }),
+            (Next::Step(step), _)
+                if rereads && (step.target.version >= head || self.may_reread_with(&step)) =>
+            {
+                Decision::Step(restart(step))
+            }
+            (Next::Step(step), _) => Decision::Step(step),
             (Next::Wait, _) => Decision::Wait { head: Some(head).filter(|_| Some(head) > version) },
             (Next::Unassigned | Next::Abandon, _) => Decision::Wait { head: None },
             (Next::Forked, _) => Decision::Forked,
@@ -202,6 +213,21 @@ mod tests {
             let mut damaged = order.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(Answer::read(&damaged, [1; 8]).is_err());
+        }
+    }
+
+    #[test]
+    fn receipts_are_read_again_with_the_first_step_that_reaches_their_version() {
+        let cursor = Cursor { receipts_through: 5, rereads: true, ..Cursor::default() };
+        for (version, rereads) in [(4, false), (5, true), (9, true)] {
+            let target = Manifest { version, ..Manifest::default() };
+            let step =
+                Step { target, route: Route::Compare, receipts_after: None, restored: false };
+            let decision = cursor.decide(9, Next::Step(step)).unwrap();
+            assert!(
+                matches!(decision, Decision::Step(step) if step.restored == rereads),
+                "{version}"
+            );
         }
     }
 }

@@ -17,6 +17,17 @@ async fn bundle(site: &Site) -> Bundle {
     Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap()
 }
 
+/// Has the tablet killed when it has installed one part of a bundle.
+async fn seed_one_part(tablet: &Tablet, bundle: &Bundle) {
+    let (disk, calls) = (tablet.disk.clone(), AtomicU32::new(0));
+    let kill_after_one_part: Watcher = Arc::new(move |_| {
+        if calls.fetch_add(1, Relaxed) == 1 {
+            disk.inject(0, Fault::Kill);
+        }
+    });
+    tablet.engine.seed_watched(bundle, Some(&kill_after_one_part)).await.unwrap_err();
+}
+
 /// A bundle as the earlier releases wrote it, with nothing of its past.
 async fn bundle_without_provenance(site: &Site) -> Bundle {
     let bytes = site.fetch("GET", "regions/r/bundle", Value::Null).await;
@@ -307,13 +318,7 @@ async fn part_of_an_old_bundle_is_not_searched_as_the_download_that_follows_it()
     tablet.sync().await;
 
     let tablet = remove_index(tablet);
-    let (disk, calls) = (tablet.disk.clone(), AtomicU32::new(0));
-    let kill_after_one_part: Watcher = Arc::new(move |_| {
-        if calls.fetch_add(1, Relaxed) == 1 {
-            disk.inject(0, Fault::Kill);
-        }
-    });
-    tablet.engine.seed_watched(&old, Some(&kill_after_one_part)).await.unwrap_err();
+    seed_one_part(&tablet, &old).await;
     let (tablet, mut has_refused) = (tablet.restart(|_, _| {}), false);
     tablet.link.intercept(move |request| match request.uri().path().ends_with("/poll") {
         true => Delivery::Passes,
@@ -322,6 +327,35 @@ async fn part_of_an_old_bundle_is_not_searched_as_the_download_that_follows_it()
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
     assert_eq!(tablet.restart(|_, _| {}).engine.status().count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reading_receipts_again_takes_no_tablet_back_to_the_version_of_an_old_bundle() {
+    let site = Site::new("hold").await;
+    site.insert_large(50..5000).await;
+    let (tablet, old) = (site.tablet().await, bundle(&site).await);
+    let ids = Vec::from_iter((1..5000).map(|number| format!("r{number}")));
+    site.call("POST", "regions/r/changes", json!({"delete": ids})).await;
+    tablet.sync().await;
+
+    let tablet = remove_index(tablet);
+    seed_one_part(&tablet, &old).await;
+    let tablet = tablet.restart(|_, _| {});
+    // A tablet reads all its receipts again in a new history.
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    // It hears of that history, and then fetches the rest of the bundle's version.
+    for routes in [&["/upload"][..], &["/upload", "/fetch"]] {
+        tablet.link.intercept(move |request| {
+            let passes = routes.iter().any(|route| request.uri().path().ends_with(route));
+            if passes { Delivery::Passes } else { Delivery::Ignored }
+        });
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        let status = tablet.engine.status();
+        assert_eq!(status.count, 0, "deleted records are back at {:?}", status.versions);
+    }
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set([0]));
 }
 
 #[tokio::test(start_paused = true)]

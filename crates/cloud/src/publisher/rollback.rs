@@ -1,13 +1,15 @@
 //! Which earlier versions a region can be rolled back to.
 
+use std::collections::BTreeSet;
+
 use cellsync_protocol::Digest;
 
 use super::Publication;
 use super::draft::Draft;
-use super::snapshot::{IdHash, Link, Snapshot};
-use super::storage::{Blobs, decode};
+use super::snapshot::{IdHash, Link, Original, Snapshot};
+use super::storage::{Blobs, Tree, decode};
 use super::verify::read_unseen;
-use crate::region::history::{Change, History, Undo};
+use crate::region::history::{Change, History, RawRecord, Undo};
 use crate::{Error, Result};
 
 /// The tree of digests has an empty entry at this plus the version of each rollback that was skipped.
@@ -107,6 +109,19 @@ impl Publication {
     pub async fn imported_ids(&self, parts: &[Digest]) -> Result<Vec<IdHash>> {
         let staged = self.parts.load(&Snapshot::default(), parts).await?;
         Ok(staged.into_iter().flatten().flat_map(|part| part.ids).collect())
+    }
+
+    /// Those records of an import that have these `ids`, for as long as its parts are stored.
+    pub async fn imported_records(&self, parts: &[Digest], ids: &[&str]) -> Result<Vec<RawRecord>> {
+        let (wanted, mut records) = (BTreeSet::from_iter(ids.iter().map(|id| IdHash::of(id))), Vec::new());
+        for part in self.parts.load(&Snapshot::default(), parts).await?.unwrap_or_default() {
+            let rows = (0..).zip(&part.ids).filter(|(_, id)| wanted.contains(id));
+            let rows = Vec::from_iter(rows.map(|(row, _)| row));
+            for (_, original) in Tree::from(Some(part.run)).get_many(&self.blobs, &rows).await? {
+                records.push(decode::<Original>(&original)?.into());
+            }
+        }
+        Ok(records)
     }
 
     /// The last snapshot at or before `version`, which is below `newest`'s, and when it was

@@ -64,6 +64,8 @@ pub(crate) enum Act {
         until: u64,
     },
     DeleteRegion,
+    /// A restore carried over a deletion of the region, and spared later writes.
+    DeleteOlderPart,
     /// An operator declared this history the true one.
     Restore,
     /// A restore passed the versions of the history that it was about to carry over.
@@ -299,6 +301,7 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         &Op::Carried(Carried::Rollback { to, until }) => vec![Act::Rollback { to, until }],
         Op::Carried(Carried::Removals(all)) => all.iter().cloned().map(Act::Remove).collect(),
         Op::Delete { .. } => vec![Act::DeleteRegion],
+        Op::DeletedBefore { .. } => vec![Act::DeleteOlderPart],
         Op::Restore { .. } => vec![Act::Restore],
         Op::Carried(Carried::Jump { .. }) => vec![Act::Jump],
         Op::Settings(settings) => vec![Act::Settings(*settings)],

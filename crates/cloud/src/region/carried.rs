@@ -1,7 +1,7 @@
 //! The entries of a restore that are no ordinary writes.
 //!
-//! A restore still [salvages](super::salvaged) with jumps, origins, removals and the two kinds of
-//! upload that yield. Only release 0.2.0 wrote the others, which are kept so that its logs replay.
+//! Only release 0.2.0 wrote `Mark`, `Progress`, `Repeated` and `BackupEnd`, which are kept so that
+//! its logs replay. A restore [salvages](super::salvaged) with the others.
 
 use cellsync_protocol::Digest;
 use cellsync_protocol::v1::Position;
@@ -45,8 +45,8 @@ pub(crate) enum Carried<Upload = LoggedUpload> {
     /// The backup's last version, if the back office has written to it before this restore. Those
     /// writes come after all of the lost history, whatever their versions.
     BackupEnd(u64),
-    /// Shared adds that were sent again before the restore, and that the backup held. They become
-    /// records, and neither join the feed again nor move a mark.
+    /// Adds that a snapshot has logged again in another mode than they met at first. They become
+    /// records if they are `shared`, and else held captures. They keep their places in the feed.
     InFirstMode(Upload),
 }
 
@@ -72,7 +72,7 @@ pub(crate) enum Effect {
     BeforeHeld,
     /// It only joins the feed.
     Overtaken,
-    /// It is in the feed already, as a held one, and only becomes a record.
+    /// It is in the feed already, and only changes between held and shared.
     InFirstMode,
 }
 

@@ -99,6 +99,12 @@ pub(crate) enum Op {
     Rewind(Rewind),
     /// A snapshot has made these versions before its restore, and so had the lost store.
     Reused(RangeInclusive<u64>),
+    /// The feed loses its first `captures`, and goes on in `slot`. A lost store had deleted
+    /// the region, and a snapshot has written to it since.
+    DeletedBefore {
+        slot: u64,
+        captures: u64,
+    },
     /// No later slot has frames from a lower generation of this device's uploads in format 1.
     Generation {
         device: String,
@@ -209,7 +215,8 @@ impl Op {
             }
             _ => return Vec::new(),
         };
-        let runs = upload.runs.iter().filter(|_| upload.shared || with_held);
+        let changes_records = upload.shared || matches!(self, Op::Carried(Carried::InFirstMode(_)));
+        let runs = upload.runs.iter().filter(|_| changes_records || with_held);
         runs.filter_map(|run| Some(Source { object, piece: run.frames? })).collect()
     }
 
@@ -253,6 +260,7 @@ impl Op {
             Op::Settings(_)
             | Op::Reserve
             | Op::Rewind(_)
+            | Op::DeletedBefore { .. }
             | Op::Reused(_)
             | Op::Archive { .. }
             | Op::Pad

@@ -178,7 +178,7 @@ impl Replay {
         // By the store's floor, as this node may still remember slots that were collected.
         let floor = self.region.log.floor().await?.max(head.state.deleted_slot);
         let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await.map_err(overtaken)?;
-        let kept_from = slot.entry.captures;
+        let kept_from = slot.entry.captures.max(head.state.captures_at_deletion.unwrap_or(0));
         match after {
             None if kept_from > 0 => Ok((Cursor::new(kept_from, &slot, head), vec![slot])),
             _ if slot.number == cursor.slot && !cursor.is_in(&slot, head) => Err(lost()),

@@ -81,7 +81,7 @@ impl Change {
 pub(crate) struct Undo {
     /// Those after this version.
     pub to: u64,
-    /// And up to this one. Only the restores of 0.2.0 logged such a bound.
+    /// And up to this one. Only a restore logs such a bound.
     pub until: u64,
 }
 

@@ -112,7 +112,7 @@ impl Replay {
 
     /// The live held captures among `ids`, as of `head`.
     pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
-        let slots = head.state.deleted_slot + 1..=head.slot;
+        let slots = head.state.deleted_slot..=head.slot;
         let found = self.find_captures(ids, u64::MAX, slots).await?;
         Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -74,6 +74,14 @@ enum Event {
         is_upsert: bool,
         /// None of the device's adds in earlier slots has a higher time.
         earlier_adds_up_to: u64,
+        /// The name of a device's add, and the captures before it in the feed.
+        add: Option<(WriteId, u64)>,
+    },
+    /// A restore has changed the mode of an earlier add.
+    FirstMode {
+        id: String,
+        name: WriteId,
+        held: Option<RawRecord>,
     },
     Import,
     Rollback {
@@ -96,7 +104,7 @@ impl Replay {
         if slots.is_empty() {
             return Ok(found);
         }
-        let floor = self.region.log.floor().await?;
+        let (floor, mut first_modes) = (self.region.log.floor().await?, BTreeMap::new());
         for span in spans(floor.max(*slots.start())..=*slots.end()) {
             if missing.is_empty() {
                 break;
@@ -112,7 +120,16 @@ impl Replay {
                     match event {
                         Event::Write { is_upsert: true, .. } | Event::Import
                             if undone.has(version) => {}
-                        Event::Write { id, write, earlier_adds_up_to, .. } => {
+                        Event::FirstMode { id, name, held } => {
+                            first_modes.entry((id, name)).or_insert(held);
+                        }
+                        Event::Write { id, mut write, earlier_adds_up_to, add, .. } => {
+                            if let Some((name, place)) = add
+                                && let Some(held) = first_modes.remove(&(id.clone(), name))
+                            {
+                                let held = held.filter(|_| place < first);
+                                write.held = held.map(|record| Held { record, version, place });
+                            }
                             bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
                             found.add_earlier(id, write);
                         }
@@ -223,29 +240,36 @@ impl Wanted {
         passed: &mut u64,
         collection: &Collection,
     ) -> Result<Vec<Event>> {
+        let is_first_mode = run.effect == Effect::InFirstMode;
         // By id, so that of each only one add is unpacked.
-        let mut highest = BTreeMap::<&String, (&SentWrite, Option<u64>)>::new();
+        let mut highest = BTreeMap::<&String, (&SentWrite, u64)>::new();
         for write in &run.writes {
-            *passed += u64::from(write.is_add && run.effect != Effect::InFirstMode);
-            if matches!(run.effect, Effect::Whole | Effect::InFirstMode)
+            if (run.effect == Effect::Whole || is_first_mode)
                 && self.ids.contains(&write.id)
                 && highest.get(&write.id).is_none_or(|(it, _)| write.timestamp.beats(it.timestamp))
             {
-                let is_live = write.is_add && !run.shared && *passed <= self.first;
-                highest.insert(&write.id, (write, is_live.then(|| *passed - 1)));
+                highest.insert(&write.id, (write, *passed));
             }
+            *passed += u64::from(write.is_add && !is_first_mode);
         }
-        let live = highest.values().filter(|(_, place)| place.is_some());
+        let live = highest.values().filter(|(write, place)| {
+            write.is_add && !run.shared && (is_first_mode || *place < self.first)
+        });
         let records = run.captures(&live.map(|(write, _)| write.seq).collect(), collection)?;
         let mut records = BTreeMap::from_iter(records.into_iter().map(|it| (it.id.clone(), it)));
-        let event = |(write, place): (&SentWrite, Option<u64>)| {
-            let held = records.remove(&write.id).zip(place);
-            let held = held.map(|(record, place)| Held { record, version, place });
+        let event = |(write, place): (&SentWrite, u64)| {
+            let (id, held) = (write.id.clone(), records.remove(&write.id));
+            let name = WriteId { stream: run.stream, seq: write.seq };
+            if is_first_mode {
+                return Event::FirstMode { id, name, held };
+            }
+            let held = held.map(|record| Held { record, version, place });
             Event::Write {
-                id: write.id.clone(),
+                id,
                 write: Highest { timestamp: write.timestamp, held },
                 is_upsert: false,
                 earlier_adds_up_to: run.earlier_adds_up_to,
+                add: write.is_add.then_some((name, place)),
             }
         };
         Ok(highest.into_values().map(event).collect())
@@ -269,6 +293,7 @@ impl Wanted {
             write: Highest { timestamp, held: None },
             is_upsert,
             earlier_adds_up_to,
+            add: None,
         })
     }
 }

@@ -124,11 +124,18 @@ fn decode(
                     changes.extend(in_order(upload, run, timestamps.zip(adds)));
                 }
             }
-            Op::Carried(Carried::InFirstMode(LoggedUpload { device, runs, .. })) => {
-                for run in runs {
-                    for add in packed_captures(device, run, body(), 0..run.adds(), collection)?.1 {
-                        let ended = Change::EndCapture(add.id.clone());
-                        changes.extend([ended, Change::PackedShare(add)].map(unstamped));
+            Op::Carried(Carried::InFirstMode(upload)) => {
+                for run in &upload.runs {
+                    let (times, adds) =
+                        packed_captures(&upload.device, run, body(), 0..run.adds(), collection)?;
+                    for (time, add) in times.into_iter().zip(adds) {
+                        changes.push(unstamped(Change::EndCapture(add.id.clone())));
+                        let change = match upload.shared {
+                            true => Change::PackedShare(add),
+                            // With the add's own timestamp, a delete removes no later record.
+                            false => Change::DeviceDelete(add.id),
+                        };
+                        changes.push((upload.timestamp(run, time), change));
                     }
                 }
             }
@@ -156,6 +163,7 @@ fn decode(
             | Op::Fence { .. }
             | Op::Generation { .. }
             | Op::Rewind(_)
+            | Op::DeletedBefore { .. }
             | Op::Reused(_) => {}
         }
         let after = op.version_after(commit.version);

@@ -8,7 +8,7 @@ use cellsync_protocol::{Digest, split_capture_id};
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, Removal, Writer};
 use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
-use super::history::Change;
+use super::history::{Change, Undo};
 use super::upload::bounds;
 use super::{Batch, Head, Region, RegionState, Stream, Timestamps};
 use crate::Result;
@@ -70,7 +70,7 @@ impl Salvaged {
         &mut self,
         sent: &SentRun,
         writes: &[SentWrite],
-        effect: Effect,
+        (effect, cloud_time): (Effect, Option<u64>),
         stream: &Stream,
     ) {
         let (first, last) = (writes[0].seq, writes[writes.len() - 1].seq);
@@ -91,13 +91,14 @@ impl Salvaged {
             device: sent.device.clone(),
             shared: sent.shared,
             runs: vec![Run { stream: sent.stream, first, last, times, deletes, frames }],
-            cloud_time: sent.cloud_time,
+            cloud_time,
             earlier_adds_up_to: device.map_or(0, |device| device.highest_add_time),
             announced: Vec::new(),
             recalled: Vec::from_iter(is_archived.then(|| (sent.stream, stream.clone()))),
         };
         self.push(match effect {
-            Effect::Whole | Effect::InFirstMode => Op::Upload(upload),
+            Effect::Whole => Op::Upload(upload),
+            Effect::InFirstMode => Op::Carried(Carried::InFirstMode(upload)),
             Effect::BeforeHeld => Op::Carried(Carried::BeforeHeld(upload)),
             Effect::Overtaken => Op::Carried(Carried::Overtaken(upload)),
         });
@@ -153,12 +154,31 @@ impl Salvaged {
     }
 
     /// Only what makes no version may be in the same commit, here and for a deletion.
-    pub fn roll_back(&mut self, to: u64, origin: u64) {
-        self.push_from(origin, |request| Op::Rollback { request, to });
+    pub fn roll_back(&mut self, Undo { to, until }: Undo, origin: u64) {
+        self.push_from(origin, |request| match until {
+            u64::MAX => Op::Rollback { request, to },
+            _ => Op::Carried(Carried::Rollback { to, until }),
+        });
     }
 
     pub fn delete_region(&mut self, timestamps: Timestamps, origin: u64) {
         self.push_from(origin, |request| Op::Delete { request, timestamps });
+    }
+
+    /// Deletes a region that goes on with later writes: its older `ids`, its versions so far, and its
+    /// feed up to the `first_kept` capture, which is given by its slot and its place in the feed.
+    pub fn delete_older_part(
+        &mut self,
+        ids: Vec<String>,
+        first_kept: Option<(u64, u64)>,
+        timestamps: Timestamps,
+        origin: u64,
+    ) {
+        let (slot, captures) = first_kept.unwrap_or((self.head.slot + 1, self.state.captures));
+        self.push_from(origin, |_| Op::DeletedBefore { slot, captures });
+        self.push(Op::Reused(0..=self.state.version));
+        let body = self.body.push([Batch::of_deletes(ids).bytes]);
+        self.push_from(origin, |request| Op::Change { request, body, upserts: false, timestamps });
     }
 
     /// Logs an op after its origin, under a request of its own.

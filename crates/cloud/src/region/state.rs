@@ -39,7 +39,7 @@ pub(crate) struct RegionState {
     /// The slot that last deleted the region, or 0.
     pub deleted_slot: u64,
     pub(super) is_deleted: bool,
-    /// The adds confirmed before that slot. A checkpoint in format 3 doesn't say.
+    /// The adds confirmed before that deletion. A checkpoint in format 3 doesn't say.
     pub(super) captures_at_deletion: Option<u64>,
     /// The newest period whose objects of uploads the log no longer takes.
     pub uploads_fence: u64,
@@ -165,6 +165,9 @@ impl RegionState {
                 (self.is_deleted, self.deleted_slot) = (true, slot);
                 self.captures_at_deletion = Some(self.captures);
                 self.keep_captures = DEFAULT_KEEP_CAPTURES;
+            }
+            &Op::DeletedBefore { slot, captures } => {
+                (self.deleted_slot, self.captures_at_deletion) = (slot, Some(captures));
             }
             Op::Rewind(rewind) => self.rewind(slot, rewind),
             Op::Reused(versions) => self.lost_times.add_reused(versions.clone()),

@@ -120,8 +120,7 @@ impl Cloud {
         if common.is_none() && (backup.slot + 1..first_salvaged).contains(&deleted_slot) {
             report.note_loss(&what, "the region was deleted in the time that is gone")?;
         }
-        let last_rollback = survey.rollbacks.last().map_or(0, |&(slot, _)| slot);
-        if last_rollback.max(deleted_slot) >= first_salvaged {
+        if survey.rollbacks.last().is_some_and(|&(slot, _)| slot >= first_salvaged) {
             Box::pin(self.salvage(&region, lost, true, report)).await?;
         }
         Ok(Some(region))

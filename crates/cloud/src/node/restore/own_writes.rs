@@ -13,7 +13,8 @@ use imbl::{OrdMap, OrdSet};
 use crate::api::RegionSettings;
 use crate::node::Served;
 use crate::region::carried::Effect;
-use crate::region::{Act, LoggedAct, Region, SentRun, SentWrite};
+use crate::region::history::Undo;
+use crate::region::{self, Act, LoggedAct, Region, SentRun, SentWrite};
 use crate::{Error, Result};
 
 /// Names a write that both stores may have.
@@ -64,6 +65,10 @@ struct OwnWrite {
     /// Whether a device gave it its timestamp, which then orders it among all that have one.
     has_device_time: bool,
     is_held: bool,
+    /// The slot that has it and the number of captures before it there, if it has joined the feed.
+    feed_place: Option<(u64, u64)>,
+    /// Whether it only gives an earlier copy of the add its first mode back.
+    is_first_mode: bool,
     /// That of its timestamp.
     time: u64,
     /// There is one if the back office made it here, and it took the cloud's time.
@@ -98,12 +103,6 @@ pub(super) struct Undone<'a> {
     pub spares_capture: bool,
 }
 
-impl Undone<'_> {
-    pub fn is_import(&self) -> bool {
-        self.record.is_some_and(|write| write.kind == OfficeKind::Import)
-    }
-}
-
 /// What the restored store has written to an id, that comes after a lost write.
 #[derive(PartialEq, Eq)]
 pub(super) enum Later {
@@ -123,8 +122,10 @@ pub(super) struct OwnWrites {
     pub has_deleted_region: bool,
     /// The version here of each salvaged write that is no upload, by its origin.
     versions: BTreeMap<u64, u64>,
-    /// The version that each rollback made, and the one that it went back to.
-    rollbacks: Vec<(u64, u64)>,
+    /// The version that each rollback made, what it undid, and its origin if it was salvaged.
+    rollbacks: Vec<(u64, Undo, Option<u64>)>,
+    /// The versions that those have undone.
+    pub rolled_back: region::Undone,
     by_key: BTreeMap<Key, Vec<OwnWrite>>,
     /// The ids of those keys. An import doesn't list its own.
     ids: BTreeMap<Key, String>,
@@ -144,6 +145,7 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.through + 1..=last);
         while let Some(slot) = slots.try_next().await? {
+            let mut captures = 0;
             for LoggedAct { act, origin, version, timestamps } in slot.acts {
                 let by_office = |kind, id: &str| {
                     let timestamp = timestamps.of(id);
@@ -166,9 +168,12 @@ impl OwnWrites {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => {
                         for write in &run.writes {
+                            let is_fed = write.is_add && run.effect != Effect::InFirstMode;
+                            let place = is_fed.then_some((slot.number, captures));
+                            captures += u64::from(is_fed);
                             match run.effect {
                                 Effect::Overtaken => self.names.insert(WriteId::of(&run, write)),
-                                _ => self.note(&write.id, OwnWrite::sent(&run, write)),
+                                _ => self.note(&write.id, OwnWrite::sent(&run, write, place)),
                             }
                         }
                     }
@@ -184,7 +189,7 @@ impl OwnWrites {
                             OfficeWrite { kind: OfficeKind::Import, slot: slot.number, version };
                         self.note_import(&parts, office, served).await?
                     }
-                    Act::Rollback { to, until } if to < until => self.rollbacks.push((version, to)),
+                    Act::Rollback { to, until } if to < until => self.note_rollback(version, Undo { to, until }, origin),
                     Act::DeleteRegion => self.has_deleted_region |= origin.is_none(),
                     // Without a request, they are only the collection's default or a restore's.
                     Act::Settings(chosen) if slot.has_verdict => {
@@ -204,6 +209,14 @@ impl OwnWrites {
         write.name.iter().for_each(|name| self.names.insert(name.clone()));
         self.ids.entry(Key::of(id)).or_insert_with(|| id.into());
         self.by_key.entry(Key::of(id)).or_default().push(write);
+    }
+
+    fn note_rollback(&mut self, version: u64, undo: Undo, origin: Option<u64>) {
+        self.rollbacks.push((version, undo, origin));
+        self.rolled_back = region::Undone::default();
+        for &(version, Undo { to, until }, _) in self.rollbacks.iter().rev() {
+            self.rolled_back.add_earlier_rollback(version, to, until);
+        }
     }
 
     async fn note_import(
@@ -229,9 +242,8 @@ impl OwnWrites {
     /// The writes to `id` that come after the lost writes which have been `passed` so far. If the
     /// next lost write `has_time`, its timestamp orders it among the devices' own.
     pub fn later(&self, id: &str, passed: &WriteSet, has_time: bool) -> Later {
-        let writes =
-            self.by_key.get(&Key::of(id)).into_iter().flatten().filter(|it| !it.is_patch());
-        let later = writes.filter(|it| it.is_new_to(passed) && !(has_time && it.has_device_time));
+        let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
+        let later = writes.filter(|it| self.outlasts(it, passed) && !(has_time && it.has_device_time));
         match later.map(|write| write.is_held).min() {
             None => Later::Nothing,
             Some(true) => Later::HeldCaptures,
@@ -248,7 +260,7 @@ impl OwnWrites {
                 (false, false, false);
             for write in writes {
                 match write.office {
-                    Some(office) if self.is_rolled_back(office.version) => continue,
+                    Some(office) if self.rolled_back.has(office.version) => continue,
                     Some(office) if write.is_patch() => {
                         (patch, is_patch_undone) = (Some(office), false)
                     }
@@ -274,27 +286,50 @@ impl OwnWrites {
         })
     }
 
-    /// Whether a rollback has undone the back office's write that made `version`.
-    fn is_rolled_back(&self, version: u64) -> bool {
-        let mut reached = u64::MAX;
-        for &(made, to) in self.rollbacks.iter().rev() {
-            if version < made && made <= reached {
-                reached = to;
-            }
-        }
-        version > reached
+    /// Whether `write` has made or removed a record or a capture, and comes after the `lost` writes.
+    fn outlasts(&self, write: &OwnWrite, lost: &WriteSet) -> bool {
+        let is_rolled_back = write.office.is_some_and(|it| self.rolled_back.has(it.version));
+        write.is_new_to(lost) && !write.is_patch() && !is_rolled_back
     }
 
-    /// Whether the restored store has logged this add of `run` in the other mode.
-    pub fn has_in_other_mode(&self, run: &SentRun, add: &SentWrite) -> bool {
+    /// Whether the back office has deleted `id`. That ends a held capture even if it is rolled back.
+    pub fn has_deleted(&self, id: &str) -> bool {
+        let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
+        writes.filter_map(|it| it.office).any(|it| it.kind == OfficeKind::Delete)
+    }
+
+    /// The time of the restored store's copy of this add of `run`, if that has to take the run's mode.
+    pub fn time_in_other_mode(&self, run: &SentRun, add: &SentWrite) -> Option<u64> {
         let name = Some(WriteId::of(run, add));
         let mut writes = self.by_key.get(&Key::of(&add.id)).into_iter().flatten();
-        writes.any(|it| it.name == name && it.is_held == run.shared)
+        let is_first_mode = run.effect == Effect::InFirstMode;
+        let Some(copy) = writes.rfind(|it| it.name == name) else {
+            // The copy is in the commit that is being made.
+            return is_first_mode.then_some(add.timestamp.time);
+        };
+        let is_settled = copy.is_first_mode && !is_first_mode;
+        (add.is_add && copy.is_held == run.shared && !is_settled).then_some(copy.time)
     }
 
     /// Whether a write that is none of the `lost` ones has made or removed a record or a capture.
     pub fn has_more_than(&self, lost: &WriteSet) -> bool {
-        self.by_key.values().flatten().any(|it| it.is_new_to(lost) && !it.is_patch())
+        self.by_key.values().flatten().any(|it| self.outlasts(it, lost))
+    }
+
+    /// The [place](OwnWrite::feed_place) of the first capture that is none of the `lost` ones.
+    pub fn first_new_capture(&self, lost: &WriteSet) -> Option<(u64, u64)> {
+        let writes = self.by_key.values().flatten();
+        writes.filter(|it| it.is_new_to(lost)).filter_map(|it| it.feed_place).min()
+    }
+
+    /// Every id that has been written, but for those of imports.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        self.ids.values()
+    }
+
+    /// Whether the lost rollback of this `origin` has been taken back as far as version `to`.
+    pub fn has_rollback(&self, origin: u64, to: u64) -> bool {
+        self.rollbacks.iter().any(|&(_, undo, of)| (of, undo.to) == (Some(origin), to))
     }
 
     pub fn version_of(&self, origin: u64) -> Option<u64> {
@@ -310,11 +345,13 @@ impl OwnWrites {
 }
 
 impl OwnWrite {
-    fn sent(run: &SentRun, write: &SentWrite) -> OwnWrite {
+    fn sent(run: &SentRun, write: &SentWrite, feed_place: Option<(u64, u64)>) -> OwnWrite {
         OwnWrite {
             name: Some(WriteId::of(run, write)),
             has_device_time: run.has_device_times(),
             is_held: write.is_add && !run.shared,
+            feed_place,
+            is_first_mode: run.effect == Effect::InFirstMode,
             time: write.timestamp.time,
             office: None,
         }

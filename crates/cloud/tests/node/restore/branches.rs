@@ -149,8 +149,8 @@ async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calend
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office_has_written() {
-    for writes_first in [false, true] {
+async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office_has_written_since() {
+    for (writes_first, writes_since) in [(false, false), (true, false), (true, true)] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
         let good = node.upsert("north", &["a"]).await;
@@ -162,12 +162,14 @@ async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office
         }
         restore(&restored, &lost, false).await.unwrap();
         roll_back(&node, good).await;
-        if writes_first {
+        if writes_since {
+            restored.upsert("north", &["b"]).await;
             restore_accepting(&restored, &lost, "the rollbacks of north").await;
         } else {
             restore(&restored, &lost, false).await.unwrap();
         }
-        assert_eq!(present(&restored, "a b").await, if writes_first { "b" } else { "a" });
+        assert_eq!(present(&restored, "a").await == "a", !writes_since);
+        assert_eq!(present(&restored, "b").await == "b", writes_first);
 
         let again = backup.start_idle().await;
         restore(&again, &lost, false).await.unwrap();

@@ -84,7 +84,7 @@ async fn a_second_restore_repeats_nothing_however_much_was_written_since() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_store_that_is_found_later_undoes_no_write_and_lists_its_rollbacks_and_deleted_regions()
+async fn a_lost_store_that_is_found_later_undoes_no_write_by_its_rollbacks_and_deleted_regions()
  {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
@@ -101,9 +101,9 @@ async fn a_lost_store_that_is_found_later_undoes_no_write_and_lists_its_rollback
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     restored.upsert("north", &["a", "c"]).await;
     restored.upsert("south", &["new"]).await;
-    let faults = restore_accepting(&restored, &lost, "the rollbacks of north").await.faults;
-    assert!(faults.len() == 2 && faults[1].contains("south") && faults[1].contains("deleted"));
-    assert_eq!(present(&restored, "a b c").await, "a c");
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a b c mistake").await, "a c");
+    assert_eq!(restored.region("south").await.1, 1);
     restored.get("/v1/regions/south/records/new").await;
 }
 

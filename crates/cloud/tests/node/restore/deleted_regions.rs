@@ -3,7 +3,7 @@
 use super::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_capture_that_was_sent_again_goes_with_its_region_and_a_new_one_stops_the_restore() {
+async fn a_capture_that_was_sent_again_goes_with_its_region_and_a_new_one_stays() {
     for has_new_capture in [false, true] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;
@@ -20,14 +20,15 @@ async fn a_capture_that_was_sent_again_goes_with_its_region_and_a_new_one_stops_
         tablet.capture(&restored, 1).await;
         if has_new_capture {
             tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[add("3")])]).await;
-            restore_accepting(&restored, &lost, "the region was deleted").await;
-            assert_eq!(present(&restored, "t%2F2 t%2F3").await, "t%2F2 t%2F3");
-            continue;
         }
         for _ in 0..2 {
             restore(&restored, &lost, false).await.unwrap();
-            assert_eq!(restored.captured("north").await, ["t/2"]);
-            assert_eq!(present(&restored, "a t%2F1 t%2F2").await, "t%2F2");
+            let (feed, records) = match has_new_capture {
+                true => (vec!["t/3", "t/2"], "t%2F2 t%2F3"),
+                false => (vec!["t/2"], "t%2F2"),
+            };
+            assert_eq!(restored.captured("north").await, feed);
+            assert_eq!(present(&restored, "a t%2F1 t%2F2 t%2F3").await, records);
         }
     }
 }

@@ -22,12 +22,12 @@ struct History {
     now: Moment,
     /// Whether it writes to a snapshot that has yet to be restored.
     is_early: bool,
+    /// Whether the tablet deletes a key before it uses that for a held capture, as a real one does.
+    frees_held_keys: bool,
     frames: BTreeMap<Moment, Vec<u8>>,
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
     backups: Vec<(Cluster, Model)>,
-    /// Whether it makes no rollback and no deletion of the region, which a snapshot's writes would stop.
-    spares_whole_region: bool,
 }
 
 impl History {
@@ -50,10 +50,10 @@ impl History {
             random,
             now,
             is_early: false,
+            frees_held_keys: false,
             frames,
             versions,
             backups,
-            spares_whole_region: false,
         }
     }
 
@@ -79,7 +79,7 @@ impl History {
         match self.random.random_range(0..60) {
             kind @ 0..16 => {
                 // A tablet that is ahead of the store frees a key before it uses it again.
-                if self.is_early {
+                if self.is_early || (self.frees_held_keys && state.mode == "hold") {
                     self.upload(delete(&key), Op::TabletDelete(id.clone())).await;
                 }
                 let action = Action::Add { payload: self.now.to_string() };
@@ -103,9 +103,7 @@ impl History {
                 node.ok("POST /v1/regions/north/import", import).await;
                 self.note(Op::Upsert(id, now));
             }
-            44..51 | 59.. if self.spares_whole_region => {}
-            // A patch yields to a lost capture of its id.
-            35..39 if state.records.contains_key(&id) && !self.is_early => {
+            35..39 if state.records.contains_key(&id) => {
                 node.ok(CHANGE, json!({"patch": [{"id": id, "payload": now}]})).await;
                 self.note(Op::Patch(id));
             }
@@ -195,7 +193,7 @@ impl History {
 }
 
 /// Kills the restore once it has made this many writes in turn, and says if it had ended by then.
-async fn restore_until_killed(cluster: &Cluster, lost: &Cluster, writes: u64) -> bool {
+pub async fn restore_until_killed(cluster: &Cluster, lost: &Cluster, writes: u64) -> bool {
     let node = cluster.start_idle().await;
     *node.link.write_delay.lock() = Duration::from_millis(100);
     let life = Duration::from_millis(100 * writes + 50);
@@ -254,7 +252,7 @@ async fn a_restored_store_has_its_backup_and_all_that_is_carried_over_whatever_c
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
     for seed in 0..60 {
-        let mut history = History::new(seed).await;
+        let mut history = History { frees_held_keys: true, ..History::new(seed).await };
         for _ in 0..8 {
             history.write().await;
         }
@@ -263,14 +261,8 @@ async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
         for _ in 0..20 {
             history.write().await;
         }
-        // The snapshot would give any later ones its own mode, or keep its region for them.
-        let alike = history
-            .model
-            .0
-            .range(taken..)
-            .take_while(|(_, op)| !matches!(op, Op::Mode(_) | Op::DeleteRegion));
-        let frames = alike.filter_map(|(moment, _)| history.frames.get(moment).cloned());
-        let frames = Vec::from_iter(frames.take(history.random.random_range(1..5)));
+        let frames = history.frames.range(taken..).map(|(_, frame)| frame.clone());
+        let frames = Vec::from_iter(frames.take(history.random.random_range(1..8)));
         history.tablet.upload(&snapshot.start_idle().await, &[], &frames).await;
         for _ in 0..2 {
             restore_until_killed(&snapshot, &history.cluster, history.random.random_range(0..25))
@@ -334,7 +326,7 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
 #[tokio::test(start_paused = true)]
 async fn what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
     for seed in 0..200_u64 {
-        let mut history = History { spares_whole_region: true, ..History::new(seed).await };
+        let mut history = History::new(seed).await;
         for step in 0..24 {
             history.write().await;
             if step == 9 {
@@ -342,7 +334,8 @@ async fn what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_car
             }
         }
         let (backup, model) = history.backups.pop().unwrap();
-        history.versions.retain(|(moment, _)| model.0.contains_key(moment));
+        // In the model, a rollback to one of the backup's versions would undo the lost deletes too.
+        history.versions.clear();
         (history.node, history.is_early) = (backup.start_idle().await, true);
         let lost = std::mem::replace(&mut history.cluster, backup);
         let lost_model = std::mem::replace(&mut history.model, model);

@@ -49,24 +49,26 @@ async fn the_writes_that_a_snapshot_has_taken_are_kept_and_listed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_rollback_or_deletion_stops_the_restore_of_a_snapshot_that_was_written_to() {
-    for (line, cause) in [
-        ("POST /v1/regions/south/rollback", "the rollbacks of south"),
-        ("DELETE /v1/regions/south", "the region was deleted"),
-    ] {
-        let (lost, node, _) = cloud().await;
-        let version = node.upsert("south", &["a"]).await;
-        node.upsert("south", &["b"]).await;
-        let snapshot = lost.backup();
-        let is_rollback = line.starts_with("POST");
-        node.ok(line, if is_rollback { json!({"version": version}) } else { Value::Null }).await;
+async fn a_lost_rollback_or_deletion_spares_only_the_snapshots_own_writes() {
+    for (is_rollback, left) in [(true, "a c"), (false, "c")] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        let rollback = json!({"version": node.upsert("north", &["a"]).await});
+        node.upsert("north", &["b"]).await;
+        let restored = lost.backup().start_idle().await;
+        node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        match is_rollback {
+            true => node.ok("POST /v1/regions/north/rollback", rollback.clone()).await,
+            false => node.ok("DELETE /v1/regions/north", Value::Null).await,
+        };
 
-        let restored = snapshot.start_idle().await;
-        restored.upsert("south", &["c"]).await;
-        let before = snapshot.stored("regions").await;
-        assert!(restore(&restored, &lost, false).await.is_err());
-        assert_eq!(snapshot.stored("regions").await, before);
-        assert_eq!(restore_accepting(&restored, &lost, cause).await.faults.len(), 1);
+        restored.upsert("north", &["c"]).await;
+        for _ in 0..2 {
+            restore(&restored, &lost, false).await.unwrap();
+            assert_eq!(present(&restored, "a b c").await, left);
+        }
+        let status = restored.ask("POST /v1/regions/north/rollback", rollback).await.0;
+        assert_eq!(status, if is_rollback { 200 } else { 410 });
     }
 }
 

@@ -1,6 +1,6 @@
-//! A snapshot that has taken writes before its restore. The expected failures are known bugs: the
-//! lost store has all that a right answer needs, as `journal/grafting-a-lost-store.md` explains.
+//! A snapshot that has taken writes before its restore, of which the lost store had some too.
 
+use super::carrying::promoted;
 use super::*;
 
 const RECORD: &str = "/v1/regions/north/records/t%2F1";
@@ -50,7 +50,6 @@ async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_delete() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the import is undone")]
 async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_import() {
     let (lost, node, tablet) = cloud("share").await;
     let snapshot = lost.backup().start_idle().await;
@@ -62,8 +61,7 @@ async fn a_capture_that_is_sent_again_to_a_snapshot_undoes_no_import() {
     snapshot.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
     let imported = snapshot.get(RECORD).await["payload"].clone();
     tablet.capture(&snapshot, 1).await;
-    let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
-    assert!(kept.iter().any(|it| it.ends_with("an imported record: t/1")), "{kept:?}");
+    restore(&snapshot, &lost, false).await.unwrap();
     assert_eq!(snapshot.get(RECORD).await["payload"], imported, "the import is undone");
 }
 
@@ -74,26 +72,45 @@ async fn assert_mode_is_kept(before: &str, after: &str) {
     node.ok("PUT /v1/regions/north", json!({"captures": after})).await;
     tablet.capture(&node, 1).await;
     tablet.capture(&snapshot, 1).await;
-    let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
-    assert!(kept.iter().any(|it| it.contains("held here") && it.ends_with(": t/1")), "{kept:?}");
-    let (found, confirmed) = (present(&snapshot, "t%2F1").await, present(&node, "t%2F1").await);
-    assert_eq!(found, confirmed, "it has the snapshot's mode");
+    let cursor = snapshot.get("/v1/regions/north/captures").await["next"].take();
+    for _ in 0..2 {
+        restore(&snapshot, &lost, false).await.unwrap();
+        let (found, confirmed) = (present(&snapshot, "t%2F1").await, present(&node, "t%2F1").await);
+        assert_eq!(found, confirmed, "it has the snapshot's mode");
+    }
+    assert_eq!(snapshot.captured("north").await, ["t/1"]);
+    let promotion = json!({"ids": ["t/1"], "cursor": cursor});
+    snapshot.ok("POST /v1/regions/north/promote", promotion).await;
+    assert_eq!(present(&snapshot, "t%2F1").await, "t%2F1");
+    assert!(!promoted(&snapshot, "t/1").await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has the snapshot's mode")]
 async fn a_shared_capture_that_is_sent_again_to_a_snapshot_that_holds_stays_shared() {
     assert_mode_is_kept("hold", "share").await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has the snapshot's mode")]
 async fn a_held_capture_that_is_sent_again_to_a_snapshot_that_shares_stays_held() {
     assert_mode_is_kept("share", "hold").await;
 }
 
+/// A known bug: the snapshot has put the capture in the record's place, and the restore only removes it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "--accept-loss")]
+#[should_panic(expected = "the older record is gone")]
+async fn a_held_capture_that_a_snapshot_has_shared_gives_way_to_the_older_record_of_its_id() {
+    let (lost, node, tablet) = cloud("share").await;
+    node.upsert("north", &["t/1"]).await;
+    let snapshot = lost.backup().start_idle().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&snapshot, 1).await;
+    let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
+    assert!(kept.iter().any(|it| it.ends_with("held again: t/1")), "{kept:?}");
+    assert_eq!(present(&snapshot, "t%2F1").await, "t%2F1", "the older record is gone");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_deletion_of_a_region_is_carried_over_to_a_snapshot_that_was_written_to() {
     let (lost, node, _) = cloud("share").await;
     node.upsert("south", &["old"]).await;

@@ -1,5 +1,8 @@
 //! Logging anew the writes of a lost region that can't be grafted.
 //!
+//! The lost history comes first, and the restored store's own writes after it. A write that both
+//! stores have is one write, which counts as the lost store had it.
+//!
 //! A device's writes keep their ids, timestamps and modes, so their order doesn't matter. Other
 //! deletes, and the writes of 0.2.0's tablets, follow the log's order. They yield to a write to the
 //! same id that the restored store has taken, unless the lost log had that very write earlier.
@@ -17,6 +20,7 @@ use std::sync::Arc;
 use cellsync_protocol::v2::Timestamp;
 use futures::TryStreamExt;
 use imbl::{OrdMap, OrdSet};
+use tokio::sync::OnceCell;
 
 use super::lost_region::{LostRegion, rollbacks_of, writes_to};
 use super::lost_store::{LostStore, Report, RestoredStore};
@@ -47,6 +51,8 @@ struct Salvage<'a> {
     is_older: bool,
     /// Whether it only finds out what can't be salvaged, and logs nothing.
     is_rehearsal: bool,
+    /// The ids of the region's records, which all attempts to commit one deletion share.
+    published_ids: OnceCell<Vec<String>>,
     progress: Progress,
 }
 
@@ -60,9 +66,8 @@ struct Progress {
     origins: OrdMap<u64, u64>,
     /// The versions that they went back to.
     refused_rollbacks: Vec<u64>,
-    is_deletion_refused: bool,
-    /// The ids of the captures that were sent again, and met another mode than at first.
-    in_other_mode: OrdSet<String>,
+    /// The ids of the held captures that the restored store had shared.
+    held_again: OrdSet<String>,
     carried: Carried,
 }
 
@@ -100,6 +105,7 @@ impl Cloud {
             awaited: awaited.map(|(name, _)| name).collect(),
             is_older: lost.restored == RestoredStore::Copy,
             is_rehearsal,
+            published_ids: OnceCell::new(),
             progress: Progress::default(),
         };
         // A running node may collect its own writes meanwhile.
@@ -110,9 +116,6 @@ impl Cloud {
         for to in &salvage.progress.refused_rollbacks {
             let cause = format!("the one to version {to} may undo too much, as {since}");
             report.note_loss(&rollbacks_of(name), cause)?;
-        }
-        if salvage.progress.is_deletion_refused {
-            report.note_loss(&writes_to(name), format!("the region was deleted, and {since}"))?;
         }
         if is_rehearsal {
             return Ok(());
@@ -129,21 +132,10 @@ impl Cloud {
                 .kept
                 .push(format!("the writes to these ids of {name}: {}", listing(count, ids)));
         }
-        let imports = salvage.own.undone_by(&salvage.progress.passed).filter(|it| it.is_import());
-        let in_other_mode = salvage.progress.in_other_mode.iter().map(String::as_str);
-        for (what, ids) in [
-            (
-                "lost writes that may have replaced an imported record",
-                Vec::from_iter(imports.map(|it| it.id)),
-            ),
-            (
-                "captures that are held here but were shared in the lost store, or the reverse",
-                Vec::from_iter(in_other_mode),
-            ),
-        ] {
-            if !ids.is_empty() && !salvage.is_older {
-                carried.kept.push(format!("in {name}, {what}: {}", listing(ids.len(), ids)));
-            }
+        let held = Vec::from_iter(salvage.progress.held_again.iter().map(String::as_str));
+        if !held.is_empty() {
+            let what = "captures that were shared here, and are held again";
+            carried.kept.push(format!("in {name}, {what}: {}", listing(held.len(), held)));
         }
         Ok(())
     }
@@ -168,14 +160,16 @@ impl Salvage<'_> {
                     return Err(error.clone());
                 }
             }
-            let is_alone = slot.acts.iter().any(|logged| is_whole(&logged.act));
-            if is_alone {
+            if slot.acts.iter().any(|logged| is_whole(&logged.act)) {
                 self.commit(&std::mem::take(&mut group)).await?;
+                self.commit_whole(slot).await?;
+                (bytes, acts) = (0, 0);
+                continue;
             }
             bytes += slot.acts.iter().map(|logged| logged.act.bytes()).sum::<usize>();
             acts += slot.acts.len();
             group.push(slot);
-            if is_alone || bytes >= commit_bytes || acts >= MAX_COMMIT_ACTS {
+            if bytes >= commit_bytes || acts >= MAX_COMMIT_ACTS {
                 self.commit(&std::mem::take(&mut group)).await?;
                 (bytes, acts) = (0, 0);
             }
@@ -246,7 +240,7 @@ impl Salvage<'_> {
                     self.upload(head, run, commit, progress).await?
                 }
                 Act::Remove(it) => removals.push((it.clone(), logged.timestamps.of(&it.id))),
-                act if is_whole(act) => self.take_whole(logged, commit, progress).await?,
+                act if is_whole(act) => self.take_whole(head, logged, commit, progress).await?,
                 Act::Restore => progress.is_past_own = self.is_older,
                 _ => {}
             }
@@ -305,23 +299,33 @@ impl Salvage<'_> {
                 true => self.own.names.contains(&name),
                 false => stream.logged.contains(write.seq),
             };
-            let effect = match self.later(&write.id, write.timestamp, progress) {
+            progress.passed.insert(name);
+            let later = self.later(&write.id, write.timestamp, progress);
+            let is_held = write.is_add && !run.shared;
+            let is_ended = is_held && !progress.is_past_own && self.own.has_deleted(&write.id);
+            let effect = match later {
                 _ if run.has_device_times() || run.effect == Effect::Overtaken => run.effect,
+                Later::Nothing if is_ended => Effect::Overtaken,
                 Later::Nothing => run.effect,
                 Later::HeldCaptures if run.shared && write.is_add => Effect::BeforeHeld,
                 Later::HeldCaptures | Later::Writes => Effect::Overtaken,
             };
-            effects.push((!is_logged && run.effect != Effect::InFirstMode).then_some(effect));
-            if write.is_add && is_logged && self.own.has_in_other_mode(run, write) {
-                progress.in_other_mode.insert(write.id.clone());
-            }
-            progress.passed.insert(name);
+            effects.push(match is_logged || run.effect == Effect::InFirstMode {
+                true => (self.own.time_in_other_mode(run, write))
+                    .filter(|_| later != Later::Writes && run.effect != Effect::Overtaken)
+                    .map(|time| (Effect::InFirstMode, run.cloud_time.and(Some(time)))),
+                false => Some((effect, run.cloud_time)),
+            });
         }
         let mut rest = &run.writes[..];
         for alike in effects.chunk_by(|a, b| a == b) {
             let writes = rest.split_off(..alike.len()).expect("each write has an effect");
             let Some(effect) = alike[0] else { continue };
             commit.upload(run, writes, effect, &stream);
+            if effect.0 == Effect::InFirstMode {
+                progress.held_again.extend(writes.iter().filter(|_| !run.shared).map(|it| it.id.clone()));
+                continue;
+            }
             let adds = writes.iter().filter(|write| write.is_add).count();
             progress.carried.captures += adds as u64;
             progress.carried.deletes += (writes.len() - adds) as u64;

@@ -22,7 +22,7 @@ impl Salvage<'_> {
         while lost_races < ATTEMPTS {
             let head = self.log.head().await?;
             self.own.catch_up(&self.log, head.slot, self.served.as_deref()).await?;
-            let undone = self.own.undone_by(&self.progress.passed).filter(|it| !it.is_import());
+            let undone = self.own.undone_by(&self.progress.passed);
             let undone = Vec::from_iter(undone.take(MAX_COMMIT_ACTS));
             if undone.is_empty() || self.own.has_deleted_region || head.state.is_deleted() {
                 return Ok(());
@@ -62,10 +62,9 @@ impl Salvage<'_> {
         }
         for (slot, wanted) in by_slot {
             let has_room = bytes <= most_bytes;
-            let acts = self.log.acts(slot..=slot).try_next().await?.unwrap_or_default().acts;
-            for logged in acts {
-                let is_wanted = |id: &str| wanted.contains(&(logged.version, id));
-                match logged.act {
+            for (version, act) in self.acts_on(slot, &wanted).await? {
+                let is_wanted = |id: &str| wanted.contains(&(version, id));
+                match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upsert(record) if has_room && is_wanted(&record.id) => {
                         bytes += record.payload.len() + size_of_val(&record.vector[..]);
@@ -87,5 +86,21 @@ impl Salvage<'_> {
             true => Err(Error::Gone("the restored store's own writes are no longer kept".into())),
             false => Ok(changes),
         }
+    }
+
+    /// The acts of a slot, each with its version. An import is given as upserts of its `wanted` ids.
+    async fn acts_on(&self, slot: u64, wanted: &BTreeSet<(u64, &str)>) -> Result<Vec<(u64, Act)>> {
+        let mut acts = Vec::new();
+        for logged in self.log.acts(slot..=slot).try_next().await?.unwrap_or_default().acts {
+            match (logged.act, &self.served) {
+                (Act::Import(parts), Some(served)) => {
+                    let ids = Vec::from_iter(wanted.iter().map(|&(_, id)| id));
+                    let records = served.publication.imported_records(&parts, &ids).await?;
+                    acts.extend(records.into_iter().map(|it| (logged.version, Act::Upsert(it))));
+                }
+                (act, _) => acts.push((logged.version, act)),
+            }
+        }
+        Ok(acts)
     }
 }

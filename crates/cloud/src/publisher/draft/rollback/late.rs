@@ -1,6 +1,6 @@
-//! Replaying the rollbacks that the restores of 0.2.0 logged.
+//! A lost store's rollback, which a restore has logged after a snapshot's own writes.
 //!
-//! Such a rollback undoes the writes up to [`Undo::until`] only. No write had a timestamp then.
+//! Such a rollback undoes the writes up to [`Undo::until`] only.
 
 use std::collections::BTreeSet;
 

@@ -100,6 +100,7 @@ impl Draft<'_> {
         let (trees, bytes) = (&self.snapshot.trees, self.shared.tuning.blob_bytes);
         let mut scan = trees.timestamps.scan_beside(&base.trees.timestamps, bytes);
         let (mut changed, mut fallbacks) = (Vec::new(), BTreeMap::new());
+        let rewritten = BTreeSet::from_iter(since.later.rewritten.iter().map(|id| id.key()));
         while let Some(pairs) = scan.next(&self.blobs).await? {
             for (key, pair) in pairs {
                 let key = CaptureKey::from(key);
@@ -113,7 +114,7 @@ impl Draft<'_> {
                     since.states.get(&key).or(then.as_ref()).or(fallbacks.get(&key.device));
                 let wanted =
                     IdState { tombstone: now.tombstone, ..wanted.copied().unwrap_or_default() };
-                changed.extend((wanted != now).then_some((key, wanted)));
+                changed.extend((wanted != now && !rewritten.contains(&key.id)).then_some((key, wanted)));
             }
         }
         Ok(changed)

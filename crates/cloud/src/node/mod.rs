@@ -16,6 +16,7 @@ mod import;
 mod jobs;
 mod once;
 mod region_deletion;
+mod overdue;
 mod restore;
 mod revocation;
 mod rollback;

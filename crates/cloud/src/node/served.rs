@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Vectors;
 use super::changes::Backlog;
+use super::overdue::erase_overdue;
 use crate::context::{Context, stopped};
 use crate::publisher::{Goal, Publication, Published};
 use crate::region::{Head, PublishedIds, Region, Replay};
@@ -150,7 +151,12 @@ impl Served {
         self.context.spawn(async move {
             // As a task of its own, so that even a panic ends the job.
             let (publication, replay) = (served.publication.clone(), served.replay.clone());
-            let publish = async move { publication.publish(&replay, goal).await };
+            let publish = async move {
+                if let Err(error) = Box::pin(erase_overdue(&publication, &replay)).await {
+                    tracing::warn!(%error, "couldn't erase what is overdue");
+                }
+                publication.publish(&replay, goal).await
+            };
             let published = served.context.detach(publish).await.flatten();
             served.job.lock().take();
             _ = sender.send(published);

@@ -33,9 +33,38 @@ impl Publication {
             self.chain.collect(oldest.number).await?;
         }
         let has_waiting_parts = self.sweep_blobs(blobs, &oldest).await?;
-        self.sweep_packs().await?;
+        self.sweep_packs(self.shared.tuning.merged_pack_retention).await?;
         self.expire_packs_and_parts(&oldest, has_waiting_parts).await?;
-        self.erase(&oldest).await
+        self.erase(&oldest, None).await
+    }
+
+    /// Makes a rewrite that an outage has put off, given when the last `slot` before that was logged.
+    ///
+    /// It has to come before the next version. After that, a rollback could ask for the present one,
+    /// which shares its blobs with the removed records.
+    pub async fn erase_if_late(&self, slot: u64, logged_ms: u64) -> Result<()> {
+        let newest = self.refresh().await?;
+        if self.missed_erasure(&newest, Some((slot, logged_ms))).is_none() {
+            return Ok(());
+        }
+        let oldest = self.oldest_to_keep(&newest).await?;
+        self.expire_packs_and_parts(&oldest, false).await?;
+        self.erase(&oldest, Some((slot, logged_ms))).await
+    }
+
+    /// Whether a running cloud would have collected since then.
+    pub fn is_before_last_collection(&self, unix_ms: u64) -> bool {
+        self.has_lasted(unix_ms, 2 * self.shared.context.tuning.collect_interval)
+    }
+
+    /// When a running cloud would have written `snapshot` anew, if that time is well past. It
+    /// may have been published late too, so a slot may be given with the time when it was `logged`.
+    fn missed_erasure(&self, snapshot: &Snapshot, logged: Option<(u64, u64)>) -> Option<u64> {
+        let logged_ms = logged.filter(|&(slot, _)| slot == snapshot.slot).map_or(u64::MAX, |it| it.1);
+        let turn_ms = snapshot.rewritten_unix_ms + self.shared.tuning.erase_every.as_millis() as u64;
+        let due_ms = turn_ms.max(snapshot.manifest.unix_ms.min(logged_ms));
+        let due_ms = due_ms.max(self.shared.context.clock.upgraded_ms());
+        (snapshot.unerased.is_some() && self.is_before_last_collection(due_ms)).then_some(due_ms)
     }
 
     pub(super) fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
@@ -54,6 +83,13 @@ impl Publication {
         let floor = self.chain.floor().await?;
         // Until the first collection, the empty snapshot counts too.
         let (mut low, mut high) = (if floor > 1 { floor } else { 0 }, newest.number);
+        // A late rewrite counts as made on time, once readers have had a while to move on.
+        if let Some((number, due_ms)) = newest.late_rewrite
+            && self.has_lasted(due_ms, retention)
+            && self.has_lasted(newest.rewritten_unix_ms, self.shared.context.tuning.collect_interval)
+        {
+            low = low.max(number);
+        }
         while low < high {
             let middle = (low + high).div_ceil(2);
             if self
@@ -122,9 +158,9 @@ impl Publication {
         Ok(has_waiting_parts)
     }
 
-    /// Deletes the merged packs that were already there one retention ago. Any poll can make one
+    /// Deletes the merged packs that were already there one `retention` ago. Any poll can make one
     /// again, so a race here costs only time.
-    async fn sweep_packs(&self) -> Result<()> {
+    async fn sweep_packs(&self, retention: Duration) -> Result<()> {
         let (context, notes) = (&self.shared.context, self.folder.clone().join("packs-seen"));
         let seen: BTreeMap<Digest, u64> = match context.store.get_value(&notes).await {
             Err(Error::Damaged(_)) => BTreeMap::new(),
@@ -136,7 +172,7 @@ impl Publication {
         let (old, young): (BTreeMap<_, _>, BTreeMap<_, _>) = stored
             .map(|digest: Digest| (digest, seen.get(&digest).map_or(now, |&first| first.min(now))))
             .partition(|&(_, first)| {
-                self.has_lasted(first, self.shared.tuning.merged_pack_retention)
+                self.has_lasted(first, retention)
             });
         context
             .store
@@ -180,7 +216,7 @@ impl Publication {
 
     /// Writes the region anew without its removed records, if that is due. Publishing goes on while
     /// the bulk is copied, and waits only for the copy of what it has added meanwhile.
-    async fn erase(&self, oldest: &Snapshot) -> Result<()> {
+    async fn erase(&self, oldest: &Snapshot, logged: Option<(u64, u64)>) -> Result<()> {
         let (shared, earlier) = (&self.shared, self.refresh().await?);
         if earlier.unerased.is_none()
             || !self.is_due(earlier.rewritten_unix_ms, shared.tuning.erase_every)
@@ -209,6 +245,12 @@ impl Publication {
         // The pack that inserted a record holds its code until that pack expires too.
         snapshot.unerased = snapshot.unerased.filter(|&version| version > earlier.bridged_from);
         snapshot.rewritten_unix_ms = began_ms;
+        let is_same_version = parent.manifest.version == earlier.manifest.version;
+        let missed = self.missed_erasure(&earlier, logged).filter(|_| is_same_version);
+        if let Some(due_ms) = missed {
+            snapshot.late_rewrite = Some((snapshot.number, due_ms));
+            self.sweep_packs(Duration::ZERO).await?;
+        }
         snapshot.parts_from = snapshot.parts_from.max(oldest.number);
         self.commit(&parent, draft).await.map(drop)
     }

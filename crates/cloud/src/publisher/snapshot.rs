@@ -54,6 +54,9 @@ pub struct Snapshot {
     pub parts_from: u64,
     /// When the trees were last written anew, or else first written.
     pub rewritten_unix_ms: u64,
+    /// The number of the last snapshot that was written anew too late, and when that had been due.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_rewrite: Option<(u64, u64)>,
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
     /// The [`Savings::known_codes`] of all packs, since an earlier release last published.

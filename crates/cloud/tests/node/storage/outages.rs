@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
+use cellsync_protocol::v1::{Action, Write};
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::calendars::{DAY, cluster};
 use crate::rig::*;
-
-/// A region is written anew, and the snapshot that this replaces is kept for eight days.
-const LAST_STEP_DAYS: u32 = 9;
 
 /// A cluster on a bucket that has a clock of its own.
 fn on_a_bucket() -> (Cluster, Arc<Dates>) {
@@ -19,8 +17,8 @@ fn on_a_bucket() -> (Cluster, Arc<Dates>) {
 }
 
 /// Deletes a record, lets `days` pass with no node, and runs one until 46 days after the delete, but
-/// for `least_days` at least.
-async fn assert_erased_despite_outage(cluster: Cluster, days: u32, least_days: u32) {
+/// for a day at least. The region may be written to as soon as that node runs.
+async fn assert_erased_despite_outage(cluster: Cluster, days: u32, is_written_to: bool) {
     let node = cluster.start().await;
     // A calendar that was once far ahead must not stop later outages from counting.
     node.calendar.set_error_days(365);
@@ -30,20 +28,31 @@ async fn assert_erased_despite_outage(cluster: Cluster, days: u32, least_days: u
     node.upsert("north", &["the deleted one", "kept"]).await;
     node.region("north").await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
-    node.region("north").await;
+    let version = node.region("north").await.0;
     cluster.kill(&node);
     sleep(days * DAY).await;
     let node = cluster.start().await;
-    sleep(46_u32.saturating_sub(days).max(least_days) * DAY).await;
+    let began = tokio::time::Instant::now();
+    if is_written_to {
+        node.upsert("north", &["new"]).await;
+        assert_eq!(node.region("north").await.1, 2);
+    }
+    sleep(46_u32.saturating_sub(days).max(1) * DAY).await;
     assert!(!cluster.has_stored("the deleted one").await, "kept past its date, {days} days down");
-    assert_eq!(node.region("north").await.1, 1);
+    assert_eq!(node.region("north").await.1, 1 + u64::from(is_written_to));
+    if began.elapsed() < 7 * DAY {
+        node.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+        assert_eq!(node.region("north").await.1, 1);
+    }
     cluster.kill(&node);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_outage_of_the_whole_cloud_puts_no_erasure_off() {
     for days in [5, 14, 20, 22, 24, 30, 37, 40, 400] {
-        assert_erased_despite_outage(on_a_bucket().0, days, LAST_STEP_DAYS).await;
+        for is_written_to in [false, true] {
+assert_erased_despite_outage(on_a_bucket().0, days, is_written_to).await;
+}
     }
 }
 
@@ -52,7 +61,7 @@ async fn an_outage_on_a_folder_whose_machine_has_stayed_on_puts_no_erasure_off()
     for days in [5, 20, 40] {
         let mut cluster = cluster();
         cluster.stays_booted = true;
-        assert_erased_despite_outage(cluster, days, LAST_STEP_DAYS).await;
+        assert_erased_despite_outage(cluster, days, true).await;
     }
 }
 
@@ -109,11 +118,36 @@ async fn an_outage_that_two_clocks_saw_leaves_no_warning() {
     assert_eq!(time_warning(&cluster.start().await).await, None);
 }
 
-/// A known bug: the last step of erasure can begin only once a node runs.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "kept past its date")]
 async fn what_fell_due_during_an_outage_is_erased_within_a_day() {
-    assert_erased_despite_outage(on_a_bucket().0, 60, 1).await;
+    for is_written_to in [false, true] {
+        assert_erased_despite_outage(on_a_bucket().0, 60, is_written_to).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_capture_is_erased_in_time_at_whichever_step_an_outage_begins() {
+    // On day 0, the delete is not even published.
+    for (first_day, last_day) in [(0, 60), (1, 60), (16, 44), (25, 60), (29, 42), (35, 44)] {
+        let cluster = on_a_bucket().0;
+        let node = cluster.start().await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let capture = Write { action: Action::Add { payload: "\"secret one\"".into() }, ..add("1") };
+        tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[capture])]).await;
+        tablet.capture(&node, 2).await;
+        node.region("north").await;
+        node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/1"]})).await;
+        sleep(first_day * DAY).await;
+        cluster.kill(&node);
+        sleep((last_day - first_day) * DAY).await;
+
+        let node = cluster.start().await;
+        tablet.capture(&node, 3).await;
+        sleep(46_u32.saturating_sub(last_day).max(1) * DAY).await;
+        assert!(!cluster.has_stored("secret one").await, "down from day {first_day} to {last_day}");
+        assert_eq!(node.region("north").await.1, 2);
+        cluster.kill(&node);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,42 @@
+//! Making up for an erasure that fell due while no node ran, before a region publishes anything new.
+
+use crate::Result;
+use crate::publisher::{Goal, Publication};
+use crate::region::Replay;
+use crate::region::history::{Commit, History};
+
+/// A region's log as far as the slot `last`.
+struct LogUpTo<'a> {
+    replay: &'a Replay,
+    last: u64,
+}
+
+#[async_trait::async_trait]
+impl History for LogUpTo<'_> {
+    async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
+        let mut commits = self.replay.after(slot).await?;
+        commits.retain(|commit| commit.slot <= self.last);
+        Ok(commits)
+    }
+
+    async fn floor(&self) -> Result<u64> {
+        self.replay.floor().await
+    }
+}
+
+/// Publishes what was logged before an outage, and erases what that has removed, if this is overdue.
+pub(super) async fn erase_overdue(publication: &Publication, replay: &Replay) -> Result<()> {
+    let is_old = |unix_ms| publication.is_before_last_collection(unix_ms);
+    let published = publication.published(0).await?;
+    if published.slot == 0 || !is_old(published.manifest.unix_ms) {
+        return Ok(());
+    }
+    let (log, end) = (replay.region.log(), replay.region.seen().await?.slot);
+    let young = log.find(published.slot + 1..=end, |slot| !is_old(slot.steady_unix_ms())).await?;
+    let (last, mut logged_ms) = (young.map_or(end, |young| young - 1), u64::MAX);
+    if last > published.slot && last >= log.floor().await? {
+        publication.publish(&LogUpTo { replay, last }, Goal::Slot(last)).await?;
+        logged_ms = log.read(last, last).await?[0].steady_unix_ms();
+    }
+    publication.erase_if_late(last, logged_ms).await
+}

@@ -243,3 +243,35 @@ async fn expired_deletes_leave_the_journal_of_a_tablet_that_has_moved() {
     let bytes = journal_bytes_after_deletes(true, 2000).await;
     assert!(bytes <= bound, "a tablet that has moved keeps them: {bytes} bytes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_reaches_a_snapshot_too_keeps_the_mode_that_it_met_first() {
+    for (stale, first) in [("hold", "share"), ("share", "hold")] {
+        let mut site = Site::new(stale).await;
+        let tablet = site.tablet().await;
+        let snapshot = site.store.fork();
+        site.call("PUT", "regions/r", json!({"captures": first})).await;
+        tablet.add([100]);
+        // This copy of the tablet never hears of the upload, so it has no witness of that.
+        let unaware = tablet.copy(7);
+        tablet.sync().await;
+        let lost = site.store.clone();
+        site.go_back_to(snapshot).await;
+        unaware.sync().await;
+
+        site.restore_after(lost).await;
+        let count = async || site.call("GET", "regions/r", Value::Null).await["count"].take();
+        assert_eq!(count().await, 50 + u64::from(first == "share"));
+        for tablet in [&tablet, &unaware] {
+            tablet.sync().await;
+            assert_eq!(tablet.found(), set((0..50).chain([100])), "{first}");
+        }
+        assert_eq!(site.feed("r").await, [100]);
+        let cursor = site.call("GET", "regions/r/captures", Value::Null).await["next"].take();
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/100"], "cursor": cursor})).await;
+        assert_eq!(count().await, 51);
+        site.delete(&["t/100"]).await;
+        unaware.sync().await;
+        assert_eq!(unaware.found(), set(0..50));
+    }
+}

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use super::{Body, Log, READ_AHEAD, Slot, State, Tip, checkpoint};
-use crate::store::{Format, numbered};
+use crate::store::{Format, numbered, stored};
 use crate::{Error, Result};
 
 impl<S: State> Log<S> {
@@ -73,6 +73,17 @@ impl<S: State> Log<S> {
             self.copy_slot(other, number).await?;
         }
         Ok(())
+    }
+
+    /// Explains a broken chain, if a running node may have taken the first slot of a graft.
+    ///
+    /// Only a restore removes the rest. Of several nodes that did, a slow one would remove new slots.
+    pub(super) async fn check_no_unfinished_graft(&self) -> Result<()> {
+        let fault = "has slots of an unfinished restore: if that has stopped, run `cellsync restore` again";
+        match self.context.store.get(&self.graft_note()).await? {
+            Some(_) => Err(stored::damaged(&self.folder, fault)),
+            None => Ok(()),
+        }
     }
 
     /// Removes the slots of a graft that never got its first.

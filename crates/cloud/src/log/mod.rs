@@ -367,6 +367,7 @@ impl<S: State> Log<S> {
                 return Ok(self.install(tip, era));
             }
         }
+        self.check_no_unfinished_graft().await?;
         Err(stored::damaged(&self.folder, "has no usable checkpoint, or its chain is broken"))
     }
 

@@ -104,6 +104,7 @@ async fn restore_and_mark(
     restore: Restore,
     lost: Option<&Cloud>,
 ) -> Result<Restored> {
+    cloud.remove_unfinished_grafts().await?;
     check_no_old_node_rests(cloud).await?;
     let restored = cloud.restore_without_key(restore, lost).await?;
     with_retries(|| cloud.save_clock()).await.map(|()| restored)

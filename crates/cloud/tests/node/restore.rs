@@ -6,6 +6,7 @@ mod branches;
 mod carrying;
 mod damage;
 mod deleted_regions;
+mod interrupted;
 mod lost_time;
 mod model;
 mod random;

@@ -122,7 +122,8 @@ impl Cloud {
         self.restore(restore, lost, command).await
     }
 
-    async fn remove_unfinished_grafts(&self) -> Result<()> {
+    /// Until then, a log that an interrupted restore has left slots in may be unreadable.
+    pub async fn remove_unfinished_grafts(&self) -> Result<()> {
         for region in self.context.store.list_folders(&"regions".into()).await? {
             self.region(&region).log().remove_unfinished_graft().await?;
         }

@@ -332,18 +332,20 @@ async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
     assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
 }
 
-/// A limit of 0.2.0's tablets: without a timestamp, the capture looks like a new one.
+/// Such a tablet's resent capture may be the very bytes of a new one, so it counts as of its arrival.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
-async fn an_old_tablets_resent_capture_undoes_no_delete_after_a_restore_without_the_lost_store() {
+async fn without_the_lost_store_a_delete_holds_once_an_old_tablet_has_sent_its_capture_again() {
     let (lost, node, tablet) = cloud().await;
     let backup = lost.backup();
     tablet.capture(&node, 1).await;
     let restored = backup.start_idle().await;
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
-    tablet.capture(&restored, 1).await;
-    assert_eq!(present(&restored, "t%2F1").await, "", "the deleted capture is back");
+    for left in ["t%2F1", ""] {
+        restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+        tablet.capture(&restored, 1).await;
+        assert_eq!(present(&restored, "t%2F1").await, left);
+    }
+    assert_eq!(restored.captured("north").await, ["t/1"]);
 }
 
 /// Only dates could tell these logs from those of a capture that the lost store had before the delete.

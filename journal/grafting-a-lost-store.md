@@ -28,12 +28,8 @@ Beyond a hole, or where a snapshot has taken writes, the rest is logged anew. Ti
 snapshot counts as later than the lost log until that log turns out to have the very same write. That one rule replaced the places, the arrivals and the
 dates. It also makes a second run repeat nothing, with no record of progress, since a salvaged write is found in the log by its name.
 
-It gives up two things that the replay tried, both on a snapshot that was written to. A lost rollback or deleted region that could undo such a write is listed and not repeated.
-A capture that was sent again keeps the snapshot's mode.
-Nodes now close the cloud when they learn that its store has gone back, which leaves little time for such writes.
-
 At first salvage listed every rollback and deleted region. The simulator then refused sound restores in 2 of its first 100 seeds that mix operations:
-a node that merely starts on a snapshot may log an epoch or padding, and that is a fork too. Both are now repeated if they undo nothing of the snapshot's own.
+a node that merely starts on a snapshot may log an epoch or padding, and that is a fork too.
 
 ## Repeating the snapshot's own writes
 
@@ -47,6 +43,24 @@ Now the restore logs such a write again wherever a lost write follows it and no 
 
 If both stores were live at once, a capture may have reached the lost one after the snapshot's write. Only dates could show that, so the write wins there too, and the capture stays in the feed.
 
+## One order for a snapshot that was written to
+
+Salvage still refused a lost rollback or deletion once the snapshot had a write of its own, and left a resent capture over an import, and in the snapshot's mode. Closing the cloud sooner can't end that:
+a 0.2.0 tablet shows no witness, and nor does one that never got its reply. The rule is now that the lost history comes first, and that a write of both stores counts as the lost store had it.
+
+| Way to get there | Verdict |
+| --- | --- |
+| Void the snapshot's slots, graft, and log them again | It would remove every rule of yielding. But it needs the fork's version, which is collected after 8 days, and feeds captures twice. |
+| Make the rollback or deletion whole, then repeat what it undid | Between the two steps, confirmed writes are missing and deleted records are back. |
+| **Have both yield to later writes, as a lost delete does** | The publisher had a bounded rollback already, for 0.2.0's logs. A deletion becomes one delete of every older id. |
+
+The first two were weighed on paper. The random test then found that a deletion with no id left to delete was made again by a second run, and that a delete which the snapshot had rolled back must still end a held capture.
+
+## A graft that a running node cut into
+
+A node that runs on a snapshot can take the first slot of a graft that was interrupted. The slots after that then break the chain. In the control log, this kept the `restore` command itself from starting, for good.
+The command now removes them first, and the error names it. Nodes don't remove them: of two that did, the slower would remove new slots.
+
 ## A graft that a collection overtook
 
 A restore that paused before its graft could find the graft's first slot free because it had been collected. It took the log's later slots for those of an unfinished graft, and removed them.
@@ -54,16 +68,15 @@ A sweep of pauses found it. A graft and its clean-up now check the log's floor.
 
 ## Could no design do better?
 
-**What salvage gives up are open bugs.** The lost store has all that a right answer needs: it shows that a capture came before the snapshot's write, and in which mode it was confirmed. The replay used that, and 0.2.0 passed tests of all
-these cases but that of a held capture which a snapshot shares. Closing the cloud doesn't cover them either, as a tablet of 0.2.0 shows no witness. `restore::written_snapshots` has them as expected failures.
+**Taking back a capture that a snapshot has wrongly shared is not exact.** An older record of its id stays gone, which is an open bug. A 0.2.0 tablet has dropped its own copy from search by then, and finds it again only once it is promoted. The restore lists these ids.
 
-| On a snapshot that was written to | The operator is |
-| --- | --- |
-| A capture that is sent again takes the snapshot's mode | given its id |
-| A lost capture replaces an imported record | given its id |
-| A lost rollback or deleted region is not carried over | stopped until `--accept-loss`, which leaves the records that it had removed |
+**A 0.2.0 tablet's resent capture can't always be told from a new one** once the lost store is gone. In one history, the lost store logs a capture and its reply is lost. After the restore the back office deletes the id, and the tablet sends the capture again.
+In the other, the tablet first makes the capture after that delete. Its frames have no time, its stream's id is random, and it has heard no confirmation in either, so the cloud gets the same bytes. One history needs the delete to win, and the other the capture.
+The capture wins, as a delete can be repeated.
+
+A design could know in some other histories, since a poll names the tablet's last confirmed write to that region. That says nothing of its earlier streams or its former regions, and the tablet uploads beside its polls, so the operator would have to repeat the deletes all the same. It was not built.
 
 **The collection's id is not really gone** when a backup is older than a first write that a release before 0.2.0 took. The backup lacks it, but every tablet's token has it, and a restore could be given one. That was not built: the
-tablets refuse clearly, nothing is lost, and such a backup has no records. It is a limit of upgrades.
+tablets refuse clearly, nothing is lost, and such a backup has no records. It is among the [steps of an upgrade](../docs/operations.md#upgrade).
 
 **A region that such a release named and never wrote to** does leave the same bytes as one whose log was lost before anything was published. Reporting it is all that can be done.

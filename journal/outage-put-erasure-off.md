@@ -19,18 +19,22 @@ dates. It must erase in the first case and keep in the second, so one of the two
 The same holds for a bucket when an outage and a wrong clock come together, as nothing says which of the two clocks is right.
 
 An attempt to refute that found only clocks outside the cloud. Tablets' calendars are often wrong and may lie, and an early erasure is a loss, so they can't count. An operator could vouch for the time, but no command takes that word yet.
-So the limit holds for what a node can know by itself. The nine days below are another matter: they are an open bug.
+So the limit holds for what a node can know by itself.
 
 **A wrong guess.** The first test wanted the record gone a day after a long outage. But a region is first written anew, and the snapshot that this replaces is kept for eight days, for rollbacks
-and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart. Dropping that snapshot early helps only an idle region: after the first
-upload, its version is one that a rollback may ask for during seven days, and it shares its blobs with the deleted record. Holding every region's sync until it is rewritten would turn a late erasure into a longer outage.
+and paused readers. No node can take that step while none runs, so erasure took until nine days after the restart. Dropping that snapshot early helps only an idle region: after the first
+upload, its version is one that a rollback may ask for during seven days, and it shares its blobs with the deleted record.
 
 Dropping the snapshot early was later built: a collection kept only the last snapshot of the oldest version. After an outage of 60 days, an idle region's record went in 0.5 days, and the test passed. With one write after the restart it took 8.2 days, as before.
 It would also take an idle region's snapshots from an export or a backup that is under way, so it was not kept.
 
+**The last nine days.** One of three things has to give: the date of erasure, the rollback to the last version before the outage, or time. Only time is no promise. So a region whose rewrite is 12 hours overdue
+publishes what was logged before the outage, is written anew, and only then publishes anything newer. Uploads are confirmed meanwhile. The old snapshots age from when the rewrite was due, but stay six hours for their readers.
+A rewrite that fails holds nothing up. The wait is one copy of the region, and was not timed. Parts of an import that are staged between the restart and the rewrite may expire within a day.
+
 **Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write doesn't count. Nor does a time in which every node's machine was suspended.
 
 **Tests.** `storage::outages` in `cellsync-cloud`, on a mock with a clock of its own: no real bucket was tried. `an_outage_of_the_whole_cloud_puts_no_erasure_off` failed without the fix, and
-`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. `an_outage_on_a_folder_whose_machine_has_stayed_on_puts_no_erasure_off` covers the boot clock. After a new boot the status now says what was not counted. The test of the nine days is expected to fail. `a_restore_marks_the_stores_time` is among the command line's tests.
+`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. `an_outage_on_a_folder_whose_machine_has_stayed_on_puts_no_erasure_off` covers the boot clock. After a new boot the status now says what was not counted. `what_fell_due_during_an_outage_is_erased_within_a_day` covers the nine days. `a_restore_marks_the_stores_time` is among the command line's tests.
 
 **Cost.** Two more reads as a node starts on a bucket, and one small object for each outage of over an hour, which stays. Shared captures that pass their 30 days during an outage leave the feed at the first sweep, as in earlier releases.

@@ -79,7 +79,8 @@ impl<S: State> Log<S> {
     ///
     /// Only a restore removes the rest. Of several nodes that did, a slow one would remove new slots.
     pub(super) async fn check_no_unfinished_graft(&self) -> Result<()> {
-        let fault = "has slots of an unfinished restore: if that has stopped, run `cellsync restore` again";
+        let fault =
+            "has slots of an unfinished restore: if that has stopped, run `cellsync restore` again";
         match self.context.store.get(&self.graft_note()).await? {
             Some(_) => Err(stored::damaged(&self.folder, fault)),
             None => Ok(()),

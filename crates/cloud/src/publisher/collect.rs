@@ -60,8 +60,10 @@ impl Publication {
     /// When a running cloud would have written `snapshot` anew, if that time is well past. It
     /// may have been published late too, so a slot may be given with the time when it was `logged`.
     fn missed_erasure(&self, snapshot: &Snapshot, logged: Option<(u64, u64)>) -> Option<u64> {
-        let logged_ms = logged.filter(|&(slot, _)| slot == snapshot.slot).map_or(u64::MAX, |it| it.1);
-        let turn_ms = snapshot.rewritten_unix_ms + self.shared.tuning.erase_every.as_millis() as u64;
+        let logged_ms =
+            logged.filter(|&(slot, _)| slot == snapshot.slot).map_or(u64::MAX, |it| it.1);
+        let turn_ms =
+            snapshot.rewritten_unix_ms + self.shared.tuning.erase_every.as_millis() as u64;
         let due_ms = turn_ms.max(snapshot.manifest.unix_ms.min(logged_ms));
         let due_ms = due_ms.max(self.shared.context.clock.upgraded_ms());
         (snapshot.unerased.is_some() && self.is_before_last_collection(due_ms)).then_some(due_ms)
@@ -86,7 +88,8 @@ impl Publication {
         // A late rewrite counts as made on time, once readers have had a while to move on.
         if let Some((number, due_ms)) = newest.late_rewrite
             && self.has_lasted(due_ms, retention)
-            && self.has_lasted(newest.rewritten_unix_ms, self.shared.context.tuning.collect_interval)
+            && self
+                .has_lasted(newest.rewritten_unix_ms, self.shared.context.tuning.collect_interval)
         {
             low = low.max(number);
         }
@@ -171,9 +174,7 @@ impl Publication {
         let stored = stored.iter().filter_map(|pack| pack.location.filename()?.parse().ok());
         let (old, young): (BTreeMap<_, _>, BTreeMap<_, _>) = stored
             .map(|digest: Digest| (digest, seen.get(&digest).map_or(now, |&first| first.min(now))))
-            .partition(|&(_, first)| {
-                self.has_lasted(first, retention)
-            });
+            .partition(|&(_, first)| self.has_lasted(first, retention));
         context
             .store
             .delete_all(old.into_keys().map(|digest| self.pack_path(digest)).collect())

@@ -113,7 +113,8 @@ impl Publication {
 
     /// Those records of an import that have these `ids`, for as long as its parts are stored.
     pub async fn imported_records(&self, parts: &[Digest], ids: &[&str]) -> Result<Vec<RawRecord>> {
-        let (wanted, mut records) = (BTreeSet::from_iter(ids.iter().map(|id| IdHash::of(id))), Vec::new());
+        let (wanted, mut records) =
+            (BTreeSet::from_iter(ids.iter().map(|id| IdHash::of(id))), Vec::new());
         for part in self.parts.load(&Snapshot::default(), parts).await?.unwrap_or_default() {
             let rows = (0..).zip(&part.ids).filter(|(_, id)| wanted.contains(id));
             let rows = Vec::from_iter(rows.map(|(row, _)| row));

@@ -189,7 +189,9 @@ impl OwnWrites {
                             OfficeWrite { kind: OfficeKind::Import, slot: slot.number, version };
                         self.note_import(&parts, office, served).await?
                     }
-                    Act::Rollback { to, until } if to < until => self.note_rollback(version, Undo { to, until }, origin),
+                    Act::Rollback { to, until } if to < until => {
+                        self.note_rollback(version, Undo { to, until }, origin)
+                    }
                     Act::DeleteRegion => self.has_deleted_region |= origin.is_none(),
                     // Without a request, they are only the collection's default or a restore's.
                     Act::Settings(chosen) if slot.has_verdict => {
@@ -243,7 +245,8 @@ impl OwnWrites {
     /// next lost write `has_time`, its timestamp orders it among the devices' own.
     pub fn later(&self, id: &str, passed: &WriteSet, has_time: bool) -> Later {
         let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
-        let later = writes.filter(|it| self.outlasts(it, passed) && !(has_time && it.has_device_time));
+        let later =
+            writes.filter(|it| self.outlasts(it, passed) && !(has_time && it.has_device_time));
         match later.map(|write| write.is_held).min() {
             None => Later::Nothing,
             Some(true) => Later::HeldCaptures,

@@ -149,7 +149,8 @@ async fn a_newer_backup_is_restored_though_an_older_one_was_under_a_wrong_calend
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office_has_written_since() {
+async fn a_second_restore_takes_back_a_rolled_back_delete_unless_the_back_office_has_written_since()
+{
     for (writes_first, writes_since) in [(false, false), (true, false), (true, true)] {
         let lost = Cluster::new(Tuning::default());
         let node = lost.start_idle().await;

@@ -84,8 +84,7 @@ async fn a_second_restore_repeats_nothing_however_much_was_written_since() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_store_that_is_found_later_undoes_no_write_by_its_rollbacks_and_deleted_regions()
- {
+async fn a_lost_store_that_is_found_later_undoes_no_write_by_its_rollbacks_and_deleted_regions() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     let good = node.upsert("north", &["a", "b"]).await;

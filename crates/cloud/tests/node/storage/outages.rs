@@ -51,8 +51,8 @@ async fn assert_erased_despite_outage(cluster: Cluster, days: u32, is_written_to
 async fn an_outage_of_the_whole_cloud_puts_no_erasure_off() {
     for days in [5, 14, 20, 22, 24, 30, 37, 40, 400] {
         for is_written_to in [false, true] {
-assert_erased_despite_outage(on_a_bucket().0, days, is_written_to).await;
-}
+            assert_erased_despite_outage(on_a_bucket().0, days, is_written_to).await;
+        }
     }
 }
 
@@ -132,7 +132,8 @@ async fn a_deleted_capture_is_erased_in_time_at_whichever_step_an_outage_begins(
         let cluster = on_a_bucket().0;
         let node = cluster.start().await;
         let tablet = Tablet::enroll(&node, "t", "north").await;
-        let capture = Write { action: Action::Add { payload: "\"secret one\"".into() }, ..add("1") };
+        let capture =
+            Write { action: Action::Add { payload: "\"secret one\"".into() }, ..add("1") };
         tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[capture])]).await;
         tablet.capture(&node, 2).await;
         node.region("north").await;

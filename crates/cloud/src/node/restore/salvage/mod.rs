@@ -323,7 +323,9 @@ impl Salvage<'_> {
             let Some(effect) = alike[0] else { continue };
             commit.upload(run, writes, effect, &stream);
             if effect.0 == Effect::InFirstMode {
-                progress.held_again.extend(writes.iter().filter(|_| !run.shared).map(|it| it.id.clone()));
+                progress
+                    .held_again
+                    .extend(writes.iter().filter(|_| !run.shared).map(|it| it.id.clone()));
                 continue;
             }
             let adds = writes.iter().filter(|write| write.is_add).count();

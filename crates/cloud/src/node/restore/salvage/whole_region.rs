@@ -72,8 +72,9 @@ impl Salvage<'_> {
             (_, None) => None,
             (Some(first), _) => {
                 let slot = self.log.slot_leaving(head, first - 1).await?;
-                let is_in_between = progress.origins.range(until + 1..).any(|(_, it)| *it != origin)
-                    || self.has_office_written(slot).await?;
+                let is_in_between =
+                    progress.origins.range(until + 1..).any(|(_, it)| *it != origin)
+                        || self.has_office_written(slot).await?;
                 (!is_in_between).then(|| Undo::to(first - 1))
             }
             (None, Some(fork)) => {
@@ -109,13 +110,16 @@ impl Salvage<'_> {
                 Later::Nothing => ids.push(id.clone()),
                 Later::HeldCaptures => {
                     let whole = Removal::whole(id.clone(), Writer::BackOffice);
-                    under_captures.push((Removal { ends_capture: false, ..whole }, Timestamp::NONE));
+                    under_captures
+                        .push((Removal { ends_capture: false, ..whole }, Timestamp::NONE));
                 }
                 Later::Writes => {}
             }
         }
         let first_kept = match self.own.first_new_capture(&progress.passed) {
-            Some((slot, at)) => Some((slot, self.log.log().read(slot, slot).await?[0].entry.captures + at)),
+            Some((slot, at)) => {
+                Some((slot, self.log.log().read(slot, slot).await?[0].entry.captures + at))
+            }
             None => None,
         };
         let origin = deletion.first_version();

@@ -114,7 +114,9 @@ impl Draft<'_> {
                     since.states.get(&key).or(then.as_ref()).or(fallbacks.get(&key.device));
                 let wanted =
                     IdState { tombstone: now.tombstone, ..wanted.copied().unwrap_or_default() };
-                changed.extend((wanted != now && !rewritten.contains(&key.id)).then_some((key, wanted)));
+                changed.extend(
+                    (wanted != now && !rewritten.contains(&key.id)).then_some((key, wanted)),
+                );
             }
         }
         Ok(changed)

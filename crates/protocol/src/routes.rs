@@ -67,6 +67,9 @@ pub const UPLOAD_TO_HEADER: &str = "cellsync-upload-to";
 /// It lets a device tell the cloud's delay from its own link's.
 pub const LOGGING_HEADER: &str = "cellsync-logging-ms";
 
+/// A header of a [`fetch`] of receipts: the digest of the manifest that they must come with.
+pub const TARGET_HEADER: &str = "cellsync-target";
+
 /// A header of a request for [`records`]: which they are, as [`crate::Resource::to_header`].
 pub const RESOURCE_HEADER: &str = "cellsync-resource";
 
@@ -105,7 +108,7 @@ pub fn fetch(region: &str, offset: u64) -> String {
     format!("/sync/v1/regions/{region}/fetch?offset={offset}")
 }
 
-/// The same for at most `limit` bytes. An earlier release sends them all.
+/// A [`fetch`] of at most `limit` bytes.
 pub fn fetch_at_most(region: &str, offset: u64, limit: Option<u64>) -> String {
     fetch(region, offset) + &limit.map_or(String::new(), |limit| format!("&limit={limit}"))
 }

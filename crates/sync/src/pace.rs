@@ -131,10 +131,10 @@ impl Pace {
         Duration::from_secs_f64(bytes as f64 / self.speed)
     }
 
-    /// When the reply to a request of `bytes` should begin, counted from its start. A cloud that
-    /// `defers` begins it without waiting for the store.
-    pub fn reply_time(&self, bytes: usize, defers: bool) -> Duration {
-        let wait = if defers { self.round_trip + Deferred::INTERVAL } else { self.latency() };
+    /// When the reply to a request of `bytes` should begin, counted from its start. The cloud
+    /// begins it without waiting for the store, which a link relies on once it `is_known`.
+    pub fn reply_time(&self, bytes: usize, is_known: bool) -> Duration {
+        let wait = if is_known { self.round_trip + Deferred::INTERVAL } else { self.latency() };
         self.expected(bytes) + wait
     }
 

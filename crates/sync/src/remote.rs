@@ -1,7 +1,6 @@
 //! The cloud, as the source of a region's downloads.
 
 use cellsync_host::Host;
-use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::{Digest, Resource, routes, seal};
 use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
@@ -74,7 +73,7 @@ impl<R: Region> Source for Remote<'_, R> {
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let mut request = self.fetch(resource, offset);
-        request.headers.push((Receipts::TARGET_HEADER, target.to_string()));
+        request.headers.push((routes::TARGET_HEADER, target.to_string()));
         self.download(request, sink).await.map_err(source_error)?
     }
 
@@ -89,17 +88,15 @@ impl<R: Region> Source for Remote<'_, R> {
             let request = self.get(routes::pack(self.region.name(), *digest), offset);
             return self.download(request, sink).await.map_err(source_error)?;
         }
-        if self.link.features().cache {
-            let request = Request {
-                headers: vec![(routes::RESOURCE_HEADER, resource.to_header())],
-                ..self.get(routes::records(self.region.name(), name), offset)
-            };
-            match self.download(request, sink).await {
-                // An older node lacks the route, and a proxy may refuse the long header.
-                Err(Failure::Status { status, .. })
-                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => {}
-                outcome => return outcome.map_err(source_error)?,
-            }
+        let request = Request {
+            headers: vec![(routes::RESOURCE_HEADER, resource.to_header())],
+            ..self.get(routes::records(self.region.name(), name), offset)
+        };
+        match self.download(request, sink).await {
+            // A proxy may refuse the long header.
+            Err(Failure::Status { status, .. })
+                if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => {}
+            outcome => return outcome.map_err(source_error)?,
         }
         self.read(resource, offset, sink).await
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::v1::Features;
 use cellsync_protocol::{Deferred, WireError, open, routes};
 use futures::{StreamExt, stream};
 use http::response::Parts;
@@ -74,10 +73,6 @@ impl Reply {
     /// Lets its body take as long as it likes. The caller then keeps watch.
     pub fn into_body(self) -> Body {
         self.body
-    }
-
-    pub fn features(&self) -> Features {
-        Features::parse(self.header(routes::FEATURES_HEADER).unwrap_or_default().as_bytes())
     }
 
     pub fn header(&self, name: impl header::AsHeaderName) -> Option<&str> {

@@ -47,7 +47,7 @@ pub struct Settings {
     // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
     // ends TLS.
     pub allow_http: bool,
-    /// The mean time between polls, if the cloud holds none or the region never rests.
+    /// The mean time between polls, if the region never rests.
     pub poll_interval: Duration,
     /// A request that makes next to no progress for this long has failed.
     pub stall_timeout: Duration,
@@ -242,13 +242,9 @@ impl<T: Tablet> Syncer<T> {
         let mut settings = None;
         while is_current() && self.is_followed(region) {
             let mut held = None;
-            match settings {
-                Some(settings) if self.link.features().hold => {
-                    sleep(rate.take(self.poll_interval, Instant::now())).await;
-                    held = self.hold_poll(region, settings).await;
-                }
-                Some(_) => sleep(jitter(&self.host, self.poll_interval)).await,
-                None => {}
+            if let Some(settings) = settings {
+                sleep(rate.take(self.poll_interval, Instant::now())).await;
+                held = self.hold_poll(region, settings).await;
             }
             let received = self.traffic().received;
             let outcome = self.download(region, held, &Budget::default(), false).await;

@@ -441,7 +441,7 @@ impl<T: Tablet> Syncer<T> {
     ) -> BoxFuture<'static, Attempt<Answer>> {
         let regions = &self.tablet.regions().all;
         let region = destination.as_ref().unwrap_or(regions[detours % regions.len()].name());
-        let sending_time = pace.reply_time(body.len(), self.link.features().defer);
+        let sending_time = pace.reply_time(body.len(), self.link.has_been_answered());
         let request =
             Request::post(Purpose::Upload { sending_time }, routes::upload(region), body, budget);
         let (nonce, link) = (head.nonce, self.link.clone());

@@ -9,7 +9,6 @@ use axum_extra::headers::{
     AcceptRanges, CacheControl, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range,
 };
 use bytes::Bytes;
-use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Resource, open, routes};
 use cellsync_server::{ApiError, Path, Query, read_body};
@@ -41,7 +40,7 @@ pub(super) async fn fetch(
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
-    let target = parts.headers.get(Receipts::TARGET_HEADER);
+    let target = parts.headers.get(routes::TARGET_HEADER);
     let target = target.and_then(|digest| digest.to_str().ok()?.parse().ok());
     let bytes = read(&cloud, &access, &region, &resource, target, from_writer).await?;
     if offset > bytes.len() {

@@ -5,8 +5,8 @@ use std::path::Path;
 use bytes::Bytes;
 use cellsync::{Error, ErrorKind};
 use cellsync_host::Disk;
+use cellsync_protocol::routes::TARGET_HEADER;
 use cellsync_protocol::sealed_len;
-use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::v2::{Frame, open, seal};
 use serde_json::json;
 
@@ -409,7 +409,7 @@ async fn a_step_that_is_cut_by_the_loss_of_the_store_takes_no_receipts_of_anothe
         // The link lasts for the receipts, and for no poll after them.
         tablet.link.intercept(move |request| {
             if !names_target {
-                request.headers_mut().remove(Receipts::TARGET_HEADER);
+                request.headers_mut().remove(TARGET_HEADER);
             }
             if is_fetch(request) { Delivery::Passes } else { Delivery::Ignored }
         });

@@ -44,9 +44,4 @@ impl Receipt {
 /// A device's receipts for a span of versions, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipts(pub Vec<Receipt>);
-
-impl Receipts {
-    /// A header of their fetch: the digest of the manifest that they must come with.
-    pub const TARGET_HEADER: &str = "cellsync-target";
-}
 message!(Receipts);

@@ -145,8 +145,8 @@ impl Link {
             // The due time allows for the cloud's own. If that is deferred, a delay counts only once
             // a live node has been sent a copy, or each handshake would put off the next failover.
             let allowed = self.allowed_delay(purpose);
-            let defers = matches!(purpose, Purpose::Upload { .. }) && reply.features().defer;
-            self.allowance(purpose).answered(match self.is_deferred(purpose) || defers {
+            let defers = matches!(purpose, Purpose::Upload { .. });
+            self.allowance(purpose).answered(match defers {
                 // A paused node answers late too, which says nothing of the link or the next node.
                 _ if !is_copy && self.moves.load(Relaxed) != moves => Duration::ZERO,
                 false => due.elapsed().saturating_sub(reply.logging_time()),
@@ -306,9 +306,9 @@ impl Link {
         if self.is_deferred(purpose) { LEAST_ALLOWANCE_IF_DEFERRED } else { LEAST_ALLOWANCE }
     }
 
-    /// Whether a slow reply to such a request begins early.
+    /// Whether the reply to such a request is known to begin soon, however slow the store is.
     fn is_deferred(&self, purpose: Purpose) -> bool {
-        matches!(purpose, Purpose::Upload { .. }) && self.features().defer
+        matches!(purpose, Purpose::Upload { .. }) && self.has_been_answered()
     }
 }
 

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::v1::Features;
 use cellsync_protocol::{Token, WireError, routes};
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
@@ -41,8 +40,6 @@ pub struct Link {
     bearer: HeaderValue,
     /// Tells the cloud this open of the device from any other.
     session: String,
-    /// What the node that last answered understands.
-    features: Mutex<Features>,
     /// What the last reply to an upload gave as its [`Reply::logging_time`].
     logging_time: Mutex<Duration>,
     stall_timeout: Duration,
@@ -144,7 +141,6 @@ impl Link {
             logging_time: Mutex::default(),
             bearer,
             session,
-            features: Mutex::default(),
             stall_timeout,
             stalls: 0.into(),
             moves: 0.into(),
@@ -168,8 +164,9 @@ impl Link {
         }
     }
 
-    pub fn features(&self) -> Features {
-        *self.features.lock()
+    /// Until its first reply a link's speed and round trip are unknown, so deadlines are looser.
+    pub fn has_been_answered(&self) -> bool {
+        self.received_bytes.load(Relaxed) > 0
     }
 
     pub fn logging_time(&self) -> Duration {
@@ -284,10 +281,6 @@ impl Link {
         let mut reply = reply.map_err(|_| Failure::Stalled)??;
         *hint = request.purpose.hint(&reply).map(str::to_owned);
         reply.check(request.nonce.as_deref()).await?;
-        // A cache may have stored a download's headers long ago.
-        if request.body.is_some() {
-            *self.features.lock() = reply.features();
-        }
         let mut unwanted = reply.bytes_before(request.skip)?;
         sink(&[])?;
         let mut taken = 0;
@@ -297,7 +290,7 @@ impl Link {
             sink(&chunk[skipped as usize..])?;
             self.count(&self.received_bytes, chunk.len() as u64);
             taken += chunk.len() as u64 - skipped;
-            // An earlier release, or a proxy, may send more than the limit.
+            // A proxy may send more than the limit.
             if !share.pay(chunk.len() as u64) && request.limit.is_some() {
                 return Err(Failure::Budget);
             }
@@ -311,8 +304,7 @@ impl Link {
         let mut head = http::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
             .uri(format!("{url}{path}"))
-            .header(header::AUTHORIZATION, &self.bearer)
-            .header(routes::FEATURES_HEADER, Features::ALL.to_string());
+            .header(header::AUTHORIZATION, &self.bearer);
         if let Purpose::Poll { .. } = purpose {
             head = head.header(routes::SESSION_HEADER, &self.session);
         }
@@ -339,7 +331,7 @@ impl Link {
     fn patience(&self) -> Duration {
         let (stalls, urls) = (self.stalls.load(Relaxed), self.url_count() as u32);
         // The first URL was picked blindly, so it gets less time if there are others to try.
-        if urls > 1 && stalls < urls && self.received_bytes.load(Relaxed) == 0 {
+        if urls > 1 && stalls < urls && !self.has_been_answered() {
             return self.stall_timeout / 2;
         }
         // Uploads and downloads each stall once at each URL.

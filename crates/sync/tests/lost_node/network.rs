@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::v1::Features;
 use cellsync_protocol::v2::{self, Frame, Standing, StreamStatus, UploadHead, UploadReply};
 use cellsync_protocol::{Deferred, routes, seal, sealed_len};
 use cellsync_sync::{Body, Transport};
@@ -234,7 +233,6 @@ impl Network {
             let least = usize::from(Instant::now() >= network.lost_at + TAKEOVER);
             let headers = [
                 (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
-                (routes::FEATURES_HEADER, Features::ALL.to_string()),
                 (routes::LOGGING_HEADER, arrived.elapsed().as_millis().to_string()),
                 (routes::UPLOAD_TO_HEADER, format!("https://node-{}", network.named.max(least))),
             ];

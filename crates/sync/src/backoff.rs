@@ -1,12 +1,13 @@
 //! How long to wait after a failure.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cellsync_host::Host;
 use tokio::time::sleep;
 
 use crate::Error;
-use crate::failure::Failure;
+use crate::failure::{Failure, Symptom};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(40);
 /// Short, since a link that returns should be used at once, and a dead one costs nothing.
@@ -24,6 +25,8 @@ const OUTAGE_DIVISOR: u32 = 16;
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 /// A device with a full disk must still hear of deletes and orders, and its polls are small.
 const LONGEST_LOCAL_PAUSE: Duration = Duration::from_secs(30);
+/// How often a region's loop may fail before it shares its pauses with others that fail alike.
+const OWN_FAILURES: u32 = 2;
 
 /// Between a half and one and a half times `mean`, so that a fleet doesn't move in step.
 pub fn jitter(host: &Host, mean: Duration) -> Duration {
@@ -51,6 +54,11 @@ impl Backoff {
     /// Notes that the link works, though whatever else has failed may fail again.
     pub fn note_answer(&mut self) {
         self.cuts = 0;
+    }
+
+    /// Whether attempts that cost bytes have failed several times in a row.
+    pub fn keeps_failing(&self) -> bool {
+        self.failures >= OWN_FAILURES
     }
 
     /// The pause to make after `failure`.
@@ -93,5 +101,26 @@ impl Backoff {
         }
         sleep(pause).await;
         Ok(())
+    }
+}
+
+/// A backoff that several loops share. Each holds it during its pause, so they try in turn.
+pub type SharedBackoff = tokio::sync::Mutex<Backoff>;
+
+/// One backoff for each symptom that regions fail with. A refusal of the whole device then costs
+/// no more with 64 regions than with one, and a fault of one region holds up no other.
+#[derive(Debug, Default)]
+pub struct SharedBackoffs(Vec<(Symptom, Weak<SharedBackoff>)>);
+
+impl SharedBackoffs {
+    /// The backoff for `symptom`. It starts afresh once every loop has let go of it.
+    pub fn join(&mut self, symptom: Symptom) -> Arc<SharedBackoff> {
+        self.0.retain(|(_, backoff)| backoff.strong_count() > 0);
+        let known = self.0.iter().find(|(known, _)| *known == symptom);
+        known.and_then(|(_, backoff)| backoff.upgrade()).unwrap_or_else(|| {
+            let backoff = Arc::default();
+            self.0.push((symptom, Arc::downgrade(&backoff)));
+            backoff
+        })
     }
 }

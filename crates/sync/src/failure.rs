@@ -1,6 +1,7 @@
 //! Why an exchange with the cloud failed.
 
 use std::io;
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use cellsync_protocol::WireError;
@@ -46,7 +47,22 @@ pub enum Failure {
     Local(#[from] LocalError),
 }
 
+/// What failures with one cause have in common, whichever region or URL they come from.
+pub type Symptom = (Discriminant<Failure>, Option<(StatusCode, Option<String>)>);
+
 impl Failure {
+    /// A dead link and a fault of the device's own have none, as another try costs next to nothing.
+    pub fn costly_symptom(&self) -> Option<Symptom> {
+        let reply = match self {
+            Failure::Status { status, message, .. } => Some((*status, message.clone())),
+            Failure::Cut(_) | Failure::Stalled | Failure::Local(_) if !self.is_refusal() => {
+                return None;
+            }
+            _ => None,
+        };
+        Some((discriminant(self), reply))
+    }
+
     /// `error` has the code and the message, if the reply has the shape of the cloud's. Gateways
     /// refuse in that shape too, so a refusal that changes the device's state must have the cloud's own code.
     pub fn of_status(

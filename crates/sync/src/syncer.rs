@@ -14,9 +14,9 @@ use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::backoff::{Backoff, jitter};
+use crate::backoff::{Backoff, SharedBackoffs, jitter};
 use crate::batch::{Destination, WriteSet};
 use crate::budget::Budget;
 use crate::download::Downloads;
@@ -120,6 +120,7 @@ pub struct Syncer<T: Tablet> {
     pub(crate) changed: Notify,
     /// Ends the loops' pauses, once an attempt has succeeded after a failure.
     mended: Notify,
+    shared_backoffs: Mutex<SharedBackoffs>,
     /// What is going wrong now.
     errors: Mutex<BTreeMap<Activity, String>>,
 }
@@ -179,6 +180,7 @@ impl<T: Tablet> Syncer<T> {
             hold_length: Mutex::default(),
             mended: Notify::new(),
             changed: Notify::new(),
+            shared_backoffs: Mutex::default(),
             errors: Mutex::default(),
         })
     }
@@ -206,7 +208,7 @@ impl<T: Tablet> Syncer<T> {
                 match self.upload(&everything, &Budget::default()).await {
                     Ok(Uploaded::Writes) => backoff.reset(),
                     Ok(Uploaded::Nothing) => backoff.note_answer(),
-                    Err(failure) => self.pause(&mut backoff, &failure).await,
+                    Err(failure) => self.pause(sleep(backoff.after(&self.host, &failure))).await,
                 }
             }
             backoff.reset();
@@ -218,10 +220,9 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Pauses a loop. After a long failure that may be minutes, unless other work shows that it is over.
-    async fn pause(&self, backoff: &mut Backoff, failure: &Failure) {
-        let pause = backoff.after(&self.host, failure);
+    async fn pause(&self, pause: impl Future<Output = ()>) {
         let mended = async { tokio::join!(self.mended.notified(), sleep(SHARED_REST)) };
-        _ = timeout(pause, mended).await;
+        tokio::select! { biased; _ = mended => {}, () = pause => {} }
     }
 
     /// Polls each region, and downloads what is new.
@@ -240,6 +241,7 @@ impl<T: Tablet> Syncer<T> {
         let (mut backoff, mut rate) = (Backoff::default(), PollRate::default());
         // While the region is in step, the tag of the settings that the cloud last gave.
         let mut settings = None;
+        let mut shared_backoff = None;
         while is_current() && self.is_followed(region) {
             let mut held = None;
             if let Some(settings) = settings {
@@ -253,6 +255,7 @@ impl<T: Tablet> Syncer<T> {
                 _ if !is_current() => {}
                 Ok(outcome) => {
                     backoff.reset();
+                    shared_backoff.take();
                     if outcome.must_wait {
                         sleep(jitter(&self.host, WAIT_PAUSE.min(self.poll_interval))).await;
                     }
@@ -261,7 +264,18 @@ impl<T: Tablet> Syncer<T> {
                     if failure.is_after_progress(self.traffic().received - received) {
                         backoff.reset();
                     }
-                    self.pause(&mut backoff, &failure).await;
+                    let Some(symptom) =
+                        failure.costly_symptom().filter(|_| backoff.keeps_failing())
+                    else {
+                        self.pause(sleep(backoff.after(&self.host, &failure))).await;
+                        continue;
+                    };
+                    let shared = shared_backoff.insert(self.shared_backoffs.lock().join(symptom));
+                    let in_turn = async {
+                        let mut turn = shared.lock().await;
+                        sleep(turn.after(&self.host, &failure)).await;
+                    };
+                    self.pause(in_turn).await;
                 }
             }
         }

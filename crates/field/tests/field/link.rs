@@ -32,6 +32,8 @@ pub enum Delivery {
     ReplyCut(usize),
     /// Something else answers, and the node hears nothing.
     Answered(Response<Body>),
+    /// The tablet refuses the other side's certificate.
+    CertificateRefused,
     /// Nothing ever answers.
     Ignored,
 }
@@ -240,6 +242,7 @@ impl Link {
             Delivery::RequestCut(bytes) => (bytes, 0),
             Delivery::ReplyCut(bytes) => (usize::MAX, bytes),
             Delivery::Answered(reply) => return Ok(reply),
+            Delivery::CertificateRefused => return Err(io::ErrorKind::InvalidData.into()),
             Delivery::Ignored => return std::future::pending().await,
         };
         let request = request.map(|body| {

@@ -10,6 +10,8 @@ use crate::site::*;
 
 /// What a new connection costs at most, which the link doesn't count.
 const HANDSHAKE_BYTES: u64 = 4000;
+/// The most regions that a device may have.
+const MOST_REGIONS: usize = 64;
 
 /// The bytes that a tablet moves in the next day, if each request needs a handshake.
 async fn cost_of_a_day(tablet: &Tablet) -> u64 {
@@ -37,6 +39,34 @@ async fn a_revoked_tablet_uses_under_ten_megabytes_a_day() {
     tablet.run_in_background();
     let bytes = cost_of_a_day(&tablet).await;
     assert!(bytes < 10_000_000 && tablet.engine.status().revoked, "{bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lasting_refusal_costs_under_ten_megabytes_a_day_however_many_regions_and_urls() {
+    for count in [1, MOST_REGIONS] {
+        for refusal in ["certificate", "token", "gateway", "login page"] {
+            let site = Site::with_dim("hold", 384).await;
+            let names = Vec::from_iter((1..count).map(|number| format!("r{number}")));
+            for name in &names {
+                site.insert(name, 0..1).await;
+            }
+            let regions = Vec::from_iter(["r"].into_iter().chain(names.iter().map(|it| &**it)));
+            let more_urls = ["https://b", "https://c"].map(String::from);
+            let tablet = site.tablet_of(&regions).await.restart(|_, it| it.cloud.extend(more_urls));
+            tablet.sync().await;
+            tablet.add(100..400);
+            match refusal {
+                "certificate" => tablet.link.intercept(|_| Delivery::CertificateRefused),
+                "token" => drop(site.call("DELETE", "devices/t", Value::Null).await),
+                "gateway" => tablet.link.intercept(|_| Delivery::Answered(reply(403, &[], "No"))),
+                _ => tablet.link.intercept(|_| Delivery::Answered(reply(200, &[], "Log in"))),
+            }
+            tablet.run_in_background();
+            let bytes = cost_of_a_day(&tablet).await;
+            println!("{refusal}, {count} regions: {bytes} bytes");
+            assert!(bytes < 10_000_000, "{refusal}, {count} regions: {bytes} bytes");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,6 +41,8 @@ pub enum Kind {
     FrameV2 = 21,
     UploadReplyV2 = 22,
     ReceiptsV2 = 23,
+    Sketch = 24,
+    CellList = 25,
 }
 
 impl Kind {

@@ -1,11 +1,11 @@
 //! What a device can download. Each resource is one envelope whose bytes don't change, so a
 //! download resumes at any offset.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use cellsync_codec::{AnchorId, Cell, Record};
+use cellsync_codec::{AnchorId, Cell, Member, Record};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -60,8 +60,58 @@ pub enum Resource {
         /// And at or below this.
         through: u64,
     },
+    /// A [`crate::Sketch`].
+    Sketch {
+        /// Of this version.
+        version: u64,
+        /// Of these members.
+        set: MemberSet,
+        /// At most [`crate::MAX_FETCH_SYMBOLS`].
+        symbols: Range<u32>,
+    },
+    /// A [`crate::CellList`].
+    Cells {
+        /// Of this version.
+        version: u64,
+        /// Of the records in these cells.
+        cells: CellSet,
+    },
 }
 message!(Resource);
+
+/// Some cells, as rising runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellSet(Vec<RangeInclusive<Cell>>);
+
+impl CellSet {
+    /// The set of `cells`, which rise.
+    pub fn of(cells: &[Cell]) -> CellSet {
+        let runs = cells.chunk_by(|cell, next| cell.checked_add(1) == Some(*next));
+        CellSet(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
+    }
+
+    /// Each of its cells.
+    pub fn iter(&self) -> impl Iterator<Item = Cell> {
+        self.0.iter().cloned().flatten()
+    }
+}
+
+/// The members of a version that a sketch is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberSet {
+    /// Those of some cells.
+    InCells(CellSet),
+    /// Those of some cells, each as if it were in cell 0. So a record that has only changed its
+    /// cell makes no difference.
+    Regrouped(CellSet),
+}
+
+impl MemberSet {
+    /// What stands for one of the set's members in its sketch.
+    pub fn sketched(&self, member: Member) -> Member {
+        if let MemberSet::InCells(_) = self { member } else { Member { cell: 0, ..member } }
+    }
+}
 
 impl Resource {
     /// Its envelope as text.

@@ -206,9 +206,7 @@ impl Bundle {
             Resource::Records { picks, .. } => {
                 seal(&RecordLists(picks.iter().map(|p| self.picked(p)).collect::<Result<_>>()?))
             }
-            Resource::Pack(_) | Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => {
-                return Err(Error::Gone);
-            }
+            _ => return Err(Error::Gone),
         })
     }
 }

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use cellsync_codec::{Anchors, Cell, CellSum, Member, Record};
 use cellsync_index::Snapshot;
 use cellsync_protocol::{
-    Anchor, AnchorList, CellMembers, Manifest, MemberLists, Pick, RecordLists, Resource, Table,
-    WireError, content_digest, open, seal,
+    Anchor, AnchorList, CellMembers, CellRecords, CellSet, Manifest, MemberLists, MemberSet, Pick,
+    RecordLists, Resource, Table, WireError, content_digest, open, seal,
 };
+use itertools::Itertools;
 
 use crate::batches::{self, whole_cells};
+use crate::reconcile::TheirSet;
 use crate::spare::Spare;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
@@ -102,6 +104,11 @@ impl Placement {
         self.held.cell_of(member.digest)
     }
 
+    /// Whether a list of members has claimed the record with this digest.
+    fn is_placed(&self, digest: u64) -> bool {
+        self.held.cell_of(digest).or_else(|| self.spare.cell_of(digest)).is_some()
+    }
+
     /// Puts the records that we have of a cell's members there, and picks the others.
     fn claim(&mut self, &CellMembers { cell, ref digests }: &CellMembers) -> Pick {
         let mut positions: Vec<Range<u32>> = Vec::new();
@@ -144,13 +151,11 @@ impl Plan {
             outcome => outcome?,
         };
 
-        let (mut spare_cells, mut digests) = (BTreeSet::new(), Vec::new());
-        for list in spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0) {
-            spare_cells.extend(list.records.first().map(|_| list.cell));
-            digests.extend(list.records.iter().map(|record| record.digest()));
-        }
-        // Listing a cell costs 8 bytes a record, so it is done only where it can save a download.
-        let mut placement = Placement::new(base, &table, Claims::new(digests));
+        let spare_members = spare_members(&spares);
+        let spare_cells = BTreeSet::from_iter(spare_members.iter().map(|member| member.cell));
+        let spare = Claims::new(spare_members.iter().map(|member| member.digest).collect());
+        // A cell's members are asked for only where knowing them can save a download.
+        let mut placement = Placement::new(base, &table, spare);
         let may_have_some = |cell: Cell| {
             let has_some = base.cells().get(usize::from(cell)).is_some_and(|sum| sum.count > 0);
             has_some || spare_cells.contains(&cell) || (epochs_differ && !placement.is_settled())
@@ -162,6 +167,25 @@ impl Plan {
         for list in spares.iter().filter_map(Spare::read::<MemberLists>).flat_map(|all| all.0) {
             if is_current(&table, &list) && unlisted.remove(&list.cell).is_some() {
                 picks.push(placement.claim(&list));
+            }
+        }
+        if source.has_sketches() {
+            let cells = Vec::from_iter(unlisted.keys().copied());
+            let is_in_question = |member: &Member| match epochs_differ {
+                true => !placement.is_placed(member.digest),
+                false => unlisted.contains_key(&member.cell),
+            };
+            let ours = || {
+                let held = base.members().filter(|it| placement.differs[usize::from(it.cell)]);
+                let all = held.merge(spare_members.iter().copied()).filter(is_in_question);
+                all.dedup_by(|a, b| a.digest == b.digest)
+            };
+            let set = if epochs_differ { MemberSet::Regrouped } else { MemberSet::InCells };
+            let theirs = TheirSet { version, set: set(CellSet::of(&cells)), staging, source };
+            for list in lists_by_sketch(&theirs, ours, &table, &cells).await? {
+                if is_current(&table, &list) && unlisted.remove(&list.cell).is_some() {
+                    picks.push(placement.claim(&list));
+                }
             }
         }
         for resource in batches::of_members(version, &Vec::from_iter(unlisted.into_values())) {
@@ -188,6 +212,38 @@ impl Plan {
         } else {
             spare_anchors(&self.table, spare).next().is_some()
         }
+    }
+}
+
+/// The records of earlier downloads, in order.
+fn spare_members(spares: &[Spare]) -> Vec<Member> {
+    let lists = spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0);
+    let members = lists.flat_map(|CellRecords { cell, records }| {
+        records.into_iter().map(move |it| Member { key: it.key(), digest: it.digest(), cell })
+    });
+    members.sorted_unstable().collect()
+}
+
+/// The members of `cells`, worked out from `ours` and a sketch. There are none if so much differs
+/// that their lists, at 8 bytes a record, cost about as little.
+async fn lists_by_sketch<I: Iterator<Item = Member>>(
+    theirs: &TheirSet<'_>,
+    ours: impl Fn() -> I,
+    table: &Table,
+    cells: &[Cell],
+) -> Result<Vec<CellMembers>> {
+    let their_count = |cell: Cell| u64::from(table.cells[usize::from(cell)].sum.count);
+    let members: u64 = cells.iter().copied().map(their_count).sum();
+    let least = if let MemberSet::InCells(_) = theirs.set {
+        let mut counts = vec![0; table.cells.len()];
+        ours().for_each(|member| counts[usize::from(member.cell)] += 1);
+        cells.iter().map(|&cell| their_count(cell).abs_diff(counts[usize::from(cell)]).max(1)).sum()
+    } else {
+        members.abs_diff(ours().count() as u64)
+    };
+    match theirs.difference(&ours, least, members * size_of::<u64>() as u64).await? {
+        Some(difference) => theirs.lists(&ours, &difference).await,
+        None => Ok(Vec::new()),
     }
 }
 

@@ -16,6 +16,7 @@ mod download;
 mod error;
 mod provenance;
 mod read_ahead;
+mod reconcile;
 mod replica;
 mod source;
 mod spare;

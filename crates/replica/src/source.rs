@@ -39,6 +39,11 @@ pub trait Source: Send + Sync {
         self.read(resource, offset, sink).await
     }
 
+    /// Whether it serves sketches. They take more work than lists of members, and save only bytes.
+    fn has_sketches(&self) -> bool {
+        false
+    }
+
     /// Checked envelopes that together hold just the records asked for, if it has them on the disk
     /// already. They then needn't be staged.
     fn envelopes(&self, _resource: &Resource) -> Option<Vec<Bytes>> {

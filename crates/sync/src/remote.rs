@@ -65,6 +65,10 @@ impl<R: Region> Source for Remote<'_, R> {
         self.download(self.fetch(resource, offset), sink).await.map_err(source_error)?
     }
 
+    fn has_sketches(&self) -> bool {
+        true
+    }
+
     async fn read_receipts(
         &self,
         target: Digest,

@@ -71,7 +71,6 @@ impl Source for Edited<'_> {
         let digests = records().iter().map(|record| record.digest().to_le_bytes()).collect();
         let (kind, sealed) = match resource {
             Resource::Pack(_) => (0, pack()),
-            Resource::Receipts { .. } => unreachable!("a replica asks for receipts of format 2"),
             Resource::ReceiptsV2 { .. } => (1, v2::seal(&receipts())),
             Resource::Table { .. } => (2, seal(&table())),
             Resource::Anchors { .. } => (3, seal(&AnchorList(anchors()))),
@@ -81,6 +80,7 @@ impl Source for Edited<'_> {
             Resource::Records { .. } => {
                 (5, seal(&RecordLists(vec![CellRecords { cell: 0, records: records() }])))
             }
+            _ => unreachable!("a replica asks this source for nothing else"),
         };
         sink(&resealed(&sealed, if kind == self.0 % 6 { self.1 } else { &[] }))
     }

@@ -169,8 +169,13 @@ async fn read(
     }
     let full = || no_room(cloud, "downloads of", region);
     // These take work to put together, so they are refused before that.
-    if matches!(resource, Resource::Members { .. } | Resource::Records { .. })
-        && !download_cache.budget.has_room_for(&access.device, region)
+    if matches!(
+        resource,
+        Resource::Members { .. }
+            | Resource::Records { .. }
+            | Resource::Sketch { .. }
+            | Resource::Cells { .. }
+    ) && !download_cache.budget.has_room_for(&access.device, region)
     {
         return Err(full());
     }

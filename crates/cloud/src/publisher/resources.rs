@@ -1,10 +1,12 @@
 //! Serving what is published: downloads to devices, and records as given to the back office.
 
+mod sketches;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Key, Record};
+use cellsync_codec::{AnchorId, Cell, Key, Member, Record};
 use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
@@ -37,6 +39,8 @@ impl Publication {
             Resource::Table { version }
             | Resource::Anchors { version, .. }
             | Resource::Members { version, .. }
+            | Resource::Sketch { version, .. }
+            | Resource::Cells { version, .. }
             | Resource::Records { version, .. } => version,
         };
         let _turn = self.shared.context.jobs.downloads.acquire().await;
@@ -155,6 +159,10 @@ impl Publication {
             Resource::Anchors { ids, .. } => anchors(&metadata, ids)?,
             Resource::Members { cells, .. } => self.members(&snapshot, &metadata, cells).await?,
             Resource::Records { picks, .. } => self.records(&snapshot, &metadata, picks).await?,
+            Resource::Sketch { set, symbols, .. } => {
+                self.sketch(&snapshot, &metadata, set, symbols.clone()).await?
+            }
+            Resource::Cells { cells, .. } => self.cell_list(&snapshot, &metadata, cells).await?,
             _ => seal(&Table {
                 cells: metadata.table.to_vec(),
                 anchors: metadata
@@ -177,10 +185,10 @@ impl Publication {
         if count_members(metadata, cells)? > MAX_MEMBERS && cells.len() > 1 {
             return Err(Error::Invalid(format!("the cells have more than {MAX_MEMBERS} members")));
         }
-        let list = |cell, members: Vec<(u64, Record)>| {
+        let list = |cell, members: Vec<(Member, Record)>| {
             Ok(CellMembers {
                 cell,
-                digests: members.iter().map(|one| one.0.to_le_bytes()).collect(),
+                digests: members.iter().map(|one| one.0.digest.to_le_bytes()).collect(),
             })
         };
         Ok(seal(&MemberLists(self.each_cell(snapshot, metadata, cells, list).await?)))
@@ -201,7 +209,7 @@ impl Publication {
             )));
         }
         let all: Arc<[Pick]> = picks.into();
-        let choose = move |cell, members: Vec<(u64, Record)>| {
+        let choose = move |cell, members: Vec<(Member, Record)>| {
             let mut chosen = Vec::new();
             for span in &all[all.partition_point(|pick| pick.cell < cell)].positions {
                 let outside = || Error::Invalid(format!("cell {cell} has no records {span:?}"));
@@ -221,26 +229,18 @@ impl Publication {
         self.shared.offload(seal).await
     }
 
-    /// What `take` makes of each cell's digests and records, in `Member` order. It reads a few
+    /// What `take` makes of each cell's members and records, in `Member` order. It reads a few
     /// cells at a time.
     async fn each_cell<T: Send + 'static>(
         &self,
         snapshot: &Snapshot,
         metadata: &RegionMetadata,
-        mut cells: &[Cell],
-        take: impl Fn(Cell, Vec<(u64, Record)>) -> Result<T> + Clone + Send + 'static,
+        cells: &[Cell],
+        take: impl Fn(Cell, Vec<(Member, Record)>) -> Result<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>> {
         let shared = &self.shared;
-        let mean_bytes = snapshot.record_bytes / snapshot.manifest.count.max(1);
         let mut taken = Vec::with_capacity(cells.len());
-        while !cells.is_empty() {
-            let mut bytes = 0;
-            let fits = |&&cell: &&Cell| {
-                bytes += u64::from(metadata.table[usize::from(cell)].sum.count) * mean_bytes;
-                bytes <= shared.tuning.blob_bytes as u64
-            };
-            let count = cells.iter().take_while(fits).count().max(1);
-            let some = cells.split_off(..count).expect("it is within").to_vec();
+        for some in self.stretches(snapshot, metadata, cells) {
             let ranges = some.iter().map(|&cell| IdHash::range(cell)).collect();
             let (entries, take) =
                 (snapshot.trees.cells.read(&self.blobs, ranges).await?, take.clone());
@@ -249,6 +249,27 @@ impl Publication {
             taken.extend(shared.offload::<Result<Vec<T>>>(work).await?);
         }
         Ok(taken)
+    }
+
+    /// Cuts `cells` into stretches that are small enough to be read at once.
+    fn stretches(
+        &self,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
+        mut cells: &[Cell],
+    ) -> Vec<Vec<Cell>> {
+        let mean_bytes = snapshot.record_bytes / snapshot.manifest.count.max(1);
+        let mut stretches = Vec::new();
+        while !cells.is_empty() {
+            let mut bytes = 0;
+            let fits = |&&cell: &&Cell| {
+                bytes += u64::from(metadata.table[usize::from(cell)].sum.count) * mean_bytes;
+                bytes <= self.shared.tuning.blob_bytes as u64
+            };
+            let count = cells.iter().take_while(fits).count().max(1);
+            stretches.push(cells.split_off(..count).expect("it is within").to_vec());
+        }
+        stretches
     }
 
     /// The place among `ids` of the first that the snapshot in memory lacks. It reads their originals,
@@ -318,17 +339,18 @@ fn count_members(metadata: &RegionMetadata, cells: &[Cell]) -> Result<u64> {
     count.ok_or_else(|| Error::invalid("the cells must be the version's, in rising order"))
 }
 
-/// The digests and records that `entries` of the tree of cells have in `cell`, in `Member` order.
-fn members_of(cell: Cell, entries: &[Entry]) -> Result<Vec<(u64, Record<'_>)>> {
+/// The members and records that `entries` of the tree of cells have in `cell`, in `Member` order.
+fn members_of(cell: Cell, entries: &[Entry]) -> Result<Vec<(Member, Record<'_>)>> {
     let range = IdHash::range(cell);
     let entries = &entries[entries.partition_point(|entry| entry.0 < *range.start())..];
     let mut members = Vec::new();
     for (key, coded) in entries.iter().take_while(|entry| range.contains(&entry.0)) {
         let Coded { record, .. } = decode(coded)?;
-        members.push((IdHash::split(*key).1.key(), record.digest(), record));
+        let key = IdHash::split(*key).1.key();
+        members.push((Member { key, digest: record.digest(), cell }, record));
     }
-    members.sort_by_key(|&(key, digest, _)| (key, digest));
-    Ok(members.into_iter().map(|(_, digest, record)| (digest, record)).collect())
+    members.sort_by_key(|&(member, _)| member);
+    Ok(members)
 }
 
 fn not_kept(version: u64) -> Error {

@@ -118,6 +118,35 @@ fn a_long_absence_fetches_only_the_records_that_are_new() {
 }
 
 #[test]
+fn a_comparison_costs_what_differs_and_after_a_retrain_a_few_bits_a_record() {
+    let bytes_for = |records, retrain| {
+        let mut origin = Origin::new(0..records);
+        let (_, mut replica) = in_step_with(&origin);
+        origin.publish(0..20, records..records + 20, retrain);
+        origin.bytes_sent.store(0, Relaxed);
+        take(&mut replica, origin.comparison(), &origin).unwrap();
+        assert_holds(&replica, &origin);
+        assert_eq!(origin.records_sent.into_inner(), 20);
+        origin.bytes_sent.into_inner()
+    };
+    let (small, large) = (bytes_for(1000, false), bytes_for(5000, false));
+    assert!(large < small + 2000, "{small} bytes for 1,000 records, and {large} for 5,000");
+    let regrouped = bytes_for(5000, true);
+    assert!(regrouped < large + 4000, "{regrouped} bytes with a retrain, and {large} without");
+}
+
+#[test]
+fn a_comparison_in_which_every_record_differs_gives_up_its_sketch_for_lists() {
+    let mut origin = Origin::new(0..1000);
+    let (_, mut replica) = in_step_with(&origin);
+    let whole = origin.bytes_sent.swap(0, Relaxed);
+    origin.publish(0..1000, 1000..2000, false);
+    take(&mut replica, origin.comparison(), &origin).unwrap();
+    assert_holds(&replica, &origin);
+    assert!(origin.bytes_sent.into_inner() < whole + 20 * 1000);
+}
+
+#[test]
 fn power_lost_at_any_write_leaves_one_whole_version() {
     for (retrain, compare) in [(false, false), (true, false), (true, true)] {
         let (old, mut new) = (Origin::new(0..100), Origin::new(0..100));

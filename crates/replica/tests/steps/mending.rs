@@ -89,6 +89,8 @@ impl Source for Visit<'_> {
         if let Resource::Table { version }
         | Resource::Anchors { version, .. }
         | Resource::Members { version, .. }
+        | Resource::Sketch { version, .. }
+        | Resource::Cells { version, .. }
         | Resource::Records { version, .. } = *resource
             && version != self.origin.manifest.version
         {

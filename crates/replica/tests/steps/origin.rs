@@ -1,10 +1,10 @@
 //! A region kept in plain maps, and served over a link that can be cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use cellsync_codec::{Anchors, Cell, Key, Metric, Record, Space, encode_group};
+use cellsync_codec::{Anchors, Cell, Key, Member, Metric, Record, Space, encode_group};
 use cellsync_protocol::*;
 use cellsync_replica::{Error, Result, Sink, Source};
 use rand::{RngExt, SeedableRng};
@@ -111,6 +111,15 @@ impl Origin {
         (0..CELLS).flat_map(|cell| self.cell(cell)).collect()
     }
 
+    /// In order.
+    fn members(&self, cells: &CellSet) -> BTreeSet<Member> {
+        let member = |cell, it: Record| Member { key: it.key(), digest: it.digest(), cell };
+        cells
+            .iter()
+            .flat_map(|cell| self.cell(cell).into_iter().map(move |it| member(cell, it)))
+            .collect()
+    }
+
     fn table(&self) -> Table {
         let state = |cell: Cell| {
             let mut state =
@@ -141,6 +150,14 @@ impl Origin {
                 let list = |&cell| CellMembers { cell, digests: digests(cell).collect() };
                 seal(&MemberLists(cells.iter().map(list).collect()))
             }
+            Resource::Sketch { set, symbols, .. } => {
+                let (MemberSet::InCells(cells) | MemberSet::Regrouped(cells)) = set;
+                let members = self.members(cells).into_iter().map(|member| set.sketched(member));
+                seal(&Sketch::of(members, symbols.clone()))
+            }
+            Resource::Cells { cells, .. } => seal(&CellList::encode(&Vec::from_iter(
+                self.members(cells).iter().map(|it| it.cell),
+            ))),
             Resource::Records { picks, .. } => {
                 let list = |pick: &Pick| {
                     let all = self.cell(pick.cell);
@@ -157,6 +174,10 @@ impl Origin {
 
 #[async_trait::async_trait]
 impl Source for Origin {
+    fn has_sketches(&self) -> bool {
+        true
+    }
+
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         let answer = self.answer(resource);
         let rest = answer.get(offset as usize..).unwrap_or_default();

@@ -143,27 +143,22 @@ async fn rollbacks_of_other_writes_cost_a_comparison_little() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Each visit has room for three times what has changed, but not for the lists of the changed cells.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the delete never arrives")]
-    async fn visits_a_month_apart_add_up_though_every_cell_changes_between_them() {
-        let mut site = Site::new("hold").await;
-        site.insert("r", 100..10_100).await;
-        site.call("POST", "retrain", json!({})).await;
-        let mut tablet = site.tablet().await;
-        tablet.sync().await;
-        let version = site.delete(&["r0"]).await;
-        tablet.link.throttle();
-        for visit in 1..6 {
-            site.insert("r", 20_000 + visit * 100..20_100 + visit * 100).await;
-            site.keep_up_for(35 * DAY).await;
-            site.restart_node().await;
-            tablet = tablet.restart(|_, _| {});
-            _ = tablet.try_sync(2 * SECOND).await;
-        }
-        assert!(tablet.engine.status().versions["r"] >= version, "the delete never arrives");
+/// Each visit has room for three times what has changed, but not for the lists of the changed cells.
+#[tokio::test(start_paused = true)]
+async fn visits_a_month_apart_add_up_though_every_cell_changes_between_them() {
+    let mut site = Site::new("hold").await;
+    site.insert("r", 100..10_100).await;
+    site.call("POST", "retrain", json!({})).await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    let version = site.delete(&["r0"]).await;
+    tablet.link.throttle();
+    for visit in 1..6 {
+        site.insert("r", 20_000 + visit * 100..20_100 + visit * 100).await;
+        site.keep_up_for(35 * DAY).await;
+        site.restart_node().await;
+        tablet = tablet.restart(|_, _| {});
+        _ = tablet.try_sync(2 * SECOND).await;
     }
+    assert!(tablet.engine.status().versions["r"] >= version, "the delete never arrives");
 }

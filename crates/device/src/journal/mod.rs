@@ -1,8 +1,11 @@
 //! The journal: the table of writes, on the disk. It is the only place where a delete is stored.
 //!
-//! Two files hold the same *batches* of [`Entry`]s. The first batch is a snapshot of the whole
-//! table, and each later one has what had changed by the next save. A batch counts whole or not at
-//! all. Once the batches outgrow the table, both files are written anew, as the next *generation*.
+//! It is a run of *batches* of [`Entry`]s. The first batch is a snapshot of the whole table, and each
+//! later one has what had changed by the next save. A batch counts whole or not at all. Once the
+//! journal is full, a new snapshot begins the next *generation*.
+//!
+//! Each of two files holds two copies, in different sectors. So a copy survives a bad sector even
+//! if a crash has torn the other file.
 
 mod read;
 mod record;
@@ -24,13 +27,17 @@ use crate::{Error, Result};
 /// No region has such a name.
 const NAMES: [&str; 2] = ["@journal.a", "@journal.b"];
 const TEMPORARY: &str = "@journal.tmp";
-/// The files grow by whole pages.
+/// What one bad sector takes with it.
 const PAGE_BYTES: u64 = 4096;
-/// The files keep this share of their length allocated beyond their end, which a full disk can't take.
-const SLACK_SHARE: u64 = 8;
-/// A journal of this size is never worth compacting while the disk has room.
-const SMALL_BYTES: u64 = 32 << 10;
-/// A disk with less free than this, beside room for two more copies, is short.
+/// While the disk has room, a generation has this much for later batches, and half its snapshot's size.
+const SPARE_BYTES: u64 = 16 << 10;
+/// But a copy takes no more than this share of the free space for them.
+const FREE_SHARE: u64 = 32;
+/// A generation with less than this share of its snapshot's size to spare is soon full again.
+const LEAST_SPARE_SHARE: u64 = 16;
+/// The journal shrinks once the table has lost half of its writes and this many more.
+const FEW_WRITES: usize = 256;
+/// A disk with less free than this, beside room for new files, is short.
 const AMPLE_BYTES: u64 = 1 << 20;
 
 /// The files of a device's journal.
@@ -43,14 +50,10 @@ pub struct Journal {
     generation: Generation,
     /// Both files, if each is known to hold all the batches. If not, the next save writes a snapshot.
     files: Option<[Arc<dyn File>; 2]>,
-    /// Where the snapshot ends.
-    snapshot_end: u64,
     /// Where the last batch ends.
     end: u64,
-    /// How much longer the last snapshot was than [`Table::estimated_bytes`].
-    underestimate: u64,
-    /// Changes that the table has handed over, and that the disk had no room for.
-    unsaved: Batch,
+    /// The most writes that the table has had at a save of this generation.
+    most_writes: usize,
 }
 
 impl Journal {
@@ -78,144 +81,133 @@ impl Journal {
 
     /// Makes the table durable as it is now, together with `further` entries that it has yet to take in.
     pub fn save(&mut self, table: &Mutex<Table>, further: &[Entry]) -> Result<()> {
+        let writes = table.lock().write_count();
+        if writes + FEW_WRITES < self.most_writes / 2 {
+            self.schedule_rewrite();
+        }
+        self.most_writes = if self.is_on_disk() { self.most_writes.max(writes) } else { writes };
         // Someone may have removed a file, and whatever is written to it is lost.
-        self.files.take_if(|files| files.iter().any(|file| file.is_removed()));
-        let mut locked = table.lock();
-        let needed = locked.estimated_bytes() + self.underestimate;
-        let is_outgrown = self.end + self.unsaved.bytes() > needed + needed / 2 + SMALL_BYTES;
-        let Some(files) = self.files.clone().filter(|_| !is_outgrown) else {
-            drop(locked);
-            return self.rewrite(table, further);
-        };
-        if !locked.is_unsaved() && self.unsaved.is_empty() && further.is_empty() {
+        if let Some(files) =
+            self.files.take().filter(|files| !files.iter().any(|it| it.is_removed()))
+        {
+            match self.append(&files, table, further) {
+                Ok(()) => {
+                    self.files = Some(files);
+                    return Ok(());
+                }
+                // A file with a bad sector can be replaced.
+                Err(error) if is_full(&error) || is_unreadable(&error) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.rewrite(table, further)
+    }
+
+    /// Appends what has changed. One file is synced before the other is touched, so a crash tears only one.
+    fn append(
+        &mut self,
+        files: &[Arc<dyn File>],
+        table: &Mutex<Table>,
+        further: &[Entry],
+    ) -> io::Result<()> {
+        if further.is_empty() && !table.lock().is_unsaved() {
             return Ok(());
         }
-        locked.take_changes(&mut |entry| self.unsaved.push(&entry));
-        drop(locked);
-
-        let mut batch = std::mem::take(&mut self.unsaved);
-        let changes = batch.len();
+        let mut batch = Batch::default();
+        table.lock().take_changes(&mut |entry| batch.push(&entry));
         further.iter().for_each(|entry| batch.push(entry));
         let bytes = batch.seal(self.generation, self.end);
         let end = self.end + bytes.len() as u64;
-        let must_grow = files.iter().any(|file| file.size().is_ok_and(|size| size < end));
-        let may_shrink = self.end - self.snapshot_end > self.end / (2 * SLACK_SHARE);
-        if must_grow && may_shrink && self.is_disk_short(end) {
-            return self.rewrite(table, further);
+        if end > self.generation.capacity {
+            return Err(io::ErrorKind::StorageFull.into());
         }
-        let appended = match files.iter().try_for_each(|file| allocate(&**file, end)) {
-            Ok(()) => self.append(&files, &bytes),
-            Err(error) if is_full(&error) => {
-                batch.truncate(changes);
-                self.unsaved = batch;
-                return Err(Error::DiskFull);
-            }
-            Err(error) => {
-                self.files = None;
-                Err(error)
-            }
-        };
-        match appended {
-            // A file with a bad sector can be replaced.
-            Err(error) if is_unreadable(&error) => self.rewrite(table, further),
-            outcome => Ok(outcome?),
-        }
+        files.iter().try_for_each(|file| self.write_copies(&**file, self.end, &bytes))?;
+        self.end = end;
+        Ok(())
     }
 
-    /// Whether a journal of `len` bytes should stay in the space that it has. What is free then may
-    /// be the reserve's, and what the journal gives up another app may take.
-    fn is_disk_short(&self, len: u64) -> bool {
-        self.host.disk.free_bytes(&self.dir).is_ok_and(|free| free < AMPLE_BYTES + 2 * len)
-    }
-
-    /// One file is synced before the other is touched, so a crash tears only one.
-    fn append(&mut self, files: &[Arc<dyn File>; 2], bytes: &[u8]) -> io::Result<()> {
-        let write =
-            |file: &Arc<dyn File>| file.write_at(self.end, bytes).and_then(|()| file.sync());
-        let outcome = files.iter().try_for_each(write);
-        match outcome {
-            Ok(()) => self.end += bytes.len() as u64,
-            // After a failed sync, nothing says what the disk has.
-            Err(_) => self.files = None,
-        }
-        outcome
+    fn write_copies(&self, file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write_at(offset, bytes)?;
+        file.write_at(self.generation.capacity + offset, bytes)?;
+        file.sync()
     }
 
     /// Replaces both files by a snapshot.
     fn rewrite(&mut self, table: &Mutex<Table>, further: &[Entry]) -> Result<()> {
-        (self.files, self.unsaved) = (None, Batch::default());
-        let (mut batch, mut locked) = (Batch::default(), table.lock());
-        locked.take_snapshot(&mut |entry| batch.push(&entry));
-        let estimate = locked.estimated_bytes();
-        drop(locked);
+        let mut batch = Batch::default();
+        table.lock().take_snapshot(&mut |entry| batch.push(&entry));
         further.iter().for_each(|entry| batch.push(entry));
-        self.generation = self.generation.next(&self.host);
-        let bytes = batch.seal(self.generation, 0);
-        drop(batch);
+        let (disk, (capacity, is_short)) =
+            (self.host.disk.clone(), self.plan(batch.most_sealed_bytes()));
+        self.generation = self.generation.next(&self.host, capacity);
+        let mut bytes = batch.seal(self.generation, 0);
+        let end = bytes.len() as u64;
 
         // A full disk may have had no room for the folder. One that is away must stay so.
-        if if_found(self.host.disk.list(&self.dir))?.is_none() && self.end == 0 {
-            self.host.disk.create_dir_all(&self.dir)?;
+        if if_found(disk.list(&self.dir))?.is_none() && self.end == 0 {
+            disk.create_dir_all(&self.dir)?;
         }
-        if_found(self.host.disk.remove_file(&self.dir.join(TEMPORARY)))?;
-        let mut replace_next = || {
-            let path = &self.paths[0];
-            let file = match self
-                .is_disk_short(bytes.len() as u64)
-                .then(|| self.overwrite(path, &bytes))
+        if_found(disk.remove_file(&self.dir.join(TEMPORARY)))?;
+        if is_short {
+            // The zeros erase the old batches.
+            bytes.resize(capacity as usize, 0);
+            // Neither file is written unless both have room, so a refused delete has no effect.
+            let allocate = |path: &PathBuf| open_or_create(&*disk, path)?.allocate(2 * capacity);
+            let is_small = |path: &&PathBuf| self.size(path) < 2 * capacity;
+            if self
+                .paths
+                .iter()
+                .filter(is_small)
+                .any(|it| allocate(it).is_err_and(|it| is_full(&it)))
             {
-                Some(Err(error)) if is_unreadable(&error) => self.replace(path, &bytes),
-                Some(outcome) => outcome,
-                None => self.replace(path, &bytes),
+                return Err(Error::DiskFull);
+            }
+        }
+        let mut write_next = || {
+            let path = &self.paths[0];
+            // Writing in place needs no free space.
+            let file = match is_short.then(|| self.write_snapshot(path, &bytes)) {
+                Some(outcome) if !outcome.as_ref().is_err_and(is_unreadable) => outcome,
+                _ => self.replace(path, &bytes),
             }?;
-            self.host.disk.sync_dir(&self.dir)?;
+            disk.sync_dir(&self.dir)?;
             self.paths.reverse();
             io::Result::Ok(file)
         };
-        self.files = Some([replace_next()?, replace_next()?]);
-        (self.snapshot_end, self.end) = (bytes.len() as u64, bytes.len() as u64);
-        self.underestimate = self.end.saturating_sub(estimate);
+        (self.files, self.end) = (Some([write_next()?, write_next()?]), end);
         Ok(())
     }
 
-    /// Renames a new file over the old, so that there are two good copies at every moment.
+    /// The capacity for a snapshot of `len` bytes, and whether the disk is short.
+    fn plan(&self, len: u64) -> (u64, bool) {
+        let free = self.host.disk.free_bytes(&self.dir).unwrap_or(u64::MAX);
+        let mut capacity = len + (SPARE_BYTES + len / 2).min(free / FREE_SHARE);
+        let is_short = free < AMPLE_BYTES + 4 * capacity;
+        if is_short {
+            // What is free may be the reserve's, and what the journal gives up another app may take.
+            let held = self.size(&self.paths[0]).min(self.size(&self.paths[1])) / 2;
+            capacity =
+                if len + len / LEAST_SPARE_SHARE <= held { held } else { capacity.max(held) };
+        }
+        (capacity.next_multiple_of(PAGE_BYTES), is_short)
+    }
+
+    fn size(&self, path: &Path) -> u64 {
+        self.host.disk.open(path).and_then(|file| file.size()).unwrap_or(0)
+    }
+
+    /// Renames a new file over the old, so that there are two good files at every moment.
     fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let (disk, temporary) = (&self.host.disk, self.dir.join(TEMPORARY));
-        let file = disk.create(&temporary)?;
-        let write = || {
-            file.allocate(with_slack(bytes.len() as u64))?;
-            file.write_at(0, bytes)?;
-            file.sync()?;
-            disk.rename(&temporary, path)
-        };
-        write().inspect_err(|_| _ = disk.remove_file(&temporary))?;
+        self.write_snapshot(&temporary, bytes)
+            .and_then(|file| disk.rename(&temporary, path).map(|()| file))
+            .inspect_err(|_| _ = disk.remove_file(&temporary))
+    }
+
+    fn write_snapshot(&self, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+        let (file, size) = (open_or_create(&*self.host.disk, path)?, 2 * self.generation.capacity);
+        if file.size()? < size { file.allocate(size) } else { file.set_size(size) }?;
+        self.write_copies(&*file, 0, bytes)?;
         Ok(file)
-    }
-
-    /// Writes over a file in place, which needs no free space.
-    fn overwrite(&self, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
-        let file = open_or_create(&*self.host.disk, path)?;
-        let (len, size) = (bytes.len() as u64, file.size()?);
-        // The old batches stay as they are if there is no room for the new one.
-        allocate(&*file, len)?;
-        file.write_at(0, bytes)?;
-        file.write_at(len, &vec![0; size.saturating_sub(len) as usize])?;
-        file.sync()?;
-        Ok(file)
-    }
-}
-
-fn with_slack(len: u64) -> u64 {
-    (len + (len / SLACK_SHARE).max(PAGE_BYTES / 2)).next_multiple_of(PAGE_BYTES)
-}
-
-/// Gives a file room for `len` bytes, and slack beyond them if the disk has it.
-fn allocate(file: &dyn File, len: u64) -> io::Result<()> {
-    if file.size()? >= len {
-        return Ok(());
-    }
-    match file.allocate(with_slack(len)) {
-        Err(error) if is_full(&error) => file.allocate(len),
-        outcome => outcome,
     }
 }

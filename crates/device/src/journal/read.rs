@@ -7,8 +7,8 @@ use std::sync::Arc;
 use cellsync_host::files::lone_difference;
 use cellsync_host::{File, Host, fetch};
 
-use super::record::{Batch, Generation, Record};
-use super::{Journal, NAMES, PAGE_BYTES, SLACK_SHARE};
+use super::record::{Generation, Record};
+use super::{Journal, NAMES, PAGE_BYTES};
 use crate::files::{if_found, if_readable, insist};
 use crate::sealed::ALIGN;
 use crate::table::Table;
@@ -21,9 +21,9 @@ pub struct Loaded {
     pub table: Table,
     /// Whether there was any batch.
     pub is_found: bool,
-    /// Whether both files have lost the same records.
+    /// Whether all copies have lost the same records.
     pub has_lost_entries: bool,
-    /// Whether either file has, in a way that no crash explains.
+    /// Whether any copy has lost some, in a way that no crash explains.
     pub has_damaged_copy: bool,
 }
 
@@ -55,62 +55,67 @@ impl Half {
         self.wont_open || self.file.as_ref().is_some_and(|file| file.has_bad_sectors())
     }
 
+    /// Its two copies, unless its size has changed.
+    fn presumed_copies(&self) -> [&[u8]; 2] {
+        self.bytes().split_at(self.bytes().len() / 2).into()
+    }
+
     /// The generation of its first intact record.
     fn generation(&self) -> Result<Option<Generation>> {
-        let mut offsets = (0..self.bytes().len()).step_by(ALIGN);
-        let first = offsets.find_map(|start| Record::at(self.bytes(), start).transpose());
+        let copies = self.presumed_copies();
+        let mut places =
+            copies.into_iter().flat_map(|it| (0..it.len()).step_by(ALIGN).map(move |at| (it, at)));
+        let first = places.find_map(|(copy, start)| Record::at(copy, start).transpose());
         Ok(first.transpose()?.map(|record| record.header.generation))
     }
 
-    fn record_at(&self, start: usize, generation: Generation) -> Result<Option<Record<'_>>> {
-        Ok(Record::at(self.bytes(), start)?.filter(|it| it.header.generation == generation))
+    /// What it has of its two copies, each without the zeros at its end.
+    fn copies(&self, generation: Generation) -> [&[u8]; 2] {
+        let mut copies = self.bytes().chunks(generation.capacity.max(PAGE_BYTES) as usize);
+        [(); 2].map(|()| trim_zeros(copies.next().unwrap_or_default()))
     }
 
-    fn is_blank_from(&self, start: usize) -> bool {
-        self.bytes().iter().skip(start).all(|&byte| byte == 0)
+    /// Whether the disk gives either copy's bytes at `start`, and so shows if a batch begins there.
+    fn shows(&self, start: u64, generation: Generation) -> bool {
+        let reads = |offset| self.file.iter().any(|it| it.read_at(offset, &mut [0; ALIGN]).is_ok());
+        start == generation.capacity || reads(start) || reads(generation.capacity + start)
     }
+}
 
-    /// Whether it has more from `start` on than a flipped bit or two, and so some of a batch.
-    fn has_batch_from(&self, start: usize) -> bool {
-        self.bytes().iter().skip(start).filter(|&&byte| byte != 0).nth(ALIGN).is_some()
+fn trim_zeros(mut bytes: &[u8]) -> &[u8] {
+    while let Some(rest) = bytes.strip_suffix(&[0; 256]).or_else(|| bytes.strip_suffix(&[0])) {
+        bytes = rest;
     }
-
-    /// Whether the disk gives its bytes at `start`, and so shows if a batch begins there.
-    fn shows(&self, start: usize) -> bool {
-        let len = ALIGN.min(self.bytes().len().saturating_sub(start));
-        let reads = |file: &Arc<dyn File>| file.read_at(start as u64, &mut [0; ALIGN][..len]);
-        start <= self.bytes().len() && self.file.as_ref().is_some_and(|it| reads(it).is_ok())
-    }
+    bytes
 }
 
 /// What the two files hold of one generation.
 #[derive(Default)]
 struct Merged<'a> {
     generation: Generation,
-    /// The intact records, each from the first file that has it.
+    /// By file.
+    copies: [[&'a [u8]; 2]; 2],
+    /// The intact records, each from the first copy that has it.
     records: Vec<Record<'a>>,
+    /// How many copies it took to find them.
+    copies_used: usize,
     /// Where the batches end that were written in full.
     end: usize,
-    /// Whether no record before that is missing from both files.
+    /// Whether no record before that is missing from all copies.
     is_whole: bool,
-    /// Whether the first file has all of them.
-    first_has_all: bool,
 }
 
 impl<'a> Merged<'a> {
-    /// The second file is read only where the first fails, which halves the reading at an open.
-    fn read([first, second]: &'a [Half; 2], generation: Generation) -> Result<Merged<'a>> {
-        let len = first.bytes().len().max(second.bytes().len());
-        let mut merged = Merged { generation, first_has_all: true, ..Merged::default() };
+    fn read(halves: &'a [Half; 2], generation: Generation) -> Result<Merged<'a>> {
+        let copies = halves.each_ref().map(|half| half.copies(generation));
+        let mut merged = Merged { generation, copies, ..Merged::default() };
         let (mut start, mut expected, mut first_gap, mut last_gap) = (0, 0, None, None);
-        while start < len {
-            let own = first.record_at(start, generation)?;
-            let found = if own.is_some() { own } else { second.record_at(start, generation)? };
-            let Some(record) = found else {
+        while copies.as_flattened().iter().any(|copy| start < copy.len()) {
+            let Some((copy, record)) = merged.find(copies.as_flattened(), start)? else {
                 start += ALIGN;
                 continue;
             };
-            merged.first_has_all &= own.is_some();
+            merged.copies_used = merged.copies_used.max(copy + 1);
             if start > expected {
                 (first_gap, last_gap) = (first_gap.or(Some(expected)), Some(start));
             }
@@ -124,28 +129,61 @@ impl<'a> Merged<'a> {
         Ok(merged)
     }
 
-    /// Whether a file has each of these records.
-    fn are_in(&self, half: &Half, records: &[Record<'_>]) -> Result<bool> {
-        for record in records {
-            if half.record_at(record.start, self.generation)?.is_none() {
-                return Ok(false);
+    /// The first of `copies` that has a record at `start`, and that record.
+    fn find(&self, copies: &[&'a [u8]], start: usize) -> Result<Option<(usize, Record<'a>)>> {
+        for (at, copy) in copies.iter().enumerate() {
+            match Record::at(copy, start)? {
+                Some(record) if record.header.generation == self.generation => {
+                    return Ok(Some((at, record)));
+                }
+                _ => {}
             }
         }
-        Ok(true)
+        Ok(None)
+    }
+
+    /// Whether a copy has each of these records.
+    fn are_in(&self, copy: &'a [u8], records: &[Record<'_>]) -> bool {
+        records.iter().all(|record| matches!(self.find(&[copy], record.start), Ok(Some(_))))
+    }
+
+    /// The records before the last batch, and those of the last batch.
+    fn split_last_batch(&self) -> (&[Record<'a>], &[Record<'a>]) {
+        let start = self.records.last().map_or(0, |last| last.header.batch_start as usize);
+        self.records.split_at(self.records.partition_point(|record| record.start < start))
+    }
+
+    /// Whether a copy has lost anything in a way that no crash explains.
+    fn is_damaged(&self, copy: &'a [u8]) -> bool {
+        let has_rotted =
+            |other: &&[u8]| lone_difference(copy, other).is_some_and(|at| at < self.end);
+        !self.are_in(copy, self.split_last_batch().0)
+            || self.copies.as_flattened().iter().any(has_rotted)
+    }
+
+    /// Whether all copies end alike, so that a batch can be appended. That spares reading all of them.
+    fn copies_agree(&self) -> bool {
+        let last_records = match self.split_last_batch() {
+            ([], [.., end_of_snapshot]) => std::slice::from_ref(end_of_snapshot),
+            (_, last_batch) => last_batch,
+        };
+        let ends_alike =
+            |copy: &&'a [u8]| copy.len() == self.end && self.are_in(copy, last_records);
+        self.is_whole && self.copies_used == 1 && self.copies.as_flattened().iter().all(ends_alike)
     }
 }
 
 impl Journal {
     /// Reads the journal in `dir`, and changes nothing. Unless `thorough`, it looks only at the end
-    /// of a file that it doesn't need.
+    /// of a copy that it doesn't need.
     pub fn load(host: &Host, dir: &Path, thorough: bool) -> Result<Loaded> {
         let mut paths = NAMES.map(|name| dir.join(name));
         let halves = [Half::open(host, &paths[0])?, Half::open(host, &paths[1])?];
-        let [first, second] = halves.each_ref().map(Half::bytes);
-        // Of the second file, only the slack and the batches before it are sure to be read.
-        let slack = second.len() / SLACK_SHARE as usize + PAGE_BYTES as usize;
-        fetch(first);
-        fetch(&second[if thorough { 0 } else { second.len().saturating_sub(slack) }..]);
+        let copies = halves.iter().flat_map(|half| half.presumed_copies()).enumerate();
+        // Of the other copies, only the spare room at the end is sure to be read.
+        copies.for_each(|(at, copy)| {
+            fetch(if thorough || at == 0 { copy } else { &copy[copy.len() / 3 * 2..] })
+        });
         let generations = [halves[0].generation()?, halves[1].generation()?];
         let mut distinct = Vec::from_iter(generations.into_iter().flatten());
         distinct.dedup();
@@ -154,10 +192,11 @@ impl Journal {
         let best = (candidates.collect::<Result<Vec<_>>>()?.into_iter())
             .max_by_key(|merged| (merged.is_whole, merged.end > 0, merged.generation));
         let mut merged = best.unwrap_or_default();
+        let Merged { generation, copies, end, is_whole, .. } = merged;
 
-        let is_current = |at: &usize| generations[*at].is_none_or(|it| it == merged.generation);
-        let current = Vec::from_iter((0..2).filter(is_current).map(|at| &halves[at]));
-        let is_in_doubt = !merged.is_whole || !current.iter().any(|it| it.shows(merged.end));
+        let current = || (0..2).filter(|&at| generations[at].is_none_or(|it| it == generation));
+        let is_in_doubt =
+            !is_whole || !current().any(|at| halves[at].shows(end as u64, generation));
         let is_of_no_help = |at: usize| halves[at].is_refused() || generations[at].is_none();
         // The entries may well be intact, and a new journal would lose the deletes among them.
         if is_in_doubt && halves.iter().any(Half::is_refused) && (0..2).all(is_of_no_help) {
@@ -166,41 +205,26 @@ impl Journal {
                 "the disk refuses to read {a} and {b}: try again, or remove them"
             )));
         }
+        // More than a flipped bit or two is some of a batch.
+        let has_tail = |copy: &&[u8]| copy.iter().skip(end).filter(|&&it| it != 0).count() > ALIGN;
         // One file is synced before the other is written, so a crash can't have torn both.
-        let tails = current.iter().filter(|it| it.has_batch_from(merged.end)).count();
-        let has_lost_entries = tails == 2 || (!merged.is_whole && !merged.records.is_empty());
-        if merged.is_whole && !has_lost_entries {
-            merged.records.retain(|record| record.end <= merged.end);
-        }
+        let tails = current().filter(|&at| copies[at].iter().any(has_tail)).count();
+        let has_lost_entries = tails == 2 || (!is_whole && !merged.records.is_empty());
+        merged.records.retain(|record| has_lost_entries || record.end <= end);
         let mut table = Table::default();
         for entry in merged.records.iter().flat_map(Record::entries) {
             table.replay(entry?);
         }
         table.finish_replay();
 
-        let last_start = merged.records.last().map_or(0, |last| last.header.batch_start as usize);
-        let earlier = merged.records.partition_point(|record| record.start < last_start);
-        let (earlier, last_batch) = merged.records.split_at(earlier);
-        let mut has_damaged_copy = false;
-        for half in current.iter().filter(|it| thorough && !it.bytes().is_empty()) {
-            has_damaged_copy |= !merged.are_in(half, earlier)?;
-        }
-        if thorough && let [first, second] = &current[..] {
-            let difference = lone_difference(first.bytes(), second.bytes());
-            has_damaged_copy |= difference.is_some_and(|at| at < merged.end);
-        }
-        let last_record = &last_batch[last_batch.len().saturating_sub(1)..];
-        let last_records = if last_start == 0 { last_record } else { last_batch };
-        let agree = merged.is_whole
-            && merged.first_has_all
-            && current.iter().all(|it| it.is_blank_from(merged.end))
-            && generations[0] == generations[1]
-            && merged.are_in(&halves[1], last_records)?
-            && !halves.iter().any(Half::is_refused);
-        if merged.first_has_all && !agree && !merged.records.is_empty() {
+        let mut written =
+            current().filter(|&at| !halves[at].bytes().is_empty()).flat_map(|at| copies[at]);
+        let has_damaged_copy = thorough && written.any(|copy| merged.is_damaged(copy));
+        let agree = merged.copies_agree() && !halves.iter().any(Half::is_refused);
+        if !agree && (1..=2).contains(&merged.copies_used) {
+            // The first file has every record.
             paths.reverse();
         }
-        let snapshot = merged.records.iter().take_while(|it| it.header.batch_start == 0);
         let files = halves[0].file.clone().zip(halves[1].file.clone()).filter(|_| agree);
         let journal = Journal {
             host: host.clone(),
@@ -208,10 +232,8 @@ impl Journal {
             paths,
             generation: distinct.into_iter().max().unwrap_or_default(),
             files: files.map(Into::into),
-            snapshot_end: snapshot.last().map_or(0, |last| last.end as u64),
-            end: merged.end as u64,
-            underestimate: 0,
-            unsaved: Batch::default(),
+            end: end as u64,
+            most_writes: table.write_count(),
         };
         let is_found = !merged.records.is_empty();
         Ok(Loaded { journal, table, is_found, has_lost_entries, has_damaged_copy })

@@ -1,5 +1,5 @@
 //! How a batch lies in a file: as sealed *records* of a few entries each, so that damage to one copy
-//! is made up for from the other, record by record.
+//! is made up for from another, record by record.
 
 use cellsync_host::Host;
 use minicbor::{Decode, Decoder, Encode};
@@ -10,6 +10,8 @@ use crate::{Error, Result};
 
 /// A record is closed once its entries take this much.
 const RECORD_BYTES: usize = 2 << 10;
+/// More than a record takes beside its entries.
+const FRAMING_BYTES: usize = 72;
 
 /// Names a snapshot and the batches that follow it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -19,11 +21,14 @@ pub(super) struct Generation {
     /// Tells this journal from one that was begun while its files were away.
     #[n(1)]
     random: u32,
+    /// The room for each copy. A file's second copy begins there.
+    #[n(2)]
+    pub capacity: u64,
 }
 
 impl Generation {
-    pub fn next(self, host: &Host) -> Generation {
-        Generation { serial: self.serial + 1, random: u32::from_le_bytes(host.random()) }
+    pub fn next(self, host: &Host, capacity: u64) -> Generation {
+        Generation { serial: self.serial + 1, random: u32::from_le_bytes(host.random()), capacity }
     }
 }
 
@@ -55,28 +60,14 @@ impl Batch {
         self.ends.push(self.encoded.len());
     }
 
-    /// How many entries it has.
-    pub fn len(&self) -> usize {
-        self.ends.len()
+    /// The most that its records take.
+    pub fn most_sealed_bytes(&self) -> u64 {
+        (self.encoded.len() + FRAMING_BYTES * self.encoded.len().div_ceil(RECORD_BYTES)) as u64
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.encoded.len() as u64
-    }
-
-    /// Keeps only the first `len` entries.
-    pub fn truncate(&mut self, len: usize) {
-        self.ends.truncate(len);
-        self.encoded.truncate(self.ends.last().copied().unwrap_or(0));
-    }
-
-    /// Its records, for the offset `batch_start` of a file.
-    pub fn seal(&self, generation: Generation, batch_start: u64) -> Vec<u8> {
-        let mut out = Vec::with_capacity(self.encoded.len() + self.encoded.len() / 16);
+    /// Its records, for the offset `batch_start` of a copy.
+    pub fn seal(self, generation: Generation, batch_start: u64) -> Vec<u8> {
+        let mut out = Vec::with_capacity(self.most_sealed_bytes() as usize);
         let (mut start, mut entries) = (0, 0);
         for &end in &self.ends {
             entries += 1;
@@ -108,9 +99,9 @@ fn undecodable(error: minicbor::decode::Error) -> Error {
 }
 
 impl<'a> Record<'a> {
-    /// The record at the offset `start` of a file's bytes, if there is an intact one.
-    pub fn at(file: &'a [u8], start: usize) -> Result<Option<Record<'a>>> {
-        let rest = file.get(start..).unwrap_or_default();
+    /// The record at the offset `start` of a copy, if there is an intact one.
+    pub fn at(copy: &'a [u8], start: usize) -> Result<Option<Record<'a>>> {
+        let rest = copy.get(start..).unwrap_or_default();
         let Some(intact) = sealed::check(rest, start as u64)? else { return Ok(None) };
         let mut decoder = Decoder::new(intact.body);
         let header = decoder.decode().map_err(undecodable)?;

@@ -12,18 +12,14 @@ use rangemap::RangeSet;
 use super::home::HomeFacts;
 use super::writes::runs;
 use super::{
-    Clock, Deletion, Failure, Heard, HiddenKeys, Home, Moment, NewDelete, Refusal, Report, Slot,
-    Staged, Table, Tracked, WriteState, Writes,
+    Clock, Heard, HiddenKeys, Home, Moment, NewDelete, Notes, Report, Slot, Staged, Table, Tracked,
+    WriteState, Writes,
 };
-use crate::log::{Location, Segment, Stream};
+use crate::log::{Segment, Stream};
 use crate::upgrade::Remains;
 
-/// The most rows or vectors in one entry, which keeps a record within a sector or two.
-const ENTRY_ROWS: usize = 48;
-/// About the most that these take in a snapshot.
-const ROW_BYTES: usize = 48;
-const NOTE_BYTES: usize = 64;
-const VECTOR_BYTES: usize = 20;
+/// The most slots or vectors in one entry, which keeps a record within a sector or two.
+const ENTRY_ROWS: usize = 96;
 
 /// Names one of the device's logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -72,8 +68,10 @@ pub enum Entry {
         /// When the cloud was found to have them, if it was.
         #[n(2)]
         confirmed: Option<Moment>,
-        #[n(3)]
-        rows: Vec<Row>,
+        #[cbor(n(3), with = "packed")]
+        slots: Vec<Slot>,
+        #[n(4)]
+        notes: Notes,
     },
     /// No write with one of these numbers is kept, unless a later entry gives it.
     #[n(4)]
@@ -111,62 +109,35 @@ pub enum Entry {
     Remains(#[n(0)] String, #[n(1)] Remains),
 }
 
-/// One write: its [`Slot`], and the notes that few writes have.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Row {
-    #[n(0)]
-    pub number: u64,
-    #[n(1)]
-    pub key: u64,
-    #[n(2)]
-    pub time: u64,
-    #[n(3)]
-    pub content_hash: u64,
-    #[n(4)]
-    pub offset: u64,
-    #[n(5)]
-    pub len: u16,
-    #[n(6)]
-    pub state: WriteState,
-    #[n(7)]
-    pub is_expired: bool,
-    #[n(8)]
-    pub deletion: Option<Deletion>,
-    #[n(9)]
-    pub failure: Option<Failure>,
-    #[n(10)]
-    pub refusal: Option<Refusal>,
-    #[n(11)]
-    pub overruled: Option<()>,
-}
+/// Slots are nearly all of a journal, so they are packed in postcard, with each number and time as
+/// the difference from the one before.
+mod packed {
+    use minicbor::decode::{self, Decoder};
+    use minicbor::encode::{self, Encoder};
 
-impl From<Slot> for Row {
-    fn from(slot: Slot) -> Row {
-        let Slot { number, key: Key(key), time, content_hash, location, state, is_expired } = slot;
-        let (offset, len) = (location.offset(), location.bytes() as u16);
-        let (deletion, failure, refusal) = (None, None, None);
-        Row {
-            number,
-            key,
-            time,
-            content_hash,
-            offset,
-            len,
-            state,
-            is_expired,
-            deletion,
-            failure,
-            refusal,
-            overruled: None,
+    use super::Slot;
+
+    pub fn encode<C, W: encode::Write>(
+        slots: &[Slot],
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let mut packed = slots.to_vec();
+        for (slot, before) in packed.iter_mut().skip(1).zip(slots) {
+            slot.number -= before.number;
+            slot.time = slot.time.wrapping_sub(before.time);
         }
+        to.bytes(&postcard::to_stdvec(&packed).map_err(encode::Error::custom)?)?.ok()
     }
-}
 
-impl Row {
-    fn slot(&self) -> Slot {
-        let &Row { number, key, time, content_hash, offset, len, state, is_expired, .. } = self;
-        let location = Location::new(offset, len.into());
-        Slot { number, key: Key(key), time, content_hash, location, state, is_expired }
+    pub fn decode<C>(from: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Slot>, decode::Error> {
+        let mut slots: Vec<Slot> =
+            postcard::from_bytes(from.bytes()?).map_err(decode::Error::custom)?;
+        for at in 1..slots.len() {
+            slots[at].number = slots[at].number.saturating_add(slots[at - 1].number);
+            slots[at].time = slots[at].time.wrapping_add(slots[at - 1].time);
+        }
+        Ok(slots)
     }
 }
 
@@ -204,27 +175,25 @@ impl Writes {
                 .or_else(|| self.confirmed_at.gaps(&(*number..u64::MAX)).next());
             let end = alike.map_or(of_stream.end, |numbers| numbers.end.min(of_stream.end));
             let count = slots.iter().take(ENTRY_ROWS).take_while(|it| it.number < end).count();
-            let row = |slot: &Slot| Row {
-                deletion: self.deletions.get(&slot.number).cloned(),
-                failure: self.failures.get(&slot.number).copied(),
-                refusal: self.refusals.get(&slot.number).cloned(),
-                overruled: self.overruled.contains(&slot.number).then_some(()),
-                ..Row::from(*slot)
-            };
-            let rows = slots[..count].iter().map(row).collect();
-            let confirmed = confirmed.map(|(_, moment)| *moment);
-            take(Entry::Writes { log: log.clone(), stream, confirmed, rows });
+            let notes = self.notes.within(*number..slots[count - 1].number + 1);
+            let (log, confirmed) = (log.clone(), confirmed.map(|(_, moment)| *moment));
+            take(Entry::Writes { log, stream, confirmed, slots: slots[..count].to_vec(), notes });
             slots = &slots[count..];
         }
     }
 
-    fn replay_rows(&mut self, stream: Stream, confirmed: Option<Moment>, rows: Vec<Row>) {
-        let (Some(first), Some(last)) = (rows.first(), rows.last()) else { return };
+    fn replay_rows(
+        &mut self,
+        stream: Stream,
+        confirmed: Option<Moment>,
+        slots: Vec<Slot>,
+        notes: Notes,
+    ) {
+        let (Some(first), Some(last)) = (slots.first(), slots.last()) else { return };
         let numbers = first.number..last.number + 1;
         self.last = self.last.max(last.number);
         self.drop_notes(numbers.clone());
         self.streams.insert(numbers.clone(), stream);
-        let slots = Vec::from_iter(rows.iter().map(Row::slot));
         match confirmed {
             Some(moment) => self.confirmed_at.insert(numbers.clone(), moment),
             None => {
@@ -232,12 +201,7 @@ impl Writes {
                 self.unconfirmed.extend(runs(slots.iter().filter(|slot| !slot.is_expired)));
             }
         }
-        for Row { number, deletion, failure, refusal, overruled, .. } in rows {
-            self.overruled.extend(overruled.map(|()| number));
-            self.deletions.extend(deletion.map(|it| (number, it)));
-            self.failures.extend(failure.map(|it| (number, it)));
-            self.refusals.extend(refusal.map(|it| (number, it)));
-        }
+        self.notes.extend(notes);
         if self.slots.capacity() < self.slots.len() + slots.len() {
             self.slots.reserve_exact(slots.len() + self.slots.len() / 8);
         }
@@ -258,11 +222,6 @@ impl Writes {
             self.slots[positions].iter_mut().for_each(|slot| slot.state = WriteState::Forgotten);
             self.drop_notes(numbers);
         }
-    }
-
-    fn estimated_bytes(&self) -> usize {
-        let notes = self.streams.len() + self.deletions.len() + self.failures.len();
-        ROW_BYTES * self.slots.len() + NOTE_BYTES * notes
     }
 }
 
@@ -334,29 +293,13 @@ impl Table {
         self.deletes.take_entries(&LogName::Deletes(None), all, take);
     }
 
-    /// About the most bytes that a snapshot would take.
-    pub fn estimated_bytes(&self) -> u64 {
-        let writes = self.logs().map(|(_, writes)| writes.estimated_bytes());
-        let of_homes = self.homes.values().map(|home| {
-            let hidden = home.hidden.as_ref().map_or(0, |hidden| hidden.keys.len());
-            VECTOR_BYTES * (home.vectors.len() + hidden) + NOTE_BYTES * home.segments.len()
-        });
-        writes.chain(of_homes).sum::<usize>() as u64
-    }
-
     /// The entries that save deletes which have been [planned](Table::plan_deletes).
     pub fn entries_of_deletes(&self, stream: Stream, deletes: &[NewDelete]) -> Vec<Entry> {
-        let (Some(first), Some(last)) = (deletes.first(), deletes.last()) else {
-            return Vec::new();
-        };
-        let (log, last) = (LogName::Deletes(None), last.slot.number);
-        let row = |it: &NewDelete| Row { deletion: it.deletion.clone(), ..Row::from(it.slot) };
-        let rows = deletes.chunks(ENTRY_ROWS).map(|chunk| chunk.iter().map(row).collect());
-        let writes = |rows| Entry::Writes { log: log.clone(), stream, confirmed: None, rows };
-        let mut provisional = self.deletes.provisional.clone();
-        provisional.insert(first.slot.number..last + 1);
-        let provisional = provisional.into_iter().collect();
-        rows.map(writes).chain([Entry::End { log: log.clone(), last, provisional }]).collect()
+        let (mut planned, mut entries) = (Writes::default(), Vec::new());
+        planned.provisional = self.deletes.provisional.clone();
+        deletes.iter().for_each(|delete| planned.push_delete(stream, delete.clone()));
+        planned.take_entries(&LogName::Deletes(None), false, &mut |entry| entries.push(entry));
+        entries
     }
 
     /// Takes in an entry of the journal. [`Table::finish_replay`] must follow the last.
@@ -365,8 +308,8 @@ impl Table {
             Entry::Clock(clock) => self.clock = Tracked::saved(clock),
             Entry::Heard(heard) => self.heard = Tracked::saved(heard),
             Entry::Reports(reports) => self.reports = Tracked::saved(reports),
-            Entry::Writes { log, stream, confirmed, rows } => {
-                self.replayed_log(&log).replay_rows(stream, confirmed, rows)
+            Entry::Writes { log, stream, confirmed, slots, notes } => {
+                self.replayed_log(&log).replay_rows(stream, confirmed, slots, notes)
             }
             Entry::Forgotten { log, numbers } => self.replayed_log(&log).replay_forgotten(numbers),
             Entry::End { log, last, provisional } => {

@@ -55,7 +55,7 @@ impl Judge {
     fn is_spent(&self, writes: &Writes, slot: &Slot, is_add: bool) -> bool {
         let is_pressed = self.urgency != Urgency::Routine;
         let confirmed = || writes.confirmed_at.get(&slot.number);
-        match (slot.state, writes.failures.get(&slot.number)) {
+        match (slot.state, writes.notes.failures.get(&slot.number)) {
             _ if slot.is_expired || slot.is_live() => false,
             (_, Some(&Failure { fault: Fault::Destroyed, since_ms }))
                 if self.has_aged(since_ms) =>
@@ -64,7 +64,7 @@ impl Judge {
             }
             (WriteState::Unreadable, _) => false,
             _ if self.is_plain => true,
-            (WriteState::Replaced, _) if writes.refusals.contains_key(&slot.number) => true,
+            (WriteState::Replaced, _) if writes.notes.refusals.contains_key(&slot.number) => true,
             (WriteState::Replaced, _) if is_add && is_pressed => confirmed().is_some(),
             (WriteState::Away, _) if !is_pressed => false,
             _ => confirmed().is_some_and(|moment| self.has_outlived(moment)),
@@ -120,7 +120,7 @@ impl Table {
         let has_moved = before.now.age_ms / unit != age_ms / unit
             || calendar_ms.abs_diff(before.calendar_ms) > unit;
         let is_waiting = |(_, writes): (_, &Writes)| {
-            !writes.failures.is_empty()
+            !writes.notes.failures.is_empty()
                 || writes.slots.iter().any(|slot| !slot.is_live() && !slot.is_expired)
         };
         let is_due = has_moved && (!self.reports.is_empty() || self.logs().any(is_waiting));

@@ -52,7 +52,7 @@ impl Home {
         let is_news =
             self.adds.fault(number).is_none_or(|it| it != fault && it != Fault::Destroyed);
         if is_news {
-            self.adds.failures.insert(number, Failure { fault, since_ms: age_ms });
+            self.adds.notes.failures.insert(number, Failure { fault, since_ms: age_ms });
             self.adds.unsaved.insert(only(number));
             self.news.touched.push(slot.key);
         }
@@ -61,7 +61,7 @@ impl Home {
 
     /// Notes that an add has been read.
     pub fn note_readable(&mut self, number: u64) {
-        if self.adds.failures.remove(&number).is_some() {
+        if self.adds.notes.failures.remove(&number).is_some() {
             self.adds.unsaved.insert(only(number));
             let is_set_aside = |&at: &usize| self.adds.slots[at].state == WriteState::Unreadable;
             if let Some(at) = self.adds.position(number).filter(is_set_aside) {
@@ -81,7 +81,8 @@ impl Home {
 
     /// The adds that the disk refuses, or whose file is missing.
     pub(super) fn unreadable(&self) -> impl Iterator<Item = (&Slot, &Failure)> {
-        let failures = self.adds.failures.iter().filter(|(_, it)| it.fault == Fault::Unreadable);
+        let failures =
+            self.adds.notes.failures.iter().filter(|(_, it)| it.fault == Fault::Unreadable);
         failures.filter_map(|(&number, failure)| Some((self.adds.slot(number)?, failure)))
     }
 

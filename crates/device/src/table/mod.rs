@@ -25,7 +25,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::v2::WriteId;
 
 pub use clock::{Clock, Moment};
-pub use entries::{Entry, LogName, Row};
+pub use entries::{Entry, LogName};
 pub use expiry::Urgency;
 pub use faults::{Report, Retry};
 pub use home::{HiddenKeys, Home, HomeFacts, News};
@@ -33,7 +33,7 @@ pub use receipts::{Reread, Staged};
 pub use segments::{UNSEEN_WRITES, Unseen};
 pub use surveys::Heard;
 pub use tracked::Tracked;
-pub use writes::{Deletion, Failure, Refusal, Slot, WriteState, Writes};
+pub use writes::{Deletion, Failure, Notes, Refusal, Slot, WriteState, Writes};
 
 use self::writes::only;
 use crate::log::{Fault, Line, Stream};
@@ -125,6 +125,10 @@ impl Table {
     /// Whether any write has ever been made.
     pub fn has_written(&self) -> bool {
         self.logs().any(|(_, writes)| writes.last > 0)
+    }
+
+    pub fn write_count(&self) -> usize {
+        self.logs().map(|(_, writes)| writes.slots.len()).sum()
     }
 
     /// The number of the last delete.
@@ -231,19 +235,8 @@ impl Table {
 
     /// A delete with a `home` ends only what is there.
     fn insert_delete(&mut self, home: Option<&str>, stream: Stream, delete: NewDelete) {
-        let NewDelete { mut slot, deletion } = delete;
-        let deletes = self.log_mut(LogName::Deletes(home));
-        match deletes.newest_position(slot.key) {
-            Some(at) if deletes.slots[at].time > slot.time => slot.state = WriteState::Replaced,
-            Some(at) => deletes.edit(at).state = WriteState::Replaced,
-            None => {}
-        }
-        deletes.push(slot, stream);
-        if let Some(deletion) = deletion {
-            deletes.deletions.insert(slot.number, deletion);
-            deletes.set_confirmed(only(slot.number), None);
-            deletes.provisional.insert(only(slot.number));
-        }
+        let slot = delete.slot;
+        self.log_mut(LogName::Deletes(home)).push_delete(stream, delete);
         self.apply_delete(home, &slot);
     }
 
@@ -316,6 +309,22 @@ fn is_searchable(adds: &Writes, add: &Slot) -> bool {
     add.is_live()
         || (add.state == WriteState::Unreadable
             && adds.fault(add.number) == Some(Fault::Unreadable))
+}
+
+impl Writes {
+    fn push_delete(&mut self, stream: Stream, NewDelete { mut slot, deletion }: NewDelete) {
+        match self.newest_position(slot.key) {
+            Some(at) if self.slots[at].time > slot.time => slot.state = WriteState::Replaced,
+            Some(at) => self.edit(at).state = WriteState::Replaced,
+            None => {}
+        }
+        self.push(slot, stream);
+        if let Some(deletion) = deletion {
+            self.notes.deletions.insert(slot.number, deletion);
+            self.set_confirmed(only(slot.number), None);
+            self.provisional.insert(only(slot.number));
+        }
+    }
 }
 
 impl Home {

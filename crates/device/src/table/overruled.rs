@@ -23,7 +23,7 @@ impl Table {
         for log in [LogName::Adds(region), LogName::Deletes(None), LogName::Deletes(Some(region))] {
             for number in self.losers(region, self.log(log), receipts) {
                 let writes = self.log_mut(log);
-                if writes.overruled.insert(number) {
+                if writes.notes.overruled.insert(number) {
                     writes.unsaved.insert(only(number));
                     self.heard.edit().overruled_writes += 1;
                     tracing::warn!(

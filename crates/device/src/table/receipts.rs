@@ -128,7 +128,10 @@ impl Writes {
     /// An expired delete is never sent to a new write region, so it hides nothing there.
     pub(super) fn settle_expired(&mut self, region: &str) {
         for slot in self.slots.iter().filter(|slot| slot.is_expired) {
-            self.deletions.entry(slot.number).and_modify(|it| it.settled_in.push(region.into()));
+            self.notes
+                .deletions
+                .entry(slot.number)
+                .and_modify(|it| it.settled_in.push(region.into()));
             self.unsaved.insert(only(slot.number));
         }
     }
@@ -160,7 +163,8 @@ impl Writes {
         let mut changed = Vec::new();
         for (at, is_settled) in verdicts {
             let Slot { number, key, .. } = self.slots[at];
-            let Some(regions) = self.deletions.get_mut(&number).map(|it| &mut it.settled_in) else {
+            let Some(regions) = self.notes.deletions.get_mut(&number).map(|it| &mut it.settled_in)
+            else {
                 continue;
             };
             if regions.iter().any(|it| it == region) != is_settled {

@@ -110,7 +110,7 @@ impl Home {
     /// Whether a segment must stay as it is, for adds that the disk may yet give.
     pub fn is_pinned(&self, segment: Segment) -> bool {
         let span = self.span(segment);
-        self.adds.failures.range(span.clone()).any(|(_, it)| it.fault == Fault::Unreadable)
+        self.adds.notes.failures.range(span.clone()).any(|(_, it)| it.fault == Fault::Unreadable)
             || self.facts.unseen.iter().any(|it| it.may_return() && it.overlaps(&span))
     }
 
@@ -122,7 +122,7 @@ impl Home {
 
     /// The segments that have adds which couldn't be read.
     pub fn to_retry(&self, retry: Retry, age_ms: u64) -> BTreeSet<Segment> {
-        let known = self.adds.failures.iter().map(|(number, failure)| (*number, failure));
+        let known = self.adds.notes.failures.iter().map(|(number, failure)| (*number, failure));
         let unseen = self.facts.unseen.iter().map(|it| (it.numbers.start, &it.failure));
         let due =
             known.chain(unseen).filter(|(_, it)| retry == Retry::All || it.is_awaited(age_ms));

@@ -35,7 +35,10 @@ impl Writes {
     /// The unconfirmed writes among `numbers`, less those that the cloud has refused.
     fn wanted(&self, numbers: &Range<u64>) -> RangeSet<u64> {
         let mut wanted = RangeSet::from_iter(among(&self.unconfirmed, numbers));
-        self.refusals.range(numbers.clone()).for_each(|(&number, _)| wanted.remove(only(number)));
+        self.notes
+            .refusals
+            .range(numbers.clone())
+            .for_each(|(&number, _)| wanted.remove(only(number)));
         wanted
     }
 
@@ -78,8 +81,8 @@ impl Writes {
     /// one that waits in vain and that the app has given up.
     pub(super) fn counts_as_pending(&self, slot: &Slot, age_ms: u64) -> bool {
         let is_replaced = slot.state == WriteState::Replaced;
-        match self.failures.get(&slot.number) {
-            _ if self.refusals.contains_key(&slot.number) => !is_replaced,
+        match self.notes.failures.get(&slot.number) {
+            _ if self.notes.refusals.contains_key(&slot.number) => !is_replaced,
             Some(failure) if failure.fault == Fault::Destroyed => false,
             Some(failure) => !is_replaced || failure.is_awaited(age_ms),
             None => true,
@@ -91,8 +94,8 @@ impl Writes {
             self.pending.contains(number)
                 && self.slot(**number).is_some_and(|slot| !self.counts_as_pending(slot, age_ms))
         };
-        let failed = self.failures.keys().filter(|it| !self.refusals.contains_key(it));
-        let left_out = failed.chain(self.refusals.keys()).filter(is_left_out).count();
+        let failed = self.notes.failures.keys().filter(|it| !self.notes.refusals.contains_key(it));
+        let left_out = failed.chain(self.notes.refusals.keys()).filter(is_left_out).count();
         self.pending.iter().map(|numbers| numbers.end - numbers.start).sum::<u64>()
             - left_out as u64
     }
@@ -124,7 +127,11 @@ impl Table {
                 }
                 let mut wanted = writes.wanted(numbers);
                 all.has_unconfirmed |= !wanted.is_empty();
-                writes.failures.range(numbers.clone()).for_each(|(&it, _)| wanted.remove(only(it)));
+                writes
+                    .notes
+                    .failures
+                    .range(numbers.clone())
+                    .for_each(|(&it, _)| wanted.remove(only(it)));
                 wanted.iter().for_each(|numbers| all.unsent.insert(stream.seqs(numbers)));
             }
         }
@@ -180,14 +187,14 @@ impl Table {
         let Some((log, _, [slot, ..])) = self.run_from(id) else { return };
         let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
         let writes = self.log_mut(log.map(String::as_str));
-        writes.refusals.insert(number, refusal);
+        writes.notes.refusals.insert(number, refusal);
         writes.unsaved.insert(only(number));
     }
 
     /// The refused writes that no later one has replaced.
     pub fn refusals(&self) -> impl Iterator<Item = &Refusal> {
         self.logs().flat_map(|(_, writes)| {
-            writes.refusals.iter().filter_map(|(&number, refusal)| {
+            writes.notes.refusals.iter().filter_map(|(&number, refusal)| {
                 writes.slot(number).filter(|it| it.state != WriteState::Replaced).map(|_| refusal)
             })
         })

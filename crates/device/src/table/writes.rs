@@ -9,45 +9,36 @@ use cellsync_protocol::v2::{Timestamp, WriteId};
 use hashbrown::HashTable;
 use minicbor::{Decode, Encode};
 use rangemap::{RangeMap, RangeSet};
+use serde::{Deserialize, Serialize};
 
 use super::Moment;
 use super::held::Confirmations;
 use crate::log::{Fault, Location, Stream};
 
-/// Where a write stands on the device. Whether the cloud has it is another matter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
+/// Where a write stands on the device. Whether the cloud has it is another matter. The journal stores
+/// the position of a variant, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteState {
     /// An add that is searched as a local capture.
-    #[n(0)]
     Live,
     /// An add that would be live, but can be neither read nor found in the index.
-    #[n(1)]
     Unreadable,
     /// A confirmed add whose region the device has left. It is live again if the device comes back.
-    #[n(2)]
     Away,
     /// A held add that is no longer among the newest `keep_captures`.
-    #[n(3)]
     Evicted,
     /// An add that its region has shared, and that is now a record there.
-    #[n(4)]
     Shared,
+    /// A held add that the back office has made a record of the region.
+    Promoted,
     /// An add whose id was then deleted or overwritten in the cloud.
-    #[n(5)]
     EndedByCloud,
     /// An add or a delete whose place a later write of this device has taken.
-    #[n(6)]
     Replaced,
     /// The last delete of its key.
-    #[n(7)]
     Delete,
     /// A write that is about to leave the table.
-    #[n(8)]
     Forgotten,
-    /// A held add that the back office has made a record of the region.
-    #[n(9)]
-    Promoted,
 }
 
 impl WriteState {
@@ -58,7 +49,7 @@ impl WriteState {
 }
 
 /// One write. With its share of the key table it takes about 48 bytes of heap.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slot {
     /// Its place in its log, from 1.
     pub number: u64,
@@ -66,6 +57,7 @@ pub struct Slot {
     pub key: Key,
     pub time: u64,
     /// An add's [content hash](crate::log::Add::content_hash).
+    #[serde(with = "postcard::fixint::le")]
     pub content_hash: u64,
     /// Where an add lies in its segment.
     pub location: Location,
@@ -114,6 +106,41 @@ pub struct Deletion {
     pub settled_in: Vec<String>,
 }
 
+/// What few writes have beside their slots, by their numbers.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Notes {
+    #[n(0)]
+    pub deletions: BTreeMap<u64, Deletion>,
+    #[n(1)]
+    pub failures: BTreeMap<u64, Failure>,
+    #[n(2)]
+    pub refusals: BTreeMap<u64, Refusal>,
+    /// The writes that have been counted as overruled.
+    #[n(3)]
+    pub overruled: BTreeSet<u64>,
+}
+
+impl Notes {
+    pub(super) fn within(&self, numbers: Range<u64>) -> Notes {
+        fn part<T: Clone>(notes: &BTreeMap<u64, T>, numbers: &Range<u64>) -> BTreeMap<u64, T> {
+            notes.range(numbers.clone()).map(|(number, note)| (*number, note.clone())).collect()
+        }
+        Notes {
+            deletions: part(&self.deletions, &numbers),
+            failures: part(&self.failures, &numbers),
+            refusals: part(&self.refusals, &numbers),
+            overruled: self.overruled.range(numbers).copied().collect(),
+        }
+    }
+
+    pub(super) fn extend(&mut self, other: Notes) {
+        self.deletions.extend(other.deletions);
+        self.failures.extend(other.failures);
+        self.refusals.extend(other.refusals);
+        self.overruled.extend(other.overruled);
+    }
+}
+
 /// The writes of one log. Everything here is found by a write's number.
 #[derive(Debug, Default)]
 pub struct Writes {
@@ -134,11 +161,7 @@ pub struct Writes {
     pub(super) pending: RangeSet<u64>,
     /// When each of the other writes was confirmed.
     pub(super) confirmed_at: RangeMap<u64, Moment>,
-    pub(super) failures: BTreeMap<u64, Failure>,
-    pub(super) refusals: BTreeMap<u64, Refusal>,
-    pub(super) deletions: BTreeMap<u64, Deletion>,
-    /// The writes that have been counted as overruled.
-    pub(super) overruled: BTreeSet<u64>,
+    pub(super) notes: Notes,
     /// The numbers of which the journal's word is out of date.
     pub(super) unsaved: RangeSet<u64>,
     /// Whether its word on `last` or `provisional` is.
@@ -226,7 +249,7 @@ impl Writes {
 
     /// Why the last read of an add failed, if it did.
     pub fn fault(&self, number: u64) -> Option<Fault> {
-        self.failures.get(&number).map(|failure| failure.fault)
+        self.notes.failures.get(&number).map(|failure| failure.fault)
     }
 
     /// Whether the cloud is known to have a write that is kept.
@@ -257,13 +280,14 @@ impl Writes {
 
     /// The key of an unexpired delete.
     pub fn deleted_key(&self, number: u64) -> Option<&str> {
-        self.deletions.get(&number).map(|it| it.key.as_str()).filter(|key| !key.is_empty())
+        self.notes.deletions.get(&number).map(|it| it.key.as_str()).filter(|key| !key.is_empty())
     }
 
     /// Whether this is a delete that the installed version of `region` has yet to show.
     pub(super) fn is_unsettled(&self, slot: &Slot, region: &str) -> bool {
         let is_open = |deletion: &Deletion| deletion.settled_in.iter().all(|it| it != region);
-        slot.state == WriteState::Delete && self.deletions.get(&slot.number).is_some_and(is_open)
+        slot.state == WriteState::Delete
+            && self.notes.deletions.get(&slot.number).is_some_and(is_open)
     }
 
     /// A write to change, of which the journal will hear.
@@ -327,22 +351,22 @@ impl Writes {
         (slot.is_expired, slot.location) = (true, Location::default());
         let number = slot.number;
         self.drop_notes(only(number));
-        self.deletions.entry(number).and_modify(|deletion| deletion.key = String::new());
+        self.notes.deletions.entry(number).and_modify(|deletion| deletion.key = String::new());
     }
 
     /// Drops what only matters while these writes may still be sent.
     pub(super) fn drop_notes(&mut self, numbers: Range<u64>) {
         self.unconfirmed.remove(numbers.clone());
         self.pending.remove(numbers.clone());
-        self.failures.extract_if(numbers.clone(), |_, _| true).for_each(drop);
-        self.refusals.extract_if(numbers, |_, _| true).for_each(drop);
+        self.notes.failures.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+        self.notes.refusals.extract_if(numbers, |_, _| true).for_each(drop);
     }
 
     /// Removes the writes that are [`WriteState::Forgotten`], and indexes the others.
     pub(super) fn sweep(&mut self) {
         for slot in self.slots.extract_if(.., |slot| slot.state == WriteState::Forgotten) {
-            self.deletions.remove(&slot.number);
-            self.overruled.remove(&slot.number);
+            self.notes.deletions.remove(&slot.number);
+            self.notes.overruled.remove(&slot.number);
         }
         self.slots.shrink_to_fit();
         let is_used = |numbers: &Range<u64>| !self.within(numbers.clone()).is_empty();

@@ -14,7 +14,7 @@ use super::ledger::{self, Evidence, Ledger, Skip, State};
 use super::remains::Remains;
 use crate::log::{Fault, Line, Segment};
 use crate::table::{
-    Deletion, Entry, Failure, HomeFacts, LogName, Moment, Refusal, Reread, Row, Slot, Staged,
+    Deletion, Entry, Failure, HomeFacts, LogName, Moment, Notes, Refusal, Reread, Slot, Staged,
     UNSEEN_WRITES, Unseen, WriteState,
 };
 
@@ -106,17 +106,16 @@ impl Converter<'_> {
         };
         let slot = Slot { number, key, time, content_hash, location, state, is_expired: false };
         let settled_in = Vec::from_iter(is_covered.then_some(region));
-        let refusal = match self.ledger.skipped.get(&number).cloned() {
-            Some(Skip::Refused { id, reason }) => Some(Refusal { id, reason }),
-            _ => None,
-        };
-        let deletion =
-            deleted_key.filter(|_| !self.is_plain).map(|key| Deletion { key, settled_in });
-        let row = Row { deletion, refusal, ..Row::from(slot) };
+        let mut notes = Notes::default();
+        if let Some(Skip::Refused { id, reason }) = self.ledger.skipped.get(&number).cloned() {
+            notes.refusals.insert(number, Refusal { id, reason });
+        }
+        let deletion = deleted_key.filter(|_| !self.is_plain);
+        notes.deletions.extend(deletion.map(|key| (number, Deletion { key, settled_in })));
         // Even a confirmed write isn't final: a restore may have lost it, and it must then be lifted.
         self.provisional.extend((time > 0 && !self.is_plain).then(|| only(number)));
         let confirmed = (is_confirmed && !self.is_plain).then(Moment::default);
-        self.entries.push(Entry::Writes { log, stream, confirmed, rows: vec![row] });
+        self.entries.push(Entry::Writes { log, stream, confirmed, slots: vec![slot], notes });
     }
 }
 

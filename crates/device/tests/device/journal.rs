@@ -12,10 +12,19 @@ fn halves() -> [PathBuf; 2] {
     ["a", "b"].map(|half| Path::new(FOLDER).join(format!("captures/@journal.{half}")))
 }
 
-/// Where the last batch of the journal ends.
+/// Where a file's two copies begin.
+fn copies(disk: &MemoryDisk, half: &Path) -> [u64; 2] {
+    [0, disk.open(half).unwrap().size().unwrap() / 2]
+}
+
+/// Where the last batch of the journal ends, in each copy.
 fn end_of(disk: &MemoryDisk, half: &Path) -> u64 {
     let bytes = read(disk, half).unwrap().unwrap();
-    bytes.iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
+    bytes[..bytes.len() / 2].iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
+}
+
+fn flip_in_both_copies(disk: &MemoryDisk, half: &Path, byte: u64) {
+    copies(disk, half).iter().for_each(|copy| disk.flip_bit(half, 8 * (copy + byte)).unwrap());
 }
 
 fn reopen(disk: &Arc<MemoryDisk>) -> Engine {
@@ -35,7 +44,8 @@ fn with_deletes() -> Arc<MemoryDisk> {
 fn any_flipped_bit_of_one_file_is_found_by_verify_and_loses_no_delete() {
     let original = with_deletes();
     for half in halves() {
-        for bit in (0..8 * end_of(&original, &half)).step_by(3) {
+        let bits = |copy| (8 * copy..8 * (copy + end_of(&original, &half))).step_by(3);
+        for bit in copies(&original, &half).into_iter().flat_map(bits) {
             let disk = original.copy(1);
             disk.flip_bit(&half, bit).unwrap();
             assert_eq!(verify(&disk).len(), 1, "bit {bit}");
@@ -50,8 +60,8 @@ fn damage_to_both_files_in_different_records_loses_no_delete() {
     let (original, [a, b]) = (with_deletes(), halves());
     for (early, late) in [(&a, &b), (&b, &a)] {
         let disk = original.copy(1);
-        disk.flip_bit(early, 8 * 20).unwrap();
-        disk.flip_bit(late, 8 * (end_of(&disk, late) - 20)).unwrap();
+        flip_in_both_copies(&disk, early, 20);
+        flip_in_both_copies(&disk, late, end_of(&disk, late) - 20);
         let engine = reopen(&disk);
         assert_eq!((found(&engine), engine.status().damage), (set(3..10), Vec::new()));
         drop(engine);
@@ -95,12 +105,28 @@ fn a_record_that_both_files_have_lost_is_reported_and_costs_no_capture() {
     let original = with_deletes();
     for byte in (0..end_of(&original, &halves()[0])).step_by(7) {
         let disk = original.copy(1);
-        halves().iter().for_each(|half| disk.flip_bit(half, 8 * byte).unwrap());
+        halves().iter().for_each(|half| flip_in_both_copies(&disk, half, byte));
         assert_ne!(verify(&disk), [""; 0], "byte {byte}");
         let engine = reopen(&disk);
         let (kept, status) = (found(&engine), engine.status());
         assert!(kept.is_superset(&set(3..10)) && kept.len() <= 8, "byte {byte}: {kept:?}");
         assert!(status.pending >= 12 && !status.damage.is_empty(), "byte {byte}: {status:?}");
+    }
+}
+
+#[test]
+fn the_loss_of_one_file_and_of_any_sector_of_the_other_loses_no_delete() {
+    let (original, [a, b]) = (MemoryDisk::new(1), halves());
+    let engine = reopen(&original);
+    add(&engine, 0..200).unwrap();
+    (0..100).for_each(|number| delete(&engine, [number]).unwrap());
+    assert!(end_of(&original, &a) > 2 * 4096);
+    for (lost, bad) in [(&a, &b), (&b, &a)] {
+        for offset in (0..original.open(bad).unwrap().size().unwrap()).step_by(4096) {
+            let disk = original.copy(1);
+            disk.remove_file(lost).and_then(|()| disk.break_sector(bad, offset)).unwrap();
+            assert_eq!(found(&reopen(&disk)), set(100..200), "sector at {offset}");
+        }
     }
 }
 
@@ -125,13 +151,13 @@ fn a_delete_is_not_saved_to_files_that_have_been_removed() {
 }
 
 #[test]
-fn a_delete_is_one_write_and_one_sync_of_each_file() {
+fn a_delete_is_one_write_of_each_copy_and_one_sync_of_each_file() {
     let disk = with_deletes();
     let engine = reopen(&disk);
     let before = disk.counters();
     delete(&engine, 3..6).unwrap();
     let after = disk.counters();
-    assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (2, 2));
+    assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (4, 2));
 }
 
 /// Deletes one capture after another, as far as the disk lets it. Returns the last deleted.

@@ -46,6 +46,12 @@ fn journal_files() -> [PathBuf; 2] {
     ["a", "b"].map(|half| format!("/tablet/captures/@journal.{half}").into())
 }
 
+/// Breaks the first sector of each copy in a file of the journal.
+fn break_both_copies(disk: &MemoryDisk, path: &Path) {
+    let second = disk.open(path).unwrap().size().unwrap() / 2;
+    [0, second].into_iter().for_each(|offset| disk.break_sector(path, offset).unwrap());
+}
+
 fn lose_journal(disk: &MemoryDisk) {
     journal_files().iter().for_each(|path| disk.remove_file(path).unwrap());
 }
@@ -523,7 +529,7 @@ async fn a_torn_journal_and_a_bad_sector_in_its_twin_revive_no_deleted_capture()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
+async fn a_journal_cut_to_its_first_bytes_and_bad_sectors_in_its_twin_revive_no_deleted_capture() {
     let site = Site::new("share").await;
     let original = site.tablet().await;
     original.add([100]);
@@ -534,8 +540,8 @@ async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no
     for (cut, bad) in [(&a, &b), (&b, &a)] {
         let tablet = original.copy(1).restart(|disk, options| {
             disk.open(cut).unwrap().set_size(20).unwrap();
-            disk.break_sector(bad, 0).unwrap();
-            // The only copy of the delete is in that sector, so the open must wait for it.
+            break_both_copies(disk, bad);
+            // The only copies of the delete are in those sectors, so the open must wait for them.
             let host = Host::simulated(Arc::new(disk.clone()), 7);
             let opened = Engine::open(host, original.link.clone(), Path::new("/tablet"), options);
             assert_eq!(opened.unwrap_err().kind(), ErrorKind::Storage);
@@ -547,9 +553,7 @@ async fn a_journal_cut_to_its_first_bytes_and_a_bad_sector_in_its_twin_revive_no
     }
 }
 
-/// A known bug: both copies of the delete are gone, and the capture shows until the next sync.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
 async fn a_cut_journal_and_a_blank_start_in_its_twin_revive_no_deleted_capture() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;

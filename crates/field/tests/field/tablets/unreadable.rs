@@ -6,7 +6,7 @@ use cellsync::{Capture, ErrorKind};
 use cellsync_host::{Disk, Fault, MemoryDisk};
 use serde_json::json;
 
-use super::{journal_files, rest};
+use super::{break_both_copies, journal_files, rest};
 use crate::site::*;
 
 const LOG: &str = "/tablet/captures/r";
@@ -211,7 +211,8 @@ async fn a_delete_outlives_damage_to_its_entry() {
         tablet.sync().await;
         tablet.engine.delete(&["t/100"]).unwrap();
         let bytes = cellsync_host::files::read(&*tablet.disk, path).unwrap().unwrap();
-        let in_entry = bytes.iter().rposition(|&byte| byte != 0).unwrap() as u64 - 20;
+        let in_entry =
+            bytes[..bytes.len() / 2].iter().rposition(|&byte| byte != 0).unwrap() as u64 - 20;
         if has_closed {
             tablet.engine.flush().unwrap();
         }
@@ -315,7 +316,7 @@ async fn a_journal_that_the_disk_refuses_is_not_replaced() {
     tablet.sync().await;
     let link = tablet.link.clone();
     let tablet = tablet.restart(|disk, options| {
-        journal_files().iter().for_each(|path| disk.break_sector(path, 0).unwrap());
+        journal_files().iter().for_each(|path| break_both_copies(disk, path));
         let host = cellsync_host::Host::simulated(std::sync::Arc::new(disk.clone()), 7);
         let opened = cellsync::Engine::open(host, link, Path::new("/tablet"), options);
         assert_eq!(opened.unwrap_err().kind(), ErrorKind::Storage);

@@ -189,7 +189,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/search:
     post:
-      summary: The k nearest records
+      summary: The k best records, by a vector, by words or by both
       requestBody:
         description: 1 MiB at most.
         required: true
@@ -198,10 +198,13 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              anyOf: [{required: [vector]}, {required: [like]}]
+              anyOf: [{required: [vector]}, {required: [text]}, {required: [like]}]
               properties:
                 vector: {$ref: "#/components/schemas/Vector"}
                 k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                text:
+                  type: [string, "null"]
+                  description: Words and codes to find in payloads' strings. `score` is then a relevance, and higher is better.
                 like:
                   description: A record whose vector is the query, in place of `vector`. It is left out. An absent one is 404, and an ambiguous one 409.
                   type: object
@@ -240,7 +243,7 @@ paths:
                         region: {type: string}
                         score:
                           type: number
-                          description: Cosine similarity, dot product or squared distance.
+                          description: Cosine similarity, dot product or squared distance. With `text`, a relevance.
                         payload: {$ref: "#/components/schemas/Payload"}
                   versions: {$ref: "#/components/schemas/Versions"}
                   complete: {$ref: "#/components/schemas/Complete"}

@@ -252,10 +252,13 @@ paths:
           application/json:
             schema:
               type: object
-              anyOf: [{required: [vector]}, {required: [like]}]
+              anyOf: [{required: [vector]}, {required: [text]}, {required: [like]}]
               properties:
                 vector: {$ref: "#/components/schemas/Vector"}
                 k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                text:
+                  type: [string, "null"]
+                  description: Words and codes to find in payloads' strings. `score` is then a relevance, and higher is better.
                 like:
                   description: A record whose vector is the query, in place of `vector`. It is left out. An absent one is 404.
                   type: object

@@ -85,6 +85,7 @@ fun main(args: Array<String>) {
         val more = device.search(like = Like("valve"), groupBy = "kind", after = similar.next)
         check((similar.hits + more.hits).map { it.id } == listOf(own.id, "pump"))
         check("another query" in refused<CellsyncException.Invalid> { device.search(query, after = more.next) })
+        check(device.search(text = "Photo").hits.single().id == own.id)
         val counted = device.count(by = "kind")
         check(counted.count == 3uL && counted.groups == listOf(GroupCount("\"photo\"", 1uL))) { counted }
         println("synced to ${status.versions}; the nearest record is ${best.id}")

@@ -64,10 +64,12 @@ impl Device {
     }
 
     /// The k records nearest to `query`, or to the record `like`. It never waits on the network.
+    /// `text` finds words and codes in payloads, with a query or without.
     /// The filter is JSON text. `groupBy` gives only the best hit for each value of a field. For the
     /// next page, repeat the call with the answer's `next` as `after`.
     #[uniffi::method(default(
-        query = None, k = 10, filter = None, scope = None, like = None, group_by = None, after = None
+        query = None, k = 10, filter = None, scope = None, text = None, like = None, group_by = None,
+        after = None
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are named, and have defaults")]
     pub fn search(
@@ -76,6 +78,7 @@ impl Device {
         k: u32,
         filter: Option<String>,
         scope: Option<Scope>,
+        text: Option<String>,
         like: Option<Like>,
         group_by: Option<String>,
         after: Option<String>,
@@ -84,6 +87,7 @@ impl Device {
         let request = SearchRequest {
             vector: query.map(|query| query.0.into()),
             like: like.map(Into::into),
+            text: text.map(Cow::from),
             k: Some(k as usize),
             filter: parse_filter(filter)?.map(Cow::Owned),
             group_by: group_by.map(Cow::from),

@@ -152,7 +152,7 @@ pub struct Found {
 pub struct Hit {
     id: String,
     region: String,
-    /// Cosine similarity, dot product or squared distance.
+    /// Cosine similarity, dot product or squared distance. In a search with text, a relevance.
     score: f32,
     payload: Option<String>,
 }

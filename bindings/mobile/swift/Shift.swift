@@ -66,6 +66,8 @@ let more = try device.search(like: Like(id: "valve"), groupBy: "kind", after: si
 precondition((similar.hits + more.hits).map(\.id) == ids + ["pump"])
 guard case .Invalid = refusal({ try device.search(query: query, after: more.next) })
 else { fatalError("a cursor from another query is refused as invalid") }
+let byWord = try device.search(text: "Photo").hits.map(\.id)
+precondition(byWord == ids)
 let counted = try device.count(by: "kind")
 precondition(counted.count == 3 && counted.groups == [GroupCount(value: #""photo""#, count: 1)])
 print("synced to \(status.versions); the nearest record is \(best.id)")

@@ -55,6 +55,7 @@ class Device:
         query: ArrayLike | None = None,
         k: int = 10,
         *,
+        text: str | None = None,
         like: str | Mapping[str, str | None] | None = None,
         group_by: str | None = None,
         after: str | None = None,
@@ -63,6 +64,8 @@ class Device:
         own_captures: bool = False,
     ) -> Found:
         """The `k` nearest records, up to 1,000. It never waits on the network.
+
+        `text` finds words and codes in payloads, with a `query` or without.
 
         `like` is an id, or `{"id": ID, "region": R}`. That record's vector is then the query, and
         the record is left out. `group_by` gives only the best hit for each value of a field. For
@@ -150,7 +153,7 @@ class Found:
     def regions(self) -> list[str]: ...
     @property
     def scores(self) -> NDArray[np.float32]:
-        """Cosine similarities, dot products or squared distances."""
+        """Cosine similarities, dot products or squared distances. With `text`, relevances."""
 
     @property
     def payloads(self) -> list[Any]: ...

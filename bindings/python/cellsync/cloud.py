@@ -185,6 +185,7 @@ class Cloud:
         query: ArrayLike | None = None,
         k: int = 10,
         *,
+        text: str | None = None,
         like: str | Mapping[str, str | None] | None = None,
         group_by: str | None = None,
         after: str | None = None,
@@ -197,6 +198,7 @@ class Cloud:
         fields = {
             "vector": None if query is None else as_vector(query).tolist(),
             "like": {"id": like} if isinstance(like, str) else like,
+            "text": text,
             "k": k,
             "group_by": group_by,
             "after": after,

@@ -105,8 +105,8 @@ impl Device {
 
     /// The `k` nearest records. It never waits on the network.
     #[pyo3(signature = (
-        query=None, k=10, *, like=None, group_by=None, after=None, filter=None, region=None,
-        own_captures=false,
+        query=None, k=10, *, text=None, like=None, group_by=None, after=None, filter=None,
+        region=None, own_captures=false,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn search(
@@ -114,6 +114,7 @@ impl Device {
         py: Python<'_>,
         query: Option<&Bound<'_, PyAny>>,
         k: i64,
+        text: Option<&str>,
         like: Option<&Bound<'_, PyAny>>,
         group_by: Option<&str>,
         after: Option<&str>,
@@ -129,6 +130,7 @@ impl Device {
         let request = SearchRequest {
             vector: query.map(convert::vector).transpose()?.map(Cow::from),
             like: like.map(parse_like).transpose()?,
+            text: text.map(Cow::from),
             k: Some(k),
             filter: filter.map(parse_filter).transpose()?.map(Cow::Owned),
             group_by: group_by.map(Cow::from),

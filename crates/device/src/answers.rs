@@ -28,7 +28,7 @@ pub struct Hit {
     pub id: String,
     /// Its region.
     pub region: Arc<str>,
-    /// Cosine similarity, dot product or squared distance.
+    /// Cosine similarity, dot product or squared distance. In a search with text, a relevance.
     pub score: f32,
     /// JSON text.
     #[serde(default, with = "json_text")]

@@ -41,7 +41,7 @@ pub struct HitView<'a> {
     pub id: &'a str,
     /// Its region.
     pub region: &'a str,
-    /// Cosine similarity, dot product or squared distance.
+    /// Cosine similarity, dot product or squared distance. In a search with text, a relevance.
     pub score: f32,
     /// JSON text that was checked when it was written, or empty for none.
     pub payload: &'a str,

@@ -6,15 +6,15 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_codec::{Anchors, Scorer};
-use cellsync_index::{Candidate, HitPage, Plan, Round, Rounds, SearchRequest};
+use cellsync_codec::Anchors;
+use cellsync_index::{HitPage, Plan, Rounds, SearchRequest, Stretch, Survey};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Publication;
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::Coded;
-use super::storage::{Entry, decode};
+use super::storage::decode;
 use crate::{Error, Result};
 
 /// How many stretches of a region one scan reads and scores at once.
@@ -72,32 +72,22 @@ impl Publication {
         plan: &Arc<Plan<'static>>,
         region: &Arc<str>,
     ) -> Result<(u64, HitPage)> {
-        let (blobs, cells) = (&self.blobs, &snapshot.trees.cells);
-        let (anchors, tuning) = (
-            &RegionMetadata::load(&self.shared.space, blobs, &snapshot).await?.anchors,
-            &blobs.tuning,
-        );
-        let blocks = cells.block_ranges(blobs).await?;
-        let stretches = blocks.chunks(tuning.blob_bytes.div_ceil(tuning.block_bytes));
-        let stretches =
-            Vec::from_iter(stretches.map(|some| *some[0].start()..=*some[some.len() - 1].end()));
-        let mut rounds = Rounds::new(plan);
+        let anchors =
+            &RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?.anchors;
+        let store = StoredRegion { publication: self, snapshot: &snapshot, region, anchors };
+        let mut survey = Survey::default();
+        if plan.needs_survey() {
+            let plan = plan.clone();
+            store.pass(move |stretch| plan.survey(stretch), |more| survey.merge(more)).await?;
+        }
+        let (survey, mut rounds) = (Arc::new(survey), Rounds::new(plan));
         while let Some(round) = rounds.next_round() {
-            let score = |stretch: RangeInclusive<u128>| async move {
-                let (anchors, plan) = (anchors.clone(), plan.clone());
-                let (round, region) = (round.clone(), region.clone());
-                let entries = cells.read(blobs, vec![stretch]).await?;
-                self.shared
-                    .offload(move || best_of(&plan, &round, &region, &anchors, &entries))
-                    .await
+            let best_of = {
+                let (plan, round, survey) = (plan.clone(), round.clone(), survey.clone());
+                move |stretch: Stretch<'_>| plan.best_of(&round, &survey, stretch)
             };
-            let mut scored =
-                stream::iter(stretches.clone()).map(score).buffered(PARALLEL_STRETCHES);
             let mut best = Vec::new();
-            while let Some(more) = scored.try_next().await? {
-                plan.merge(round, &mut best, more);
-            }
-            drop(scored);
+            store.pass(best_of, |more| plan.merge(round, &mut best, more)).await?;
             rounds.take(best);
         }
         Ok((snapshot.manifest.version, rounds.finish()))
@@ -115,21 +105,41 @@ fn search_replica(
     Some(plan.search(&[(region, &records)], |_| {})).filter(|_| !records.is_damaged())
 }
 
-/// The best of some entries of the tree of cells.
-fn best_of(
-    plan: &Plan<'_>,
-    round: &Round,
-    region: &Arc<str>,
-    anchors: &Anchors,
-    entries: &[Entry],
-) -> Result<Vec<Candidate>> {
-    let mut scorer = Scorer::default();
-    scorer.set_query(anchors, plan.point());
-    let mut scored = Vec::with_capacity(entries.len());
-    for (_, coded) in entries {
-        let Coded { record, .. } = decode(coded)?;
-        scored.push((scorer.distance(anchors, record.code), record));
+/// One version of a region, as the store has it.
+struct StoredRegion<'a> {
+    publication: &'a Publication,
+    snapshot: &'a Latest,
+    region: &'a Arc<str>,
+    anchors: &'a Anchors,
+}
+
+impl StoredRegion<'_> {
+    /// Reads every record. It does `work` on several stretches at once, and `gather`s each outcome.
+    async fn pass<T: Send + 'static>(
+        &self,
+        work: impl Fn(Stretch<'_>) -> T + Clone + Send + Sync + 'static,
+        mut gather: impl FnMut(T),
+    ) -> Result<()> {
+        let (Publication { blobs, shared, .. }, cells) =
+            (self.publication, &self.snapshot.trees.cells);
+        let (blocks, work) = (cells.block_ranges(blobs).await?, &work);
+        let stretches = blocks.chunks(blobs.tuning.blob_bytes.div_ceil(blobs.tuning.block_bytes));
+        let stretches =
+            Vec::from_iter(stretches.map(|some| *some[0].start()..=*some[some.len() - 1].end()));
+        let read = |stretch: RangeInclusive<u128>| async move {
+            let (region, anchors, work) = (self.region.clone(), self.anchors.clone(), work.clone());
+            let entries = cells.read(blobs, vec![stretch]).await?;
+            let decode_and_work = move || -> Result<T> {
+                let records = entries.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record));
+                let records = &records.collect::<Result<Vec<_>>>()?;
+                Ok(work(Stretch { region: &region, anchors: &anchors, records }))
+            };
+            shared.offload(decode_and_work).await
+        };
+        let mut outcomes = stream::iter(stretches).map(read).buffered(PARALLEL_STRETCHES);
+        while let Some(outcome) = outcomes.try_next().await? {
+            gather(outcome);
+        }
+        Ok(())
     }
-    scored.retain(|one| one.0.is_finite());
-    Ok(plan.best_of(round, region, scored))
 }

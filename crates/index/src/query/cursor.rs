@@ -3,15 +3,16 @@
 //! A last score would be shorter. But a sync may change a record's score, which would repeat the
 //! record, and a neighbour that one page missed would lie before that score for good.
 //!
-//! The text is URL-safe base64 of little-endian 64-bit words: the hash of the query, the number of
-//! hits so far, the hashes of those and of their groups, and an xxh3 of all that.
+//! The text is URL-safe base64 of a [`Header`] in postcard, the hashes, and an xxh3 of all that.
+
+use std::sync::OnceLock;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{RequestError, SearchRequest};
+use crate::DistanceScale;
 
 /// A search has no more pages once they have shown more hits than this.
 pub const MAX_PAGED_HITS: usize = 10_000;
@@ -20,12 +21,19 @@ pub const MAX_PAGED_HITS: usize = 10_000;
 /// under 430 KB, which leaves room in a request's body.
 const HASHES_PER_HIT: usize = 4;
 
+/// The fields of a [`Cursor`] that come before its hashes.
+type Header = (u64, usize, Option<DistanceScale>);
+
 #[derive(Debug)]
 pub(super) struct Cursor {
     query: u64,
     /// How many hits the earlier pages had.
     pub hits: usize,
-    shown: FxHashSet<u64>,
+    /// What counts as near, in a search by both words and a vector. The first page fixes it, so that
+    /// the scores of all the pages compare.
+    pub scale: OnceLock<DistanceScale>,
+    /// The hashes of the earlier hits and of their groups, rising.
+    shown: Vec<[u8; 8]>,
 }
 
 impl Cursor {
@@ -33,7 +41,7 @@ impl Cursor {
     pub fn of(request: &SearchRequest<'_>) -> Result<Cursor, RequestError> {
         let query = query_hash(request);
         let Some(text) = request.after.as_deref().filter(|text| !text.is_empty()) else {
-            return Ok(Cursor { query, hits: 0, shown: FxHashSet::default() });
+            return Ok(Cursor { query, hits: 0, scale: OnceLock::new(), shown: Vec::new() });
         };
         match Cursor::decode(text) {
             None => Err(RequestError::NotACursor),
@@ -46,28 +54,29 @@ impl Cursor {
     fn decode(text: &str) -> Option<Cursor> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, checksum) = bytes.split_last_chunk()?;
-        let mut words = body.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let (query, hits) = (words.next()?, words.next()?.try_into().ok()?);
-        let is_intact = xxh3_64(body).to_le_bytes() == *checksum;
-        is_intact.then(|| Cursor { query, hits, shown: words.collect() })
+        (xxh3_64(body).to_le_bytes() == *checksum).then_some(())?;
+        let ((query, hits, scale), shown) = postcard::take_from_bytes::<Header>(body).ok()?;
+        let scale = scale.map(OnceLock::from).unwrap_or_default();
+        Some(Cursor { query, hits, scale, shown: shown.as_chunks().0.to_vec() })
     }
 
     /// Whether an earlier page had the hit or the group with this hash.
     pub fn has_shown(&self, hash: u64) -> bool {
-        self.shown.contains(&hash)
+        self.shown.binary_search(&hash.to_be_bytes()).is_ok()
     }
 
     /// The text of the cursor after a page of so many `hits`, which has shown these `hashes`.
     pub fn advanced(&self, hits: usize, hashes: &[u64]) -> String {
         let count = self.shown.len() + hashes.len();
         let hits = (self.hits + hits).max(count.div_ceil(HASHES_PER_HIT));
+        let header: Header = (self.query, hits, self.scale.get().copied());
+        let mut bytes = postcard::to_stdvec(&header).expect("plain data");
         // A cursor past the limit is only ever refused.
-        let kept = if hits > MAX_PAGED_HITS { 0 } else { count };
-        let mut shown = Vec::from_iter(self.shown.iter().chain(hashes).take(kept));
-        shown.sort_unstable();
-        let mut bytes = Vec::with_capacity(8 * (kept + 3));
-        for word in [self.query, hits as u64].iter().chain(shown) {
-            bytes.extend(word.to_le_bytes());
+        if hits <= MAX_PAGED_HITS {
+            let mut shown = self.shown.clone();
+            shown.extend(hashes.iter().map(|hash| hash.to_be_bytes()));
+            shown.sort();
+            bytes.extend(shown.as_flattened());
         }
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
@@ -76,10 +85,19 @@ impl Cursor {
 
 /// A hash of everything that must stay the same from page to page.
 fn query_hash(request: &SearchRequest<'_>) -> u64 {
-    let SearchRequest { vector, like, k: _, filter, group_by, after: _, region, own_captures } =
-        request;
+    let SearchRequest {
+        vector,
+        like,
+        text,
+        k: _,
+        filter,
+        group_by,
+        after: _,
+        region,
+        own_captures,
+    } = request;
     let filter = filter.as_deref().and_then(|filter| filter.canonical_json());
-    let others = postcard::to_stdvec(&(like, filter, group_by, region, own_captures));
+    let others = postcard::to_stdvec(&(like, text, filter, group_by, region, own_captures));
     let vector = bytemuck::cast_slice(vector.as_deref().unwrap_or_default());
     xxh3_64_with_seed(&others.expect("plain data"), xxh3_64(vector))
 }

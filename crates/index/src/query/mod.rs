@@ -4,6 +4,7 @@
 //! top-k search under a filter. Pages, groups and `like` only choose its `k` and its filter, and drop
 //! some of its hits, so the scan knows nothing of them.
 
+mod candidate;
 mod count;
 mod cursor;
 mod groups;
@@ -11,10 +12,14 @@ mod plan;
 mod request;
 mod rounds;
 mod sources;
+mod streamed;
+mod text;
 
+pub use candidate::{Candidate, Rank};
 pub use count::{CountRequest, MAX_COUNT_GROUPS, Tally};
 pub use cursor::MAX_PAGED_HITS;
 pub use plan::Plan;
 pub use request::{DEFAULT_K, Like, MAX_K, RequestError, SearchRequest};
-pub use rounds::{Candidate, HitPage, Round, Rounds};
-pub use sources::VisitUnindexed;
+pub use rounds::{HitPage, Round, Rounds};
+pub use sources::{Indexes, VisitUnindexed};
+pub use streamed::{Stretch, Survey};

@@ -8,14 +8,15 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cursor::Cursor;
 use super::{Candidate, DEFAULT_K, Like, RequestError, SearchRequest};
-use crate::Filter;
+use crate::{Filter, TextQuery};
 
 /// A search that is ready to run, once any [`Plan::like`] has been [resolved](Plan::resolve_like).
 #[derive(Debug)]
 pub struct Plan<'a> {
     pub(super) space: Space,
-    /// The projected query.
-    pub(super) point: Vec<f32>,
+    /// The projected vector.
+    pub(super) point: Option<Vec<f32>>,
+    pub(super) text: Option<TextQuery>,
     pub(super) k: usize,
     pub(super) filter: Option<Cow<'a, Filter>>,
     pub(super) group_by: Option<Cow<'a, str>>,
@@ -34,9 +35,13 @@ impl<'a> Plan<'a> {
         device: Option<&'a str>,
     ) -> Result<Plan<'a>, RequestError> {
         request.check()?;
-        let mut point = vec![0.0; space.width()];
+        let mut point = None;
         if let Some(vector) = &request.vector {
-            space.project(vector, &mut point)?;
+            space.project(vector, point.insert(vec![0.0; space.width()]))?;
+        }
+        let text = request.text.as_deref().map(TextQuery::parse).transpose()?;
+        if point.is_none() && request.like.is_none() && !text.iter().any(TextQuery::has_words) {
+            return Err(RequestError::NoWords);
         }
         let cursor = Cursor::of(&request)?;
         let SearchRequest { like, k, mut filter, group_by, own_captures, .. } = request;
@@ -44,7 +49,7 @@ impl<'a> Plan<'a> {
             filter = Some(Cow::Owned(filter.unwrap_or_default().into_owned().owned_by(owner)));
         }
         let (space, k, liked_in) = (space.clone(), k.unwrap_or(DEFAULT_K), Vec::new());
-        Ok(Plan { space, point, k, filter, group_by, cursor, like, liked_in, device })
+        Ok(Plan { space, point, text, k, filter, group_by, cursor, like, liked_in, device })
     }
 
     /// The record whose point the caller has to look up.
@@ -54,17 +59,12 @@ impl<'a> Plan<'a> {
 
     /// Takes the point of [`Plan::like`], and the regions in which that record is to be left out.
     pub fn resolve_like(&mut self, point: Vec<f32>, regions: Vec<Arc<str>>) {
-        (self.point, self.liked_in) = (point, regions);
-    }
-
-    /// The projected query.
-    pub fn point(&self) -> &[f32] {
-        &self.point
+        (self.point, self.liked_in) = (Some(point), regions);
     }
 
     /// The score that users see for a hit.
     pub(super) fn score(&self, hit: &Candidate) -> f32 {
-        self.space.score(hit.distance)
+        if self.text.is_some() { hit.rank.relevance } else { self.space.score(hit.rank.distance) }
     }
 
     pub(super) fn is_liked(&self, region: &Arc<str>, id: &str) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::count::MAX_COUNT_VALUE_BYTES;
 use super::{MAX_COUNT_GROUPS, MAX_PAGED_HITS};
-use crate::Filter;
+use crate::{Filter, TextError};
 
 /// The hits that a search returns unless it asks for another number.
 pub const DEFAULT_K: usize = 10;
@@ -16,8 +16,8 @@ pub const MAX_K: usize = 1000;
 
 /// What to look for. As JSON, it is the body of a search over HTTP.
 ///
-/// Start from [`SearchRequest::near`] or [`SearchRequest::like`]. Later releases may add fields, so
-/// end a literal with `..Default::default()`.
+/// Start from [`SearchRequest::near`], [`SearchRequest::like`] or the default. Later releases may add
+/// fields, so end a literal with `..Default::default()`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchRequest<'a> {
@@ -25,6 +25,9 @@ pub struct SearchRequest<'a> {
     pub vector: Option<Cow<'a, [f32]>>,
     /// A record whose vector is the query, in place of `vector`. That record is not a hit.
     pub like: Option<Like<'a>>,
+    /// Words and codes to find in payloads' strings, with a vector or without. A hit's score is then
+    /// a relevance, and higher is better.
+    pub text: Option<Cow<'a, str>>,
     /// How many hits, from 1 to [`MAX_K`]. The default is [`DEFAULT_K`].
     pub k: Option<usize>,
     /// Which records may be hits.
@@ -64,6 +67,11 @@ impl<'a> SearchRequest<'a> {
         SearchRequest { like: Some(like), ..Self::default() }
     }
 
+    /// Sets the words to find.
+    pub fn text(self, text: &'a str) -> Self {
+        SearchRequest { text: Some(text.into()), ..self }
+    }
+
     /// Sets the number of hits.
     pub fn k(self, k: usize) -> Self {
         SearchRequest { k: Some(k), ..self }
@@ -94,7 +102,7 @@ impl<'a> SearchRequest<'a> {
         }
         match (&self.vector, &self.like) {
             (Some(_), Some(_)) => Err(RequestError::LikeBesideVector),
-            (None, None) => Err(RequestError::NoQuery),
+            (None, None) if self.text.is_none() => Err(RequestError::NoQuery),
             _ => Ok(()),
         }
     }
@@ -107,8 +115,12 @@ impl<'a> SearchRequest<'a> {
 pub enum RequestError {
     #[error("k is {0}, but must be from 1 to {MAX_K}")]
     K(usize),
-    #[error("a search needs vector or like")]
+    #[error("a search needs vector, text or like")]
     NoQuery,
+    #[error("text has no letter or digit, and there is no vector")]
+    NoWords,
+    #[error(transparent)]
+    Text(#[from] TextError),
     #[error("give vector or like, not both")]
     LikeBesideVector,
     #[error(transparent)]

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
-use super::Plan;
 use super::groups::{Group, groups_of};
 use super::plan::record_hash;
+use super::{Candidate, Plan};
 use crate::Filter;
 
 /// How many records a round asks for, for each group that it needs, until it knows better.
@@ -19,19 +19,6 @@ const LEAST_RECORDS_PER_GROUP: usize = 3;
 const MOST_RECORDS_PER_GROUP: usize = 200;
 /// The most records that a round asks for in search of groups, which bounds its memory.
 const MOST_ROUND_RECORDS: usize = 4096;
-
-/// A record that may be a hit.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Candidate {
-    /// Lower is better.
-    pub distance: f32,
-    /// The record's region.
-    pub region: Arc<str>,
-    /// The record's id.
-    pub id: String,
-    /// JSON text, or empty for none.
-    pub payload: String,
-}
 
 /// The answer to a search.
 #[derive(Debug, Default)]
@@ -51,6 +38,10 @@ pub struct Round {
 }
 
 impl Round {
+    pub(super) fn with_k(&self, k: usize) -> Round {
+        Round { k, narrowed: self.narrowed.clone() }
+    }
+
     pub(super) fn filter<'a>(&'a self, plan: &'a Plan<'_>) -> Option<&'a Filter> {
         self.narrowed.as_deref().or(plan.filter.as_deref())
     }
@@ -153,7 +144,7 @@ impl<'a> Rounds<'a> {
     /// The page, once no round is left.
     pub fn finish(mut self) -> HitPage {
         // A later round may have found what an earlier one missed.
-        self.hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        self.hits.sort_by_key(|hit| hit.rank);
         let next = self.plan.cursor.advanced(self.hits.len(), &self.shown);
         let hits = self.hits.into_iter().map(|hit| (self.plan.score(&hit), hit));
         HitPage { hits: hits.collect(), next }

@@ -155,7 +155,7 @@ async fn check_reads(world: &World, node: &Publisher) {
     // At once, which may take a scan, and again when the replica has caught up.
     for _ in 0..2 {
         let (version, hits) = search(&region, &vec![1.0; collection().dim], 1000, None).await;
-        assert!(version == newest.version && hits.is_sorted_by_key(|hit| hit.distance));
+        assert!(version == newest.version && hits.is_sorted_by_key(|hit| hit.rank));
         let mut found = Vec::from_iter(hits.iter().map(|hit| (&hit.id, &hit.payload)));
         found.sort();
         assert!(found.into_iter().eq(records.iter().map(|(id, given)| (id, &given.payload))));

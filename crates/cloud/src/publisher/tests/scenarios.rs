@@ -329,7 +329,7 @@ async fn a_search_that_scans_the_store_finds_what_the_replica_does() {
         let (region, vector) = (world.node().region(REGION), world.record(String::new()).vector);
         let search = async || {
             let hits = search(&region, &vector, 10, filter.clone()).await.1;
-            Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
+            Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.rank)))
         };
         let turn = region.shared.context.jobs.replica_fills.acquire().await;
         let scanned = search().await;

@@ -1,9 +1,10 @@
-//! Groups, pages, `like` and counts, of a region's records and a tablet's own captures together.
+//! Groups, pages, `like`, text and counts, of a region's records and a tablet's own captures together.
 
 mod counts;
 mod groups;
 mod like;
 mod pages;
+mod text;
 
 use cellsync::{Capture, Found, SearchRequest};
 use serde_json::{Value, json};

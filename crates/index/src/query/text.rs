@@ -1,0 +1,162 @@
+//! A round of a search with `text`: the best matches of the words, and the records nearest to any
+//! vector, in one order of relevance.
+
+use std::sync::Arc;
+
+use cellsync_codec::Scorer;
+use cellsync_kernels::prefetch;
+use rustc_hash::FxHashSet;
+
+use super::sources::{Indexes, VisitUnindexed};
+use super::{Candidate, Plan, Rank, Round};
+use crate::records::{Records, Row};
+use crate::{DistanceScale, Ranker, TextQuery, WordCounts, WordScore};
+
+/// Beside a vector, each index gives at least this many matches of the words. Many records tie on
+/// their words, and the vector must choose among those.
+const LEAST_MATCHES: usize = 256;
+/// At least this many of the nearest records are tried against the words. That finds the near ones
+/// among more ties than [`LEAST_MATCHES`].
+const LEAST_NEAREST: usize = 40;
+
+/// A row that has some of the words.
+struct Match {
+    rank: Rank,
+    index: usize,
+    row: Row,
+}
+
+/// Weighs the words among all the records that a search covers, whatever its filter.
+pub(super) fn weigh<'a>(
+    text: &'a TextQuery,
+    indexes: Indexes<'a>,
+    unindexed: impl FnOnce(VisitUnindexed<'_>),
+) -> Ranker<'a> {
+    let mut counts = WordCounts::default();
+    unindexed(&mut |_, original| counts.add_payload(text, &original.payload));
+    Ranker::new(text, &Vec::from_iter(indexes.iter().map(|(_, index)| *index)), counts)
+}
+
+impl Plan<'_> {
+    /// A round's candidates among some indexes, best first.
+    pub(super) fn most_relevant(
+        &self,
+        round: &Round,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+        unindexed: impl FnOnce(VisitUnindexed<'_>),
+    ) -> Vec<Candidate> {
+        let mut best = self.nearest_by_relevance(round, indexes, ranker, unindexed);
+        let mut matches = self.matches(round, indexes, ranker);
+        matches.retain(|one| best.get(round.k - 1).is_none_or(|worst| one.rank < worst.rank));
+        matches.sort_by_key(|one| one.rank);
+
+        let records = |one: &Match| (&indexes[one.index].1.records, one.row);
+        Records::expect_hits(&Vec::from_iter(matches.iter().take(round.k).map(records)));
+        let known = FxHashSet::from_iter(best.iter().map(|it| (&*it.region, it.id.as_str())));
+        let read = |&Match { rank, index, row }: &Match| {
+            let (region, snapshot) = indexes[index];
+            let record = snapshot.records.checked(row)?;
+            let is_new = !known.contains(&(&**region, record.id.as_str()));
+            let passes = round.filter(self).is_none_or(|it| it.accepts(record.as_record()));
+            let (region, id, payload) = (Arc::clone(region), record.id, record.payload);
+            (is_new && passes).then_some(Candidate { rank, region, id, payload })
+        };
+        let matches = Vec::from_iter(matches.iter().filter_map(read).take(round.k));
+        best.extend(matches);
+        best.sort_by_key(|candidate| candidate.rank);
+        best.truncate(round.k);
+        best
+    }
+
+    /// The indexes' records that are nearest to any vector. The first round of the first page also
+    /// learns from them, and from the unindexed records, what counts as near.
+    fn nearest_by_relevance(
+        &self,
+        round: &Round,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+        unindexed: impl FnOnce(VisitUnindexed<'_>),
+    ) -> Vec<Candidate> {
+        let Some(point) = &self.point else { return Vec::new() };
+        let deeper = round.with_k(round.k.max(LEAST_NEAREST));
+        let mut nearest = self.nearest(&deeper, indexes, point);
+        if self.cursor.scale.get().is_none() {
+            let mut all = nearest[..nearest.len().min(LEAST_NEAREST)].to_vec();
+            self.add_unindexed(&round.with_k(LEAST_NEAREST), None, unindexed, &mut all);
+            self.learn_scale(&all);
+        }
+        for candidate in &mut nearest {
+            let (words, distance) = (ranker.score(&candidate.payload), candidate.rank.distance);
+            candidate.rank = self.rank_by_words(ranker, words, distance);
+        }
+        nearest.sort_by_key(|candidate| candidate.rank);
+        nearest
+    }
+
+    /// Fixes what counts as near, by the `nearest` records, unless an earlier page has.
+    pub(super) fn learn_scale(&self, nearest: &[Candidate]) {
+        let others = nearest.iter().filter(|it| !self.is_liked(&it.region, &it.id));
+        let distances = Vec::from_iter(others.map(|candidate| candidate.rank.distance));
+        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances));
+    }
+
+    /// Each index's best matches of the words. It reads their codes, and none of their payloads.
+    fn matches(&self, round: &Round, indexes: Indexes<'_>, ranker: &Ranker<'_>) -> Vec<Match> {
+        let wanted = if self.point.is_some() { round.k.max(LEAST_MATCHES) } else { round.k };
+        let mut matches = Vec::new();
+        for (index, (_, snapshot)) in indexes.iter().enumerate() {
+            let selection = round.filter(self).map(|filter| filter.select(&snapshot.records));
+            let best = ranker.best(index, selection.as_ref(), wanted);
+            let distances = self.distances(&snapshot.records, &best);
+            let sound =
+                best.into_iter().zip(distances).filter(|(_, distance)| distance.is_finite());
+            matches.extend(sound.map(|((row, words), distance)| Match {
+                rank: self.rank_by_words(ranker, words, distance),
+                index,
+                row,
+            }));
+        }
+        matches
+    }
+
+    fn distances(&self, records: &Records, rows: &[(Row, WordScore)]) -> Vec<f32> {
+        let mut distances = vec![0.0; rows.len()];
+        let Some(point) = self.point.as_ref().filter(|_| !rows.is_empty()) else {
+            return distances;
+        };
+        let codes =
+            Vec::from_iter(rows.iter().map(|&(row, _)| records.code(row).unwrap_or_default()));
+        records.read_codes(&codes, || {
+            codes.iter().for_each(|code| prefetch(code));
+            let mut scorer = Scorer::default();
+            scorer.set_query(records.anchors(), point);
+            for ((distance, code), &(row, _)) in distances.iter_mut().zip(&codes).zip(rows) {
+                *distance = scorer.distance(records.anchors(), code);
+                if !distance.is_finite() {
+                    // This notes the damage, which the answer must own up to.
+                    records.checked(row);
+                }
+            }
+        });
+        distances
+    }
+
+    /// The rank of a record at `distance`, or none if it can't be a hit. `ranker` has any words.
+    pub(super) fn rank(
+        &self,
+        ranker: Option<&Ranker<'_>>,
+        distance: f32,
+        payload: &str,
+    ) -> Option<Rank> {
+        let Some(ranker) = ranker else { return Some(Rank::by_distance(distance)) };
+        let words = ranker.score(payload);
+        (words.is_match() || self.point.is_some())
+            .then(|| self.rank_by_words(ranker, words, distance))
+    }
+
+    fn rank_by_words(&self, ranker: &Ranker<'_>, words: WordScore, distance: f32) -> Rank {
+        let nearness = self.cursor.scale.get().map(|scale| scale.nearness(distance));
+        Rank { relevance: ranker.relevance(words, nearness), distance }
+    }
+}

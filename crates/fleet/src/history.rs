@@ -101,6 +101,10 @@ pub enum Call {
     Sync(Answer<Status>),
     /// A search for the `k` records nearest a row, which should have been sent at `due`.
     Search { query: u64, k: usize, filter: Filter, due: Time, answer: Answer<Found> },
+    /// One page of a search.
+    Page { request: PageRequest, answer: Answer<Found> },
+    /// A tablet's count of all its records, by a field.
+    Count { by: &'static str, answer: Answer<Counted> },
     /// No call: the tablet's process was killed, and wasn't ready again until the event ended.
     Outage,
 }
@@ -210,6 +214,28 @@ pub struct Found {
     pub version: Option<u64>,
     pub complete: bool,
     pub took: Duration,
+}
+
+/// What a page of a search asks for.
+#[derive(Clone, Debug)]
+pub struct PageRequest {
+    /// The id of the record whose vector is the query.
+    pub like: String,
+    /// A record whose note is searched for as `text`. No other record has that note.
+    pub note_of: Option<Record>,
+    /// The field whose values each get one hit at most.
+    pub group_by: Option<&'static str>,
+    /// The hits of the pages before it.
+    pub earlier: Vec<Hit>,
+}
+
+/// The answer to a count.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Counted {
+    pub count: u64,
+    pub groups: Vec<(serde_json::Value, u64)>,
+    pub version: Option<u64>,
 }
 
 /// One hit of a search.

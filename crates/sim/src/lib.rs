@@ -9,6 +9,7 @@ mod cluster;
 mod env;
 mod faults;
 mod model;
+mod pages;
 mod payload;
 mod run;
 mod sim;

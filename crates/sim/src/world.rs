@@ -194,6 +194,11 @@ impl World {
 
     /// Checks that each hit carries its own score. Other metrics' errors grow with the vectors' lengths.
     pub fn check_scores(&self, query: &[f32], hits: &[Hit]) -> Result<()> {
+        self.check_scores_within(query, hits, 1.)
+    }
+
+    /// Checks scores that may be off by so many `times` the usual error.
+    pub fn check_scores_within(&self, query: &[f32], hits: &[Hit], times: f32) -> Result<()> {
         let length = |vector: &[f32]| vector.iter().map(|it| it * it).sum::<f32>().sqrt();
         for Hit { id, score, payload, .. } in hits {
             let tag = tag_in(payload.as_deref())?;
@@ -203,7 +208,7 @@ impl World {
                 Metric::Dot => (self.similarity(query, tag), SCORE_ERROR * lengths()),
                 Metric::L2 => (-self.similarity(query, tag), 2. * SCORE_ERROR * lengths()),
             };
-            ensure!((score - exact).abs() <= slack, "{id} scores {score}, not {exact}");
+            ensure!((score - exact).abs() <= times * slack, "{id} scores {score}, not {exact}");
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! the checks complain only of what no ordering can explain.
 
 mod back_office;
+mod counts;
 pub mod exact;
 mod model;
 mod searches;
@@ -116,6 +117,7 @@ pub fn check(history: &History, vectors: &dyn Vectors) -> Findings {
     let model = Model::new(history);
     let mut findings = searches::check(&model, vectors);
     versions::check(&model, &mut findings.verdicts);
+    counts::check(&model, &mut findings.verdicts);
     storage::check(&model, vectors, &mut findings.verdicts);
     back_office::check(&model, &mut findings.verdicts);
     findings

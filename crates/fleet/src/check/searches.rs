@@ -1,5 +1,7 @@
 //! Checks every answer to a search: each hit, what it left out, and its recall.
 
+mod pages;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rayon::prelude::*;
@@ -138,26 +140,26 @@ impl<'a> SearchChecker<'a> {
 
     /// Checks one event if it is a search, and gives its recall if that is promised.
     fn event(&self, event: &Event, verdicts: &mut Verdicts) -> Option<f64> {
-        let Call::Search { query, k, filter, answer, .. } = &event.call else { return None };
-        let at = |what: String| locate(self.model.history, event, what);
-        let found = match answer {
-            Ok(found) => found,
-            Err(failure) => {
-                // A node may be away or refuse work, but it may not fail a search or talk nonsense.
-                let excused = matches!(failure, Failure::Silent(_) | Failure::Status(429 | 503, _))
-                    && (event.party == Party::Cloud || self.in_outage(event));
-                if !excused {
-                    verdicts.expect(Promise::AlwaysSearches, false, || at(failure.to_string()));
-                }
+        let (query, k, filter, found) = match &event.call {
+            Call::Search { query, k, filter, answer: Ok(found), .. } => (query, k, filter, found),
+            Call::Search { answer: Err(failure), .. }
+            | Call::Count { answer: Err(failure), .. } => {
+                self.failure(event, failure, verdicts);
                 return None;
             }
+            Call::Page { request, answer } => {
+                self.page(event, request, answer, verdicts);
+                return None;
+            }
+            _ => return None,
         };
+        let at = |what: String| locate(self.model.history, event, what);
         if event.party != Party::Cloud {
             verdicts.expect(Promise::AlwaysSearches, true, String::new);
         }
         let view = View::named(event, found.version);
         let vector = self.vectors.row(*query);
-        let hits = found.hits.iter().filter_map(|hit| self.hit(view, hit, &vector, verdicts));
+        let hits = found.hits.iter().filter_map(|hit| self.hit(view, hit, Some(&vector), verdicts));
         let hits: Vec<(f32, Option<&Write>)> = hits.collect();
 
         let distinct = found.hits.iter().map(|hit| &hit.id).collect::<BTreeSet<_>>().len();
@@ -184,6 +186,17 @@ impl<'a> SearchChecker<'a> {
         }
     }
 
+    fn failure(&self, event: &Event, failure: &Failure, verdicts: &mut Verdicts) {
+        // A node may be away or refuse work, but it may not fail a search or talk nonsense.
+        let excused = matches!(failure, Failure::Silent(_) | Failure::Status(429 | 503, _))
+            && (event.party == Party::Cloud || self.in_outage(event));
+        if !excused {
+            verdicts.expect(Promise::AlwaysSearches, false, || {
+                locate(self.model.history, event, failure)
+            });
+        }
+    }
+
     fn in_outage(&self, event: &Event) -> bool {
         self.outages.iter().any(|outage| {
             outage.party == event.party && outage.sent <= event.ended && event.sent <= outage.ended
@@ -191,12 +204,12 @@ impl<'a> SearchChecker<'a> {
     }
 
     /// Checks that a hit is a record that the view may hold. If so, gives its true score, and its
-    /// write unless the id was never touched after the import.
+    /// write unless the id was never touched after the import. Without a `query`, any score passes.
     fn hit(
         &self,
         view: View,
         hit: &Hit,
-        query: &[f32],
+        query: Option<&[f32]>,
         verdicts: &mut Verdicts,
     ) -> Option<(f32, Option<&'a Write>)> {
         let at = |what: &str| {
@@ -216,7 +229,8 @@ impl<'a> SearchChecker<'a> {
             }
         };
         verdicts.expect(Promise::RightHits, row.is_some(), || at("was never written"));
-        let score = cosine(query, &self.vectors.row(row?));
+        let stored = self.vectors.row(row?);
+        let score = query.map_or(hit.score, |query| cosine(query, &stored));
         let near = (score - hit.score).abs() <= SCORE_ERROR;
         verdicts.expect(Promise::RightHits, near, || at(&format!("should score {score}")));
 

@@ -43,7 +43,10 @@ fn claim(event: &Event) -> Option<Option<u64>> {
     match &event.call {
         Call::Region(Ok(state)) => Some(Some(state.version)),
         Call::Status(Ok(status)) | Call::Sync(Ok(status)) => Some(status.version),
-        Call::Search { answer: Ok(found), .. } => Some(found.version),
+        Call::Search { answer: Ok(found), .. } | Call::Page { answer: Ok(found), .. } => {
+            Some(found.version)
+        }
+        Call::Count { answer: Ok(counted), .. } => Some(counted.version),
         call => call.version_made().map(Some),
     }
 }

@@ -14,12 +14,16 @@ use rand_distr::Exp1;
 
 use crate::data::FIRST_QUERY;
 use crate::harness::{Client, Clock, Cursor, Tablet};
-use crate::history::{Filter, Imported, Record, Time};
+use crate::history::{Filter, Imported, PageRequest, Party, Record, Time};
 use crate::traffic::{capture, insert, random, record};
 
 const QUERIES: u64 = 500;
 /// The mean age, counted in writes, of the record that a client picks.
 const MEAN_AGE: f64 = 25.0;
+
+/// What clients group and count by. Imported records have the first, and written ones the second.
+const FIELDS: [&str; 2] = ["feeder", "revision"];
+const PAGES: usize = 3;
 
 /// One client's sense of time and chance.
 pub struct Pace {
@@ -174,6 +178,22 @@ impl RegionClients {
         Ok(())
     }
 
+    /// Goes through pages of hits while writes arrive. On a tablet it counts too.
+    pub fn browse_and_count(&self, client: &Client, pace: &mut Pace) -> Result<()> {
+        while pace.wait_ms(100) {
+            let [liked, other] = [(); 2].map(|()| pace.recent(&self.touched.lock()));
+            if client.party != Party::Cloud && pace.random.random_bool(0.2) {
+                client.count(FIELDS[pace.random.random_range(0..FIELDS.len())]).ok();
+            } else if let Some(liked) = liked {
+                // Imported records have no revision, and share their notes.
+                let has_own_note = |other: &Record| other.payload.contains("revision");
+                let note_of = other.filter(has_own_note).filter(|_| pace.random.random_bool(0.4));
+                browse(client, liked, note_of, pace);
+            }
+        }
+        Ok(())
+    }
+
     /// Keeps a tablet close behind the cloud, and records what it claims.
     pub fn sync(&self, tablet: &Tablet, pace: &mut Pace) -> Result<()> {
         while pace.wait_ms(200) {
@@ -195,6 +215,18 @@ impl RegionClients {
         recent.unwrap_or_else(|| {
             self.imported.record(pace.random.random_range(self.imported.rows.clone()))
         })
+    }
+}
+
+/// Asks for a few pages of what is like a record, with a pause after each.
+fn browse(client: &Client, record: Record, note_of: Option<Record>, pace: &mut Pace) {
+    let group_by = FIELDS.get(pace.random.random_range(0..=FIELDS.len())).copied();
+    let mut request = PageRequest { like: record.id, note_of, group_by, earlier: Vec::new() };
+    let mut after = String::new();
+    for _ in 0..PAGES {
+        if client.turn_page(&mut request, &mut after).is_err() || !pace.wait_ms(50) {
+            break;
+        }
     }
 }
 

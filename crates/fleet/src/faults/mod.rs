@@ -191,10 +191,13 @@ impl Fleet<'_> {
             }
             let follower = client(region, &self.cloud.endpoints);
             jobs.push(Box::new(move |pace| region.follow_feed(&follower, pace)));
+            let browser = client(region, &self.cloud.endpoints);
+            jobs.push(Box::new(move |pace| region.browse_and_count(&browser, pace)));
         }
         for (region, tablet) in self.tablets() {
             jobs.push(Box::new(|pace| region.capture(tablet, pace)));
             jobs.push(Box::new(|pace| region.search(tablet, pace)));
+            jobs.push(Box::new(|pace| region.browse_and_count(&tablet.client, pace)));
             jobs.push(Box::new(|pace| region.sync(tablet, pace)));
         }
         jobs.push(Box::new(|pace| {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::nemesis::Fault;
 use crate::check::Verdicts;
 use crate::harness::Clock;
-use crate::history::{Call, History, Party, Time};
+use crate::history::{Call, Failure, History, Party, Time};
 use crate::report::{Table, row, verdict_table};
 
 /// Writes that paused for longer than this are listed.
@@ -63,6 +63,11 @@ impl Results {
                 (Call::Read { answer, .. }, _) => ("cloud: record", answer.is_ok()),
                 (Call::Search { answer, .. }, Party::Cloud) => ("cloud: search", answer.is_ok()),
                 (Call::Search { answer, .. }, _) => ("tablet: search", answer.is_ok()),
+                (Call::Page { answer, .. }, party) => (
+                    if party == Party::Cloud { "cloud: page" } else { "tablet: page" },
+                    matches!(answer, Ok(_) | Err(Failure::Status(404, _))),
+                ),
+                (Call::Count { answer, .. }, _) => ("tablet: count", answer.is_ok()),
                 (Call::Add { answer, .. }, _) => ("tablet: add", answer.is_ok()),
                 (Call::Delete { answer, .. }, _) => ("tablet: delete", answer.is_ok()),
                 (Call::Status(answer), _) => ("tablet: status", answer.is_ok()),

@@ -2,6 +2,7 @@
 //! one promise that each doctored history breaks.
 
 mod back_office;
+mod queries;
 mod script;
 
 use std::time::Duration;

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::{Admin, Reply, escape};
 use crate::model::Tag;
+use crate::pages::Pages;
 use crate::payload::{Payload, tags_of};
 use crate::world::EVERYTHING;
 
@@ -56,6 +57,20 @@ impl Admin {
             model.saw_all(None, *version, tags, &doubtful).context("the cloud's search")?;
         }
         Ok(reply)
+    }
+
+    /// Goes through the pages of a search, for as long as the region stays at one version.
+    pub async fn check_pages(&self, region: &str) -> Result<()> {
+        let (query, path) = (self.0.query(), format!("regions/{region}/search"));
+        let search = async |body| self.call::<Found>("POST", &path, body).await.required();
+        let all = search(json!({"vector": query, "k": EVERYTHING})).await?;
+        let mut pages = Pages::new(&query, None, self.0.sim.range(0..1000) as usize);
+        loop {
+            let page = search(pages.request.clone()).await?;
+            if page.versions != all.versions || pages.check(page, &all.hits)? {
+                return Ok(());
+            }
+        }
     }
 
     pub async fn check_record(&self, region: &str, id: &str, tag: Tag) -> Result<()> {

@@ -144,6 +144,7 @@ impl Run {
                 ensure!(again == self.world.model(region).feed(), "{region}'s feed has changed");
             }
             let (version, tags) = self.admin.everything(region).await?.required()?;
+            self.admin.check_pages(region).await?;
             let info = self.admin.info(region).await?.required()?;
             let is_miscounted = info.version == version && info.count != tags.len() as u64;
             ensure!(!is_miscounted, "{region} counts {} of {} records", info.count, tags.len());

@@ -154,7 +154,7 @@ impl Tablet {
     }
 
     /// A call may come upon damage to an index, and from then on the tablet has fewer records.
-    fn has_met_damage(&self, engine: &Engine) -> bool {
+    pub(super) fn has_met_damage(&self, engine: &Engine) -> bool {
         self.may_have_index_damage() && !engine.status().complete
     }
 

@@ -7,6 +7,7 @@ mod faults;
 mod link;
 mod observer;
 mod outages;
+mod queries;
 mod scenarios;
 mod workload;
 
@@ -29,6 +30,7 @@ use crate::env::clock::WallClock;
 use crate::env::process::Process;
 use crate::faults::Fault;
 use crate::model::{Batch, Tag};
+use crate::pages::Pages;
 use crate::tablet::link::TabletLink;
 use crate::tablet::observer::LinkObserver;
 use crate::tablet::outages::Outage;
@@ -88,6 +90,8 @@ pub(crate) struct Tablet {
     /// A disk fault that is waiting for its write, and how many had struck before it.
     armed: Option<(Fault, u64)>,
     running: Option<(Engine, Process)>,
+    /// A search whose pages its app is going through.
+    pages: Option<Pages>,
 }
 
 /// The one time that a file in the capture log's folder was damaged.
@@ -148,6 +152,7 @@ impl Tablet {
             offline: Arc::default(),
             armed: None,
             running: None,
+            pages: None,
         }
     }
 

@@ -40,7 +40,7 @@ impl Tablet {
                     continue;
                 }
                 17 if sim.allows(Fault::KeyReused) => self.add_again(&engine)?,
-                14..17 => self.cross_check(&engine)?,
+                14..17 => self.cross_check(&engine).and_then(|()| self.check_queries(&engine))?,
                 _ => {}
             }
             self.check_view(&engine)?;

@@ -4,6 +4,7 @@
 //! timer only within a millisecond. It parses answers with types of its own, not the product's.
 
 mod back_office;
+mod queries;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -116,10 +117,7 @@ impl Client {
         }
         let body =
             encode(&Body { vector: self.recorder.vectors.row(query), k: TOP, filter: &filter });
-        let path = match self.party {
-            Party::Cloud => self.region_path("/search"),
-            Party::Tablet(_) => "/v1/search".to_owned(),
-        };
+        let path = self.search_path();
         self.recorder.clock.sleep_until(due);
         let call = || self.ask::<Results>(Method::POST, &path, &body)?.of(&self.recorder.region);
         self.recorded(call, |answer| Call::Search { query, k: TOP, filter, due, answer })
@@ -153,6 +151,13 @@ impl Client {
         }
         self.recorder.record(self.party, sent, ended, describe(answer.clone()));
         answer
+    }
+
+    fn search_path(&self) -> String {
+        match self.party {
+            Party::Cloud => self.region_path("/search"),
+            Party::Tablet(_) => "/v1/search".to_owned(),
+        }
     }
 
     fn region_path(&self, rest: &str) -> String {
@@ -261,6 +266,9 @@ enum Name<'a> {
 #[derive(Deserialize)]
 struct Results {
     hits: Vec<IncomingHit>,
+    /// Earlier releases give none.
+    #[serde(default)]
+    next: String,
     versions: BTreeMap<String, u64>,
     complete: bool,
     took_us: f64,

@@ -302,7 +302,7 @@ async fn a_lost_store_that_has_erased_some_of_its_deletes_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over() {
-    let mut faults = Vec::new();
+    let (mut faults, mut confirmed_writes, mut whole_restores) = (Vec::new(), 0, 0);
     for delay_ms in (5..6000).step_by(100) {
         let lost = Cluster::new(Tuning { store_timeout: seconds(3600), ..Tuning::tiny() });
         let node = lost.start_idle().await;
@@ -329,14 +329,18 @@ async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over
             paused.link.cut.send_replace(false);
             if status == 200 { "c" } else { "" }
         });
+        let node = backup.start_idle().await;
+        assert_eq!(present(&node, "c").await, written, "after {delay_ms} ms");
+        confirmed_writes += usize::from(!written.is_empty());
         match carried {
             Ok(carried) if carried.faults.is_empty() => {
-                let node = backup.start_idle().await;
+                whole_restores += 1;
                 assert_eq!(present(&node, "a b c t%2F1").await, written, "after {delay_ms} ms");
             }
             Ok(carried) => faults.extend(carried.faults),
             Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{delay_ms}: {error}"),
         }
     }
+    assert!(confirmed_writes > 0 && whole_restores > 0, "{confirmed_writes}, {whole_restores}");
     assert!(faults.iter().any(|fault| fault.starts_with("the writes to north")), "{faults:?}");
 }

@@ -363,5 +363,6 @@ async fn a_snapshots_delete_beats_a_capture_of_both_stores_whichever_had_it_firs
     tablet.capture(&node, 1).await;
     restore(&restored, &lost, false).await.unwrap();
     assert_eq!(present(&restored, "t%2F1").await, "");
+    assert!(!promoted(&restored, "t/1").await);
     assert_eq!(restored.captured("north").await, ["t/1"]);
 }

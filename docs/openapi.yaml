@@ -459,6 +459,7 @@ paths:
                       name: {$ref: "#/components/schemas/Name"}
                       regions: {$ref: "#/components/schemas/Regions"}
                       replace: {type: boolean, default: false, description: Without it a taken name is 409.}
+                      first: {$ref: "#/components/schemas/First"}
             example: {devices: [{name: tablet-1, regions: [north]}]}
       responses:
         "200":
@@ -760,12 +761,18 @@ components:
     Versions: {type: object, additionalProperties: {type: integer}}
     CaptureMode: {enum: [share, hold]}
     Role: {enum: [admin, read_only]}
+    First:
+      type: object
+      description: >-
+        A filter of at most 8 KiB, in any of the forms in filters.md. A new region's matching records are downloaded and
+        searchable before the rest. A request that names regions and has no `first` removes the device's filter.
     Assignment:
       type: object
       additionalProperties: false
       required: [regions]
       properties:
         regions: {$ref: "#/components/schemas/Regions"}
+        first: {$ref: "#/components/schemas/First"}
         drop_first:
           type: boolean
           default: false

@@ -54,6 +54,9 @@ pub struct Options {
     // ends TLS.
     #[uniffi(default = false)]
     plain_http: bool,
+    /// More files like `seed`, for a device with several regions.
+    #[uniffi(default = [])]
+    more_seeds: Vec<String>,
 }
 
 impl From<Options> for cellsync::Options {
@@ -66,6 +69,7 @@ impl From<Options> for cellsync::Options {
             metric: options.metric,
             model: options.model,
             seed: options.seed.map(Into::into),
+            more_seeds: options.more_seeds.into_iter().map(Into::into).collect(),
             ca_certificate: options.ca_pem.map(String::into_bytes),
             allow_http: options.plain_http,
             ..Default::default()

@@ -1,5 +1,5 @@
 import builtins
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from os import PathLike
 from threading import Event
 from typing import Any, Final, Literal, TypeAlias, final
@@ -38,7 +38,7 @@ class Device:
         dim: int | None = None,
         metric: Literal["cosine", "l2", "dot"] | None = None,
         model: str | None = None,
-        seed: _Path | None = None,
+        seed: _Path | Sequence[_Path] | None = None,
         seed_progress: Callable[[Progress], object] | None = None,
         ca: _Path | None = None,
         plain_http: bool = False,
@@ -46,8 +46,9 @@ class Device:
         """Open a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
 
         With a token, `dim`, `metric` and `model` are only checked. `seed` is a file from
-        `cellsync bundle`, and `seed_progress` is called as it is installed. `ca` is a PEM file to
-        trust instead of the system's authorities. `plain_http` allows `http://` beyond loopback.
+        `cellsync bundle`, or several, and `seed_progress` is called as each is installed. `ca` is a
+        PEM file to trust instead of the system's authorities. `plain_http` allows `http://` beyond
+        loopback.
         """
 
     def search(

@@ -277,16 +277,37 @@ class Cloud:
     # `replace`: Off by default, so that a mistyped name can't lock a working tablet out. It gives
     # the name a new token and keeps its pending captures; no gain was measured. Turn it on for a
     # tablet that was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
-    def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
-        """Return a device's token. It writes to its first region."""
-        device = {"name": name, "regions": as_names(regions), "replace": replace}
+    def enroll(
+        self,
+        name: str,
+        regions: str | Iterable[str],
+        *,
+        replace: bool = False,
+        first: Mapping[str, Any] | None = None,
+    ) -> str:
+        """Return a device's token. It writes to its first region.
+
+        The records that match the filter `first` are downloaded before the rest.
+        """
+        options = {} if first is None else {"first": first}
+        device = {"name": name, "regions": as_names(regions), "replace": replace, **options}
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
     def reassign(
-        self, name: str, regions: str | Iterable[str], *, drop_first: bool = False
+        self,
+        name: str,
+        regions: str | Iterable[str],
+        *,
+        drop_first: bool = False,
+        first: Mapping[str, Any] | None = None,
     ) -> None:
-        """Give a device other regions. With `drop_first`, it erases the old ones beforehand."""
-        options = {"drop_first": True} if drop_first else {}
+        """Give a device other regions. With `drop_first`, it erases the old ones beforehand.
+
+        A new region's records that match the filter `first` are downloaded before the rest.
+        """
+        options: dict[str, Any] = {} if first is None else {"first": first}
+        if drop_first:
+            options["drop_first"] = True
         self._http.write("PUT", _path("devices", name), regions=as_names(regions), **options)
 
     # `wipe`: Off by default, as the tablet must download everything again if it returns to use. It

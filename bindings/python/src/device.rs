@@ -53,6 +53,11 @@ impl Drop for Device {
     }
 }
 
+/// One path, or a sequence of them.
+fn paths(given: &Bound<'_, PyAny>) -> PyResult<Vec<PathBuf>> {
+    given.extract().map(|path: PathBuf| vec![path]).or_else(|_| given.extract())
+}
+
 #[pymethods]
 impl Device {
     /// Opens a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
@@ -71,7 +76,7 @@ impl Device {
         dim: Option<usize>,
         metric: Option<&str>,
         model: Option<String>,
-        seed: Option<PathBuf>,
+        seed: Option<Bound<'_, PyAny>>,
         seed_progress: Option<Py<PyAny>>,
         ca: Option<PathBuf>,
         // Off by default, as the network would see the keys and the data. It saves the handshakes
@@ -95,7 +100,7 @@ impl Device {
             model,
             ca_certificate: ca.map(read_ca).transpose()?,
             allow_http: plain_http,
-            seed,
+            more_seeds: seed.as_ref().map(paths).transpose()?.unwrap_or_default(),
             seed_watcher: seed_progress.map(watcher),
             ..Options::default()
         };

@@ -44,6 +44,28 @@ def test_writes_travel_both_ways(cloud: Cloud, tmp_path: Path, vectors: Floats) 
     assert list(cloud.captures("north", after=pages[-1].next)) == []
 
 
+def test_several_bundles_seed_a_tablet(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
+    regions = ["north", "south"]
+    for region in regions:
+        cloud.upsert(region, map(str, range(50)), vectors[:50])
+        subprocess.run(["cellsync", "bundle", "--region", region, tmp_path / region], check=True)
+    token, bundles = cloud.enroll("tablet", regions), [tmp_path / region for region in regions]
+    with cellsync.Device.open(tmp_path / "t", token=token, seed=bundles) as device:
+        assert (device.status().count, device.status().complete) == (100, True)
+
+
+def test_the_cloud_checks_the_filter_of_first_records(cloud: Cloud, vectors: Floats) -> None:
+    cloud.upsert("north", ["a"], vectors[:1])
+    with pytest.raises(cellsync.InvalidError):
+        cloud.enroll("tablet", "north", first={"n": {"around": 1}})
+    cloud.enroll("tablet", "north", first={"n": 1})
+    with pytest.raises(cellsync.InvalidError):
+        cloud.reassign("tablet", "north", first={"n": {"around": 1}})
+    cloud.reassign("tablet", "north", first={"n": 2})
+    flags = ["--region", "north", "--first", '{"n": 3}']
+    subprocess.run(["cellsync", "reassign", "tablet", *flags], check=True)
+
+
 def test_a_seeded_tablet_lists_and_exports(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
     cloud.upsert("north", map(str, range(100)), vectors[:100], [{"n": n} for n in range(100)])
     bundle, folder = tmp_path / "bundle", tmp_path / "t"

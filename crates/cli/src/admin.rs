@@ -1,6 +1,7 @@
 //! The commands that are one request to the cloud.
 
 use anyhow::{Result, bail};
+use cellsync::Filter;
 use cellsync_cloud::Client;
 use cellsync_cloud::api::{Assignment, Enrolment, Retrained, Role};
 
@@ -20,15 +21,19 @@ pub struct Enroll {
     // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
     #[arg(long)]
     replace: bool,
+    /// A filter, as JSON: a new region's matching records are downloaded before the rest
+    #[arg(long, value_name = "FILTER", value_parser = parse_filter)]
+    first: Option<Filter>,
     #[command(flatten)]
     cloud: Connection,
 }
 
 impl Enroll {
     pub async fn run(self) -> Result<()> {
-        let Enroll { name, regions, replace, cloud } = self;
+        let Enroll { name, regions, replace, first, cloud } = self;
         let cloud = cloud.client()?;
-        let tokens = ask(cloud.enroll(vec![Enrolment { name, regions: regions.clone(), replace }]));
+        let tokens =
+            ask(cloud.enroll(vec![Enrolment { name, regions: regions.clone(), replace, first }]));
         print(tokens.await?.concat())?;
         note_absent(&cloud, &regions).await;
         Ok(())
@@ -45,15 +50,23 @@ pub struct Reassign {
     /// Have it let go of its old regions before it downloads the new, if its disk can't hold both
     #[arg(long)]
     drop_first: bool,
+    /// A filter, as JSON: a new region's matching records are downloaded before the rest
+    #[arg(long, value_name = "FILTER", value_parser = parse_filter)]
+    first: Option<Filter>,
     #[command(flatten)]
     cloud: Connection,
 }
 
 impl Reassign {
     pub async fn run(self) -> Result<()> {
-        let assignment = Assignment { regions: self.regions, drop_first: self.drop_first };
+        let assignment =
+            Assignment { regions: self.regions, drop_first: self.drop_first, first: self.first };
         Ok(ask(self.cloud.client()?.reassign(&self.name, &assignment)).await?)
     }
+}
+
+fn parse_filter(json: &str) -> serde_json::Result<Filter> {
+    serde_json::from_str(json)
 }
 
 /// A new device may be given a region before its first write, but the name is more often mistyped.

@@ -32,9 +32,9 @@ pub struct Args {
     // must choose when the link is used. See journal/held-polls.md.
     #[arg(long)]
     manual_sync: bool,
-    /// A file from `cellsync bundle`, installed before the device answers
+    /// A file from `cellsync bundle`, installed before the device answers; repeat it for more regions
     #[arg(long, value_name = "FILE")]
-    seed: Option<PathBuf>,
+    seed: Vec<PathBuf>,
     /// Values in a vector; with a token it is only checked
     #[arg(long, value_name = "N")]
     dim: Option<usize>,
@@ -67,7 +67,7 @@ impl Args {
             model: self.model,
             ca_certificate: self.ca.as_deref().map(read_file).transpose()?,
             allow_http: self.plain_http,
-            seed: self.seed,
+            more_seeds: self.seed,
             seed_watcher: Some(show_opening()),
             ..Options::default()
         };

@@ -91,8 +91,12 @@ impl Args {
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;
         import(&cloud, REGION, &input, false).await.with_context(|| unreadable(&self.file))?;
-        let tablet =
-            Enrolment { name: REGION.into(), regions: vec![REGION.into()], replace: false };
+        let tablet = Enrolment {
+            name: REGION.into(),
+            regions: vec![REGION.into()],
+            replace: false,
+            first: None,
+        };
         let token = cloud.enroll(vec![tablet]).await?.concat();
 
         block_in_place(|| {

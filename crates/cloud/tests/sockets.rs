@@ -116,7 +116,7 @@ fn trusting(ca: &[u8]) -> reqwest::Client {
 }
 
 fn enrolment(name: String) -> Enrolment {
-    Enrolment { name, regions: vec!["north".into()], replace: false }
+    Enrolment { name, regions: vec!["north".into()], replace: false, first: None }
 }
 
 #[tokio::test(flavor = "multi_thread")]

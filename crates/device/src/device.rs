@@ -71,7 +71,7 @@ impl Device {
         // caller's own priority.
         let urgent = Some(pool(cores, || {})?);
         let engine = Engine::open_with(Host::real(), transport, dir.as_ref(), &options, urgent)?;
-        if let Some(path) = &options.seed {
+        for path in options.seed.iter().chain(&options.more_seeds) {
             engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
 

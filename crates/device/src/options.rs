@@ -33,7 +33,9 @@ pub struct Options {
     pub allow_http: bool,
     /// A file from `cellsync bundle`, installed unless the device is already as far.
     pub seed: Option<PathBuf>,
-    /// Is told the counts as `seed` is installed, which may take a minute.
+    /// More such files, for a device with several regions.
+    pub more_seeds: Vec<PathBuf>,
+    /// Is told the counts as each of those is installed, which may take a minute.
     pub seed_watcher: Option<Watcher>,
     /// Sizes and times that apps rarely change.
     pub tuning: Tuning,
@@ -63,6 +65,7 @@ impl Default for Options {
             ca_certificate: None,
             allow_http: false,
             seed: None,
+            more_seeds: Vec::new(),
             seed_watcher: None,
             tuning: Tuning::default(),
         }

@@ -43,6 +43,7 @@ pub enum Kind {
     ReceiptsV2 = 23,
     Sketch = 24,
     CellList = 25,
+    KeyedRecords = 26,
 }
 
 impl Kind {

@@ -1,16 +1,17 @@
 //! What a device can download. Each resource is one envelope whose bytes don't change, so a
 //! download resumes at any offset.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use cellsync_codec::{AnchorId, Cell, Member, Record};
+use cellsync_codec::{AnchorId, Anchors, Cell, Key, Member, Record};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::message;
-use crate::{Anchor, CellState, Digest, WireError, open, seal};
+use crate::{Anchor, CellState, Digest, Held, WireError, open, seal};
 
 /// The most records, or anchors, that one [`Resource`] asks for.
 pub const MAX_FETCH_RECORDS: usize = 8192;
@@ -76,6 +77,13 @@ pub enum Resource {
         /// Of the records in these cells.
         cells: CellSet,
     },
+    /// [`KeyedRecords`].
+    Keyed {
+        /// Of this manifest, as no table vouches for them.
+        target: Held,
+        /// Rising.
+        keys: Vec<Key>,
+    },
 }
 message!(Resource);
 
@@ -104,6 +112,8 @@ pub enum MemberSet {
     /// Those of some cells, each as if it were in cell 0. So a record that has only changed its
     /// cell makes no difference.
     Regrouped(CellSet),
+    /// Those that match a filter, given as JSON, each as if it were in cell 0.
+    Matching(String),
 }
 
 impl MemberSet {
@@ -114,6 +124,20 @@ impl MemberSet {
 }
 
 impl Resource {
+    /// The version that it is a part of. A pack and receipts span several.
+    pub fn version(&self) -> Option<u64> {
+        match *self {
+            Resource::Pack(_) | Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => None,
+            Resource::Table { version }
+            | Resource::Anchors { version, .. }
+            | Resource::Members { version, .. }
+            | Resource::Records { version, .. }
+            | Resource::Sketch { version, .. }
+            | Resource::Cells { version, .. }
+            | Resource::Keyed { target: Held { version, .. }, .. } => Some(version),
+        }
+    }
+
     /// Its envelope as text.
     pub fn to_header(&self) -> String {
         URL_SAFE_NO_PAD.encode(seal(self))
@@ -192,3 +216,24 @@ pub struct CellRecords<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordLists<'a>(#[serde(borrow)] pub Vec<CellRecords<'a>>);
 message!(RecordLists<'_>);
+
+/// The records with the keys asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyedRecords<'a> {
+    /// The id and [`Table::anchor_hash`] of each anchor that they need, by rising id.
+    pub anchors: Vec<(AnchorId, u64)>,
+    /// By rising cell.
+    #[serde(borrow)]
+    pub lists: Vec<CellRecords<'a>>,
+}
+message!(KeyedRecords<'_>);
+
+impl<'a> KeyedRecords<'a> {
+    /// Lists which of a version's `anchors` the records need.
+    pub fn new(lists: Vec<CellRecords<'a>>, anchors: &Anchors) -> KeyedRecords<'a> {
+        let records = lists.iter().flat_map(|list| &list.records);
+        let ids = BTreeSet::from_iter(records.flat_map(|record| anchors.needed_by(record.code)));
+        let hashed = |id| Some((id, Table::anchor_hash(anchors.get(id)?)));
+        KeyedRecords { anchors: ids.into_iter().filter_map(hashed).collect(), lists }
+    }
+}

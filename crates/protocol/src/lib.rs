@@ -34,8 +34,8 @@ pub use envelope::{
 };
 pub use export::{exported_payload, may_be_object_as_text};
 pub use fetch::{
-    AnchorList, CellMembers, CellRecords, CellSet, MAX_FETCH_RECORDS, MemberLists, MemberSet, Pick,
-    RecordLists, Resource, Table, records_name,
+    AnchorList, CellMembers, CellRecords, CellSet, KeyedRecords, MAX_FETCH_RECORDS, MemberLists,
+    MemberSet, Pick, RecordLists, Resource, Table, records_name,
 };
 pub use floats::PackedVectors;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};

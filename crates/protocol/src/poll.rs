@@ -58,6 +58,10 @@ pub struct Step {
     /// void, and the new ones start from version 0.
     #[n(3)]
     pub restored: bool,
+    /// For a first download in format 2: the filter, as JSON, of the records to fetch before the rest.
+    #[n(4)]
+    #[serde(skip)]
+    pub first: Option<String>,
 }
 
 /// How a [`Step`] reaches its target.

@@ -8,9 +8,9 @@ use cellsync_protocol::{Digest, MAX_FETCH_RECORDS, Pick, Resource, Table, record
 
 /// About the size of one download: small enough for the cloud to hold one for every tablet.
 const BATCH_BYTES: usize = 2 << 20;
-/// The most spans of records, or anchors, that a request names. It is sent again after each cut, so it
+/// The most spans of records, keys or anchors that a request names. It is sent again after each cut, so it
 /// must be far shorter than what the link carries between two: a few kilobytes.
-const MAX_NAMED: usize = 512;
+pub(crate) const MAX_NAMED: usize = 512;
 /// The most spans of records that a cacheable request names, as they must fit in a header.
 const CACHEABLE_SPANS: usize = 256;
 /// The size of a first download's first commit.

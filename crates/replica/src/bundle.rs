@@ -158,7 +158,7 @@ impl Bundle {
     /// The step that brings a replica to the bundle's version.
     pub fn step(&self) -> Step {
         let target = self.head.manifest.clone();
-        Step { target, route: Route::Compare, receipts_after: None, restored: false }
+        Step { target, route: Route::Compare, receipts_after: None, restored: false, first: None }
     }
 
     /// The past of its version, unless an earlier release made it.

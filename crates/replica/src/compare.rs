@@ -289,11 +289,18 @@ async fn fetch_table(
     for resource in batches::of_anchors(version, &table, Vec::from_iter(lacking)) {
         envelopes.push(staging.fetch(source, &resource).await?);
     }
-    for envelope in &envelopes {
-        for anchor in open::<AnchorList>(envelope)?.0 {
-            anchors.insert(anchor.id, envelope.slice_ref(anchor.bytes)).map_err(|_| FOREIGN)?;
-        }
-    }
+    insert_anchors(&mut anchors, &envelopes)?;
     let content = content_digest(table.cells.iter().copied(), anchors.digest());
     if content == target.content { Ok((table, envelopes)) } else { Err(FOREIGN.into()) }
+}
+
+/// Adds the anchors that `envelopes` list.
+pub(crate) fn insert_anchors(anchors: &mut Anchors, envelopes: &[Bytes]) -> Result<()> {
+    for envelope in envelopes {
+        for anchor in open::<AnchorList>(envelope)?.0 {
+            let inserted = anchors.insert(anchor.id, envelope.slice_ref(anchor.bytes));
+            inserted.map_err(|_| WireError::Malformed("one of its anchors is no code"))?;
+        }
+    }
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! Getting one step's data onto the disk.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -8,10 +9,12 @@ use bytes::Bytes;
 use cellsync_codec::{Key, Record};
 use cellsync_index::Snapshot;
 use cellsync_protocol::v2::{self, Receipt, Receipts};
-use cellsync_protocol::{Pack, RecordLists, Resource, Route, Step, open};
+use cellsync_protocol::{KeyedRecords, Pack, RecordLists, Resource, Route, Step, open};
+use parking_lot::Mutex;
 
 use crate::batches::{self, Batch, commit_len};
 use crate::compare::Plan;
+use crate::first::{FirstDownload, FirstPart, FirstRecords};
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
 
@@ -27,6 +30,27 @@ pub struct Download {
     pub(crate) from: Option<u64>,
     pub(crate) progress: Progress,
     pub(crate) arrived: Arc<AtomicU64>,
+    pub(crate) first: First,
+}
+
+/// What a download has done about its first records.
+#[derive(Debug, Default)]
+pub(crate) struct First {
+    /// While there is one, the rest waits.
+    download: Option<Box<FirstDownload>>,
+    /// The version that the last such download reached.
+    version: Option<u64>,
+    /// The replica after the first records of the step's own version, if those have changed it.
+    base: Arc<Mutex<Option<Snapshot>>>,
+    /// The keys that later versions have changed. The rest mustn't bring their old records back.
+    ahead: Arc<BTreeSet<Key>>,
+}
+
+impl First {
+    /// Has the first records of `step` fetched before any more of the rest.
+    pub fn begin(&mut self, base: &Snapshot, step: &Step, staging: &Staging) {
+        self.download = FirstDownload::new(base, step, staging).map(Box::new);
+    }
 }
 
 #[derive(Debug)]
@@ -37,6 +61,8 @@ pub(crate) enum Progress {
         epochs_differ: bool,
     },
     Planned(Batches),
+    /// See [`FirstRecords::AheadOfTheRest`].
+    Overtaken,
 }
 
 /// A comparison's requests, as far as they have been answered.
@@ -62,6 +88,8 @@ pub struct Part {
     pub(crate) content: Content,
     pub(crate) leaf_hint: Option<Bytes>,
     pub(crate) may_use_reserve: bool,
+    /// The keys whose records are of a later version than the step's.
+    pub(crate) ahead: Arc<BTreeSet<Key>>,
     is_last: bool,
     receipts: Receipts,
 }
@@ -70,6 +98,7 @@ pub struct Part {
 pub(crate) enum Content {
     Nothing,
     Pack(Bytes),
+    First(FirstPart),
     /// A step of upkeep, and the flag that asks for another.
     Upkeep(Arc<AtomicBool>),
     Batches {
@@ -91,10 +120,11 @@ impl Part {
         self.may_use_reserve = true;
     }
 
-    /// Whether installing it takes any record or capture out of the search.
+    /// Whether installing it may take any record or capture out of the search.
     pub fn removes_records(&self) -> bool {
         let removes = match &self.content {
             Content::Nothing | Content::Upkeep(_) => false,
+            Content::First(first) => !first.keys.is_empty(),
             Content::Pack(bytes) => open::<Pack>(bytes)
                 .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
             Content::Batches { plan, is_first, .. } => *is_first && plan.placement.drops_any(),
@@ -114,6 +144,10 @@ impl Part {
         let key = |record: Record<'_>| record.id.starts_with(prefix).then(|| record.key());
         match &self.content {
             Content::Nothing | Content::Upkeep(_) => Vec::new(),
+            Content::First(first) => {
+                let replies = first.records.iter().flat_map(|it| open::<KeyedRecords>(it));
+                replies.flat_map(|it| it.lists).flat_map(|it| it.records).filter_map(key).collect()
+            }
             Content::Pack(bytes) => {
                 let deltas = open::<Pack>(bytes).into_iter().flat_map(|pack| pack.cells);
                 deltas.flat_map(|delta| delta.inserted).filter_map(key).collect()
@@ -134,6 +168,10 @@ impl Part {
 
     /// Frees its space on the disk. What was staged for later parts before a restart stays.
     pub(crate) fn free_staged(&self) -> Result<()> {
+        if let Content::First(first) = &self.content {
+            first.resources.iter().try_for_each(|resource| self.staging.remove(resource))?;
+            return if first.is_final { self.staging.clear() } else { Ok(()) };
+        }
         self.staging.spares.retain(&[])?;
         match &self.content {
             Content::Batches { batches, .. } if !self.is_last => {
@@ -148,6 +186,15 @@ impl Download {
     /// Counts the target's records that a comparison has on the disk, installed or not.
     pub fn arrived_records(&self) -> Arc<AtomicU64> {
         self.arrived.clone()
+    }
+
+    /// How it stands with the records that its step wants first.
+    pub fn first_records(&self) -> FirstRecords {
+        match (&self.progress, &self.first.download) {
+            (Progress::Overtaken, _) => FirstRecords::AheadOfTheRest,
+            (_, Some(_)) => FirstRecords::Coming,
+            (_, None) => self.first.version.map_or(FirstRecords::Unasked, FirstRecords::At),
+        }
     }
 
     /// Downloads until there is something to install. It can be cancelled and called again.
@@ -177,7 +224,10 @@ impl Download {
     }
 
     async fn next_part(&mut self, source: &dyn Source) -> Result<Part> {
-        let (pack, is_last) = match self.step.route {
+        if let Some(part) = self.next_of_first_records(source).await? {
+            return Ok(part);
+        }
+        let (pack, has_all) = match self.step.route {
             Route::Stay => (None, true),
             Route::Pack { digest, .. } => {
                 let pack = Resource::Pack(digest);
@@ -185,6 +235,7 @@ impl Download {
             }
             Route::Compare => (None, self.fetch_batches(source).await?),
         };
+        let is_last = has_all && self.first.ahead.is_empty();
         let receipts = match self.step.receipts_after {
             Some(after) if is_last => {
                 let resource = Resource::ReceiptsV2 { after, through: self.step.target.version };
@@ -194,19 +245,48 @@ impl Download {
         };
         let content = match &mut self.progress {
             Progress::Planned(batches) => batches.hand_out(),
-            Progress::Begun { .. } => pack.map_or(Content::Nothing, Content::Pack),
+            _ => pack.map_or(Content::Nothing, Content::Pack),
         };
-        let (step, staging) = (self.step.clone(), self.staging.clone());
-        Ok(Part {
-            step,
-            staging,
+        if has_all && !is_last {
+            self.progress = Progress::Overtaken;
+        }
+        Ok(Part { leaf_hint: source.leaf_hint(), is_last, receipts, ..self.part(content) })
+    }
+
+    fn part(&self, content: Content) -> Part {
+        Part {
+            step: self.step.clone(),
+            staging: self.staging.clone(),
             from: self.from,
             content,
-            leaf_hint: source.leaf_hint(),
+            leaf_hint: None,
             may_use_reserve: false,
-            is_last,
-            receipts,
-        })
+            ahead: self.first.ahead.clone(),
+            is_last: false,
+            receipts: Receipts::default(),
+        }
+    }
+
+    /// There is none while the first records are up to date.
+    async fn next_of_first_records(&mut self, source: &dyn Source) -> Result<Option<Part>> {
+        let latest = self.first.base.lock().take();
+        if let (Some(latest), Progress::Begun { base, .. }) = (latest, &mut self.progress) {
+            **base = latest;
+            // What can't be kept is fetched again.
+            let _ = self.staging.make_spare();
+        }
+        let Some(download) = &mut self.first.download else { return Ok(None) };
+        let first = download.next(source).await?;
+        let (step, staging) = (download.step.clone(), download.staging.clone());
+        if step.target != self.step.target {
+            Arc::make_mut(&mut self.first.ahead).extend(&first.keys);
+        } else if first.is_final {
+            self.first.base = first.outcome.clone();
+        }
+        if first.is_final {
+            (self.first.download, self.first.version) = (None, Some(step.target.version));
+        }
+        Ok(Some(Part { step, staging, ..self.part(Content::First(first)) }))
     }
 
     /// Fetches the records of the next part, and says whether it is the last.
@@ -235,7 +315,7 @@ impl Download {
             awaits_leaves,
         }) = &mut self.progress
         else {
-            unreachable!("it has just been planned")
+            return Err(Error::Gone);
         };
         // Only a first download commits as it goes, so that it is searchable as it comes.
         let most = match self.from {

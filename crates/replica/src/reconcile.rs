@@ -60,6 +60,18 @@ impl TheirSet<'_> {
         Ok(None)
     }
 
+    /// [`TheirSet::difference`] at any cost, where at most `most` members can differ.
+    pub async fn whole_difference<I: Iterator<Item = Member>>(
+        &self,
+        ours: impl Fn() -> I,
+        most: u64,
+    ) -> Result<BTreeSet<Member>> {
+        // No true sketch comes near this.
+        let most_symbols = (4 * symbols_for(most)).max(MAX_FETCH_SYMBOLS.into());
+        let difference = self.difference(ours, 0, most_symbols * Symbol::BYTES as u64).await?;
+        Ok(difference.ok_or(WireError::Malformed("its sketch is of no set of records"))?)
+    }
+
     /// The members of each cell of this set, given `ours` in order and the `difference` from them.
     pub async fn lists<I: Iterator<Item = Member>>(
         &self,

@@ -12,7 +12,8 @@ use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_dig
 use serde::{Deserialize, Serialize};
 
 use crate::bad_copy::BadCopy;
-use crate::download::{Content, Progress};
+use crate::download::{Content, First, Progress};
+use crate::first::FirstPart;
 use crate::staging::Staging;
 use crate::{Download, Error, Part, Result, apply};
 
@@ -22,6 +23,8 @@ const STAGING_DIR: &str = "staging";
 const NOTE_FORMAT: u8 = 1;
 /// A smaller pack is cheaper to download again after a restart than to remember by a commit.
 const REMEMBERED_PACK_BYTES: u64 = 16 << 10;
+/// Stands for the epoch of records that have come from versions of several.
+const MIXED_EPOCHS: u32 = u32::MAX;
 const CHECK_STEP_BYTES: u64 = 64 << 20;
 
 /// What each commit of the index says about itself.
@@ -32,6 +35,7 @@ struct Note {
     epoch: u32,
     cell_versions: Vec<u64>,
     /// Without it a restart would poll again, be given a newer step and waste what it had staged.
+    /// Its filter comes last in the note, as earlier releases lack it.
     pending: Option<Step>,
     /// The version that the last part led to. It follows the rest, as earlier releases lack it.
     #[serde(skip)]
@@ -49,14 +53,19 @@ impl Note {
     }
 
     fn decode_body(body: &[u8]) -> postcard::Result<Note> {
-        let (note, rest) = postcard::take_from_bytes::<Note>(body)?;
+        let (mut note, rest) = postcard::take_from_bytes::<Note>(body)?;
         let manifest = note.manifest.as_ref().or(note.pending.as_ref().map(|step| &step.target));
         let assumed = manifest.map_or(0, |manifest| manifest.version);
-        Ok(Note { records_version: postcard::from_bytes(rest).unwrap_or(assumed), ..note })
+        let (records_version, rest) = postcard::take_from_bytes(rest).unwrap_or((assumed, &[]));
+        if let Some(step) = note.pending.as_mut().filter(|_| !rest.is_empty()) {
+            step.first = postcard::from_bytes(rest)?;
+        }
+        Ok(Note { records_version, ..note })
     }
 
     fn encode(&self) -> Vec<u8> {
-        postcard::to_io(&(self, self.records_version), vec![NOTE_FORMAT])
+        let first = self.pending.as_ref().and_then(|step| step.first.as_ref());
+        postcard::to_io(&(self, self.records_version, first), vec![NOTE_FORMAT])
             .expect("writing to memory can't fail")
     }
 
@@ -175,9 +184,18 @@ impl Replica {
         self.note.pending = Some(step.clone());
         let staging =
             Staging::open(disk, self.dir.join(STAGING_DIR), &step, self.bad_copy.clone())?;
-        let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
-        let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
-        Ok(Download { step, staging, from: self.version(), progress, arrived: Arc::default() })
+        let epochs_differ = self.epoch_with(step.target.epoch) == MIXED_EPOCHS || step.restored;
+        let (base, from, mut first) = (self.index.snapshot(), self.version(), First::default());
+        if from.is_none() {
+            first.begin(&base, &step, &staging);
+        }
+        let progress = Progress::Begun { base: Box::new(base), epochs_differ };
+        Ok(Download { step, staging, from, progress, arrived: Arc::default(), first })
+    }
+
+    /// Has a download bring its first records up to a `later` step's version, and then go on as before.
+    pub fn renew_first_records(&self, download: &mut Download, later: &Step) {
+        download.first.begin(&self.index.snapshot(), later, &download.staging);
     }
 
     /// Commits a part. Only the last changes the manifest.
@@ -224,7 +242,11 @@ impl Replica {
         if part.from != self.version() {
             return Err(Error::Mismatch);
         }
+        if let Content::First(first) = &part.content {
+            return self.commit_first_records(&part.step, first);
+        }
         let Manifest { epoch, version: records_version, .. } = part.step.target;
+        let epoch = if part.ahead.is_empty() { epoch } else { self.epoch_with(epoch) };
         let mut note = Note { epoch, records_version, ..self.note.clone() };
         let (base, mut change) = (self.index.snapshot(), self.index.begin());
         change.set_load(match (part.from, &part.leaf_hint) {
@@ -236,15 +258,15 @@ impl Replica {
             change.allow_reserve();
         }
         match &part.content {
-            Content::Nothing | Content::Upkeep(_) => {}
+            Content::Nothing | Content::Upkeep(_) | Content::First(_) => {}
             Content::Pack(bytes) => {
                 apply::pack(&base, &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
             Content::Batches { plan, is_first, envelopes, .. } => {
                 if *is_first {
-                    apply::plan(&mut change, &mut note.cell_versions, plan)?;
+                    apply::plan(&mut change, &mut note.cell_versions, plan, &part.ahead)?;
                 }
-                apply::records(&mut change, envelopes)?;
+                apply::records(&mut change, envelopes, &part.ahead)?;
             }
         }
         if part.is_last() {
@@ -262,6 +284,33 @@ impl Replica {
         self.index.set_loading(note.manifest.is_none());
         self.note = note;
         Ok(())
+    }
+
+    fn commit_first_records(&mut self, step: &Step, first: &FirstPart) -> Result<()> {
+        if first.keys.is_empty() {
+            return Ok(());
+        }
+        let (base, epoch) = (self.index.snapshot(), self.epoch_with(step.target.epoch));
+        // After a restart, a step to any earlier version would bring deleted records back.
+        let mut note = Note { epoch, pending: Some(step.clone()), ..self.note.clone() };
+        if base.count() == 0 {
+            note.records_version = step.target.version;
+        }
+        let mut change = self.index.begin();
+        change.set_load(Load::First);
+        apply::first_records(&base, &mut change, first)?;
+        *first.outcome.lock() = Some(change.commit(&note.encode())?);
+        self.note = note;
+        Ok(())
+    }
+
+    /// The epoch that the records are grouped by, once some of `epoch` have joined them.
+    fn epoch_with(&self, epoch: u32) -> u32 {
+        if self.note.epoch == epoch || self.index.snapshot().count() == 0 {
+            epoch
+        } else {
+            MIXED_EPOCHS
+        }
     }
 
     fn version(&self) -> Option<u64> {

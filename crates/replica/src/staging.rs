@@ -21,6 +21,8 @@ use crate::{Error, Result, Source};
 pub(crate) struct Staging {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
+    /// How the names of its files start.
+    prefix: &'static str,
     /// The digest of the manifest that the step leads to.
     target: Digest,
     /// The length of the step's pack, or 0.
@@ -43,7 +45,7 @@ impl Staging {
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let spares = Spares::new(disk.clone(), &parent);
         let dir = parent.join(&own);
-        let staging = Staging { disk, dir, target, pack_bytes, spares, bad_copy };
+        let staging = Staging { disk, dir, prefix: "", target, pack_bytes, spares, bad_copy };
         staging.disk.create_dir_all(&staging.dir)?;
         let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
         let names = if_usable(staging.disk.list(&parent))?.unwrap_or_default();
@@ -56,6 +58,16 @@ impl Staging {
             let _ = files::remove(&*staging.disk, &parent.join(name));
         }
         Ok(staging)
+    }
+
+    /// The share of the folder that first records use. Clearing it leaves the other downloads alone.
+    pub fn for_first_records(&self) -> Staging {
+        Staging { prefix: "first-", ..self.clone() }
+    }
+
+    /// Makes spares of all that is here, for a comparison that will make other requests.
+    pub fn make_spare(&self) -> Result<()> {
+        self.set_aside(&self.dir)
     }
 
     fn set_aside(&self, dir: &Path) -> Result<()> {
@@ -169,12 +181,13 @@ impl Staging {
     }
 
     fn path(&self, resource: &Resource) -> PathBuf {
-        self.dir.join(Digest::of_value(resource).to_string())
+        self.dir.join(format!("{}{}", self.prefix, Digest::of_value(resource)))
     }
 
     /// Frees the space of all that has been downloaded.
     pub fn clear(&self) -> Result<()> {
-        for name in if_usable(self.disk.list(&self.dir))?.unwrap_or_default() {
+        let names = if_usable(self.disk.list(&self.dir))?.unwrap_or_default();
+        for name in names.into_iter().filter(|name| name.starts_with(self.prefix)) {
             files::remove(&*self.disk, &self.dir.join(name))?;
         }
         Ok(())

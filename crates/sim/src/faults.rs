@@ -69,6 +69,7 @@ faults! {
     StoreOutcomeUnknown: "a store write takes effect and reports a timeout",
     StoreWriteLate: "a store write reports a timeout and takes effect later",
     StoreCreateRetried: "a create takes effect and reports that the object exists",
+    SomeRecordsFirst: "a tablet is told to download some records before the rest",
     Reassigned: "a tablet is reassigned with writes pending",
     TokenReplaced: "a tablet's token is replaced with writes pending",
     Revoked: "a tablet's token is revoked with writes pending",

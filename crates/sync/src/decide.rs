@@ -112,7 +112,13 @@ impl Cursor {
         Ok(match (next, &self.manifest) {
             (Next::InStep, Some(held)) if held.version == head && rereads => {
                 let (target, route) = (held.clone(), Route::Stay);
-                Decision::Step(Step { target, route, restored: true, receipts_after: Some(0) })
+                Decision::Step(Step {
+                    target,
+                    route,
+                    restored: true,
+                    receipts_after: Some(0),
+                    first: None,
+                })
             }
             (Next::InStep, _) if version == Some(head) => Decision::InStep,
             (Next::InStep, _) => {
@@ -169,7 +175,7 @@ mod tests {
 
     fn step_to(version: u64) -> Step {
         let target = Manifest { version, ..Manifest::default() };
-        Step { target, route: Route::Compare, receipts_after: None, restored: false }
+        Step { target, route: Route::Compare, receipts_after: None, restored: false, first: None }
     }
 
     #[test]
@@ -221,8 +227,13 @@ mod tests {
         let cursor = Cursor { receipts_through: 5, rereads: true, ..Cursor::default() };
         for (version, rereads) in [(4, false), (5, true), (9, true)] {
             let target = Manifest { version, ..Manifest::default() };
-            let step =
-                Step { target, route: Route::Compare, receipts_after: None, restored: false };
+            let step = Step {
+                target,
+                route: Route::Compare,
+                receipts_after: None,
+                restored: false,
+                first: None,
+            };
             let decision = cursor.decide(9, Next::Step(step)).unwrap();
             assert!(
                 matches!(decision, Decision::Step(step) if step.restored == rereads),

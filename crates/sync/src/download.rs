@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cellsync_protocol::v2::{Health, Poll, PollReply, Standing, seal};
 use cellsync_protocol::{MAX_ERROR_BYTES, Next, Route, Step, routes};
+use cellsync_replica::FirstRecords;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +42,12 @@ struct Turn<R: Region> {
 impl<R: Region> Turn<R> {
     fn lane(&mut self) -> &mut Lane<Downloads<R>> {
         self.lane.as_mut().expect("a turn is lent out only during an await")
+    }
+
+    /// How a region's step that is between two turns stands with its first records.
+    fn first_records(&mut self, region: &R) -> FirstRecords {
+        let work = self.lane().work.get(region.name());
+        work.map(|(_, download)| R::first_records(download)).unwrap_or_default()
     }
 }
 
@@ -135,11 +142,15 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_followed(region) {
             return Ok(Outcome::default());
         }
+        if self.gives_way_to_first_records(&mut turn, region) {
+            return Ok(Outcome { must_wait: true, ..Outcome::default() });
+        }
         turn.lane().wait(self.link.ready_for_downloads()).await;
         let began = Instant::now();
         let mut outcome = self.download_in(&mut turn, region, held).await;
+        let first = turn.first_records(region);
         if let Err(failure) = &outcome
-            && let Some(order) = self.order_after(region, failure, began, budget).await
+            && let Some(order) = self.order_after(region, failure, began, first, budget).await
         {
             outcome = self.obey(&mut turn, region, order).await.map(|()| Outcome::default());
         }
@@ -151,6 +162,14 @@ impl<T: Tablet> Syncer<T> {
             self.forget_unfollowed(&mut turn);
         }
         outcome
+    }
+
+    /// Whether a region has its first records, while another is still getting its own.
+    fn gives_way_to_first_records(&self, turn: &mut Turn<T::Region>, region: &T::Region) -> bool {
+        matches!(turn.first_records(region), FirstRecords::At(_))
+            && self.followed().iter().any(|other| {
+                turn.first_records(other) == FirstRecords::Coming && !self.has_download_error(other)
+            })
     }
 
     /// The regions that are kept in step: the assigned ones, and any other for as long as it is
@@ -231,6 +250,17 @@ impl<T: Tablet> Syncer<T> {
             Order::Abandon => {
                 turn.lane().work.remove(region.name());
                 self.offload_in(turn, region, |_, region| region.abandon()).await;
+                Ok(())
+            }
+            Order::RenewFirstRecords(later) => {
+                if let Some((step, mut download)) = turn.lane().work.remove(region.name()) {
+                    let renew = move |_: &T, region: &T::Region| {
+                        region.renew_first_records(&mut download, &later);
+                        download
+                    };
+                    let download = self.offload_in(turn, region, renew).await;
+                    turn.lane().work.insert(region.name().clone(), (step, download));
+                }
                 Ok(())
             }
             Order::Wipe => {
@@ -413,10 +443,11 @@ impl<T: Tablet> Syncer<T> {
         };
         let budget = &turn.budget.clone();
         let source = Remote { link: &self.link, region: &**region, host: &self.host, budget };
+        let first = T::Region::first_records(&download);
         let downloaded = tokio::select! {
             biased;
             part = region.download(&mut download, &source) => part,
-            order = Box::pin(self.until_order(region, budget)) => {
+            order = Box::pin(self.until_order(region, first, budget)) => {
                 turn.lane().work.insert(region.name().clone(), (step, download));
                 return self.obey(turn, region, order).await.map(|()| false);
             }
@@ -449,7 +480,7 @@ impl<T: Tablet> Syncer<T> {
         let is_last = self
             .offload_in(turn, region, move |_, region| region.install(&installed, part))
             .await??;
-        if !is_last {
+        if !is_last && T::Region::first_records(&download) != FirstRecords::AheadOfTheRest {
             turn.lane().work.insert(region.name().clone(), (step, download));
         }
         Ok(is_last)

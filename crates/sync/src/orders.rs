@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::v2::Standing;
+use cellsync_protocol::{Next, Step};
+use cellsync_replica::FirstRecords;
 use http::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
@@ -27,15 +29,22 @@ pub enum Order {
     Assign(Standing),
     /// The step is no longer worth finishing.
     Abandon,
+    /// The first records are to be brought up to this later step's version.
+    RenewFirstRecords(Step),
 }
 
 impl<T: Tablet> Syncer<T> {
     /// Polls now and then, until the cloud has an order.
-    pub(crate) async fn until_order(&self, region: &Arc<T::Region>, budget: &Budget) -> Order {
+    pub(crate) async fn until_order(
+        &self,
+        region: &Arc<T::Region>,
+        first: FirstRecords,
+        budget: &Budget,
+    ) -> Order {
         let mut due = self.orders_due(region);
         loop {
             sleep_until(due).await;
-            if let Some(order) = self.ask_for_order(region, false, budget).await {
+            if let Some(order) = self.ask_for_order(region, false, first, budget).await {
                 return order;
             }
             due = Instant::now() + ORDER_INTERVAL;
@@ -48,6 +57,7 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         failure: &Failure,
         began: Instant,
+        first: FirstRecords,
         budget: &Budget,
     ) -> Option<Order> {
         let is_due = match failure {
@@ -60,7 +70,7 @@ impl<T: Tablet> Syncer<T> {
             failure,
             Failure::Local(_) | Failure::Status { status: StatusCode::INTERNAL_SERVER_ERROR, .. }
         );
-        if is_due { self.ask_for_order(region, is_stuck, budget).await } else { None }
+        if is_due { self.ask_for_order(region, is_stuck, first, budget).await } else { None }
     }
 
     fn last_poll(&self, region: &T::Region) -> Option<Instant> {
@@ -76,6 +86,7 @@ impl<T: Tablet> Syncer<T> {
         &self,
         region: &Arc<T::Region>,
         is_stuck: bool,
+        first: FirstRecords,
         budget: &Budget,
     ) -> Option<Order> {
         // A device that can't tell how it stands must hear of a wipe all the same.
@@ -92,7 +103,16 @@ impl<T: Tablet> Syncer<T> {
             return Some(Order::Assign(reply.standing));
         }
         let is_in_the_way = is_stuck && cursor.has_other_route(&reply.next);
-        (is_in_the_way || cursor.is_overtaken_by(&reply.next)).then_some(Order::Abandon)
+        if is_in_the_way || cursor.is_overtaken_by(&reply.next) {
+            return Some(Order::Abandon);
+        }
+        let (Some(pending), Next::Step(next)) = (cursor.pending, reply.next) else { return None };
+        if next.first.is_some() && next.first != pending.first {
+            return Some(Order::Abandon);
+        }
+        let is_later = matches!(first, FirstRecords::At(version) if version < next.target.version);
+        // Records that came first go on getting their deletes, even if the filter has been withdrawn.
+        is_later.then_some(Order::RenewFirstRecords(Step { first: pending.first, ..next }))
     }
 
     /// Whether the device has other regions than the cloud says, or searches any that it should drop.

@@ -10,7 +10,7 @@ use cellsync_protocol::v2::{
     Download, Frame, Health, Refusal, SeqSet, Standing, StreamStatus, Witness,
 };
 use cellsync_protocol::{Step, StreamId};
-use cellsync_replica::Source;
+use cellsync_replica::{FirstRecords, Source};
 use tokio::sync::Notify;
 
 use crate::{Cursor, LocalError, Progress};
@@ -188,6 +188,14 @@ pub trait Region: Send + Sync + 'static {
         download: &mut Self::Download,
         source: &dyn Source,
     ) -> cellsync_replica::Result<Self::Part>;
+
+    /// How a download stands with the records that its step wants first. Quick.
+    fn first_records(_download: &Self::Download) -> FirstRecords {
+        FirstRecords::Unasked
+    }
+
+    /// Has a download bring its first records up to a `later` step's version.
+    fn renew_first_records(&self, _download: &mut Self::Download, _later: &Step) {}
 
     /// Refuses a download's next `bytes` if there is no room for them. Quick.
     fn admit(&self, _bytes: u64) -> Result<(), LocalError> {

@@ -95,7 +95,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
     let pack = Route::Pack { digest: Digest::of(&resealed(&pack(), edits)), bytes: 1 };
     for (version, route) in [(1, Route::Compare), (2, pack), (3, Route::Compare)] {
         let target = Manifest { version, epoch: version as u32, content, ..Default::default() };
-        let step = Step { target, route, receipts_after: Some(0), restored: false };
+        let step = Step { target, route, receipts_after: Some(0), restored: false, first: None };
         if let Ok(part) = block_on(replica.begin(step).unwrap().next(&Edited(kind, edits))) {
             let _ = replica.install(part);
         }

@@ -1,5 +1,6 @@
 //! Enrolling and reassigning devices.
 
+use cellsync_index::Filter;
 use cellsync_server::{Counted, counted};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -9,7 +10,7 @@ fn region_names<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String
 }
 
 /// Asks for a device's token.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Enrolment {
     /// The device's name.
@@ -23,10 +24,13 @@ pub struct Enrolment {
     // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
     #[serde(default)]
     pub replace: bool,
+    /// The records of a new region that it downloads before the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<Filter>,
 }
 
 /// Enrols devices: all of them, or none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Enrolments {
     /// Each has its own name.
@@ -42,7 +46,7 @@ pub struct Tokens {
 }
 
 /// Reassigns a device.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Assignment {
     /// What it searches. It writes to the first.
@@ -53,6 +57,9 @@ pub struct Assignment {
     // the old regions. Turn it on for a disk that can't hold both. See journal/leaving-a-region.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drop_first: bool,
+    /// The records of a new region that it downloads before the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<Filter>,
 }
 
 /// The answer to a revocation.

@@ -120,6 +120,9 @@ impl Control {
                 (decided.token, decided.regions) = (true, true);
             }
             edits.extend(self.adopt_device(lost, name, decided));
+            if !decided.regions {
+                edits.extend(self.first_filter_edit(name, lost.first_filter(name)));
+            }
         }
         edits
     }

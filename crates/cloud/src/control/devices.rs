@@ -263,7 +263,12 @@ mod tests {
     }
 
     fn enroll(control: &mut Control, secret: u8, region: &str) {
-        let asked = Enrolment { name: "t".into(), regions: vec![region.into()], replace: true };
+        let asked = Enrolment {
+            name: "t".into(),
+            regions: vec![region.into()],
+            replace: true,
+            first: None,
+        };
         let edit = control.enroll(&asked, &[secret], Digest::of(&[secret])).unwrap();
         apply(control, Vec::from_iter(edit));
     }

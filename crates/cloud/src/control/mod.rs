@@ -7,6 +7,7 @@ mod adopt;
 mod collection;
 mod deletions;
 mod devices;
+mod first;
 mod history;
 mod keys;
 mod moves;
@@ -62,6 +63,9 @@ pub(crate) struct Control {
     /// By device. There are none before store format 4.
     #[serde(default)]
     moves: OrdMap<String, Move>,
+    /// By device, as JSON. There are none before store format 4.
+    #[serde(default)]
+    first_filters: OrdMap<String, String>,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -106,6 +110,8 @@ pub(crate) enum Edit {
     MayLackTokens,
     /// It needs store format 4.
     Move(String, MoveEdit),
+    /// It needs store format 4.
+    FirstFilter(String, Option<String>),
 }
 
 impl Edit {
@@ -134,6 +140,10 @@ impl State for Control {
                     self.replace_device(name, device);
                 }
                 Edit::Move(name, edit) => self.edit_move(name, edit),
+                Edit::FirstFilter(name, None) => _ = self.first_filters.remove(name),
+                Edit::FirstFilter(name, Some(json)) => {
+                    self.first_filters.insert(name.clone(), json.clone());
+                }
                 Edit::Key(hash, role) => _ = self.keys.insert(*hash, *role),
                 Edit::RetiredTokens(name, tokens) => {
                     self.retired_tokens.insert(name.clone(), tokens.clone());

@@ -41,6 +41,11 @@ pub(super) async fn enroll(
     if let Some(twice) = devices.iter().find(|device| !names.insert(&device.name)) {
         return Err(ApiError::invalid(format!("the device {:?} is named twice", twice.name)));
     }
+    if devices.iter().any(|device| device.first.is_some()) {
+        // A request that is refused mustn't switch the store's format.
+        first_filter_edits(access.control(), &devices).try_for_each(|edit| edit.map(drop))?;
+        cloud.require_history().await?;
+    }
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
     let secret = |control: &Control, device: &Enrolment| {
@@ -59,10 +64,17 @@ pub(super) async fn enroll(
                 .map(|device| control.enroll(device, &secret(control, device), request));
             enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
         };
+        let with_filters = |control: &Control| {
+            let edits: crate::Result<Vec<Edit>> = edits(control);
+            let edits = edits?;
+            // A repeat mustn't undo a reassignment that has come since.
+            let asked = if edits.is_empty() { &[][..] } else { &devices };
+            edits.into_iter().map(Ok).chain(first_filter_edits(control, asked)).collect()
+        };
         let unmoved = devices.iter().filter(|device| device.regions.is_empty());
         let unmoved = BTreeSet::from_iter(unmoved.map(|device| device.name.clone()));
         let subject = (!unmoved.is_empty()).then_some(Subject::Tokens(unmoved));
-        let control = assign(&cloud, access.control(), attempt, subject, edits).await?;
+        let control = assign(&cloud, access.control(), attempt, subject, with_filters).await?;
         // A repeat is refused if its tokens have been replaced since.
         match edits(&control)?.is_empty() {
             true => Ok(control),
@@ -88,6 +100,15 @@ pub(super) async fn enroll(
     Ok(Json(Tokens { tokens: devices.iter().map(token).collect() }))
 }
 
+/// The edits of `first` that enrolments call for. One that only replaces a token keeps the filter.
+fn first_filter_edits(
+    control: &Control,
+    devices: &[Enrolment],
+) -> impl Iterator<Item = crate::Result<Edit>> {
+    let assigned = devices.iter().filter(|it| it.first.is_some() || !it.regions.is_empty());
+    assigned.filter_map(|it| control.set_first_filter(&it.name, it.first.as_ref()).transpose())
+}
+
 pub(super) async fn reassign(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
@@ -101,9 +122,10 @@ pub(super) async fn reassign(
     let edits = |control: &Control| {
         let drop_first =
             assignment.drop_first.then(|| Edit::Move(device.clone(), MoveEdit::DropFirst));
-        Ok(control.reassign(&device, regions)?.into_iter().chain(drop_first).collect())
+        let first = control.set_first_filter(&device, assignment.first.as_ref())?;
+        Ok(control.reassign(&device, regions)?.into_iter().chain(drop_first).chain(first).collect())
     };
-    if assignment.drop_first {
+    if assignment.drop_first || assignment.first.is_some() {
         // A request that is refused mustn't switch the store's format.
         edits(access.control())?;
         cloud.require_history().await?;

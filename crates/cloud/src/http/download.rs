@@ -175,6 +175,7 @@ async fn read(
             | Resource::Records { .. }
             | Resource::Sketch { .. }
             | Resource::Cells { .. }
+            | Resource::Keyed { .. }
     ) && !download_cache.budget.has_room_for(&access.device, region)
     {
         return Err(full());

@@ -156,6 +156,9 @@ pub(super) async fn advise(
     if is_served {
         next = next_step(&served, name, headers, &poll, version).await?;
     }
+    if let (Next::Step(step), None) = (&mut next, poll.holds) {
+        step.first = access.control().first_filter(name).cloned();
+    }
     if device.reads(region) {
         if poll.holds.is_some() {
             note_move(cloud, access, |control| control.arrival(name, region)).await;

@@ -1,5 +1,6 @@
 //! Serving what is published: downloads to devices, and records as given to the back office.
 
+mod keyed;
 mod sketches;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
     Pick, RecordLists, Resource, Table, records_name, seal, v2,
 };
+use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 
 use super::metadata::RegionMetadata;
@@ -36,12 +38,7 @@ impl Publication {
             Resource::ReceiptsV2 { after, through } => {
                 return self.receipts(device, after, through).await;
             }
-            Resource::Table { version }
-            | Resource::Anchors { version, .. }
-            | Resource::Members { version, .. }
-            | Resource::Sketch { version, .. }
-            | Resource::Cells { version, .. }
-            | Resource::Records { version, .. } => version,
+            _ => resource.version().expect("every other resource has one"),
         };
         let _turn = self.shared.context.jobs.downloads.acquire().await;
         self.in_version(version, |snapshot, metadata| self.part_of(snapshot, metadata, resource))
@@ -160,9 +157,12 @@ impl Publication {
             Resource::Members { cells, .. } => self.members(&snapshot, &metadata, cells).await?,
             Resource::Records { picks, .. } => self.records(&snapshot, &metadata, picks).await?,
             Resource::Sketch { set, symbols, .. } => {
-                self.sketch(&snapshot, &metadata, set, symbols.clone()).await?
+                self.sketch(&snapshot, &metadata, set, symbols.clone()).boxed().await?
             }
             Resource::Cells { cells, .. } => self.cell_list(&snapshot, &metadata, cells).await?,
+            Resource::Keyed { target, keys } => {
+                self.keyed_records(&snapshot, &metadata, *target, keys).await?
+            }
             _ => seal(&Table {
                 cells: metadata.table.to_vec(),
                 anchors: metadata

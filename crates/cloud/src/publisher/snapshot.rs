@@ -302,6 +302,12 @@ impl IdHash {
         Key((self.0 >> 48) as u64)
     }
 
+    /// The hashes of all ids that have this [`IdHash::key`].
+    pub fn with_key(key: Key) -> std::ops::RangeInclusive<u128> {
+        let lowest = u128::from(key.0) << 48;
+        lowest..=lowest | ((1 << 48) - 1)
+    }
+
     /// Its key in [`Trees::cells`].
     pub fn within(self, cell: Cell) -> u128 {
         u128::from(cell) << Self::BITS | self.0

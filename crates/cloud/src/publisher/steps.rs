@@ -150,7 +150,7 @@ impl Publication {
         if route == Route::Stay && receipts_after.is_none() {
             return Ok(Next::InStep);
         }
-        Ok(Next::Step(Step { target, route, receipts_after, restored }))
+        Ok(Next::Step(Step { target, route, receipts_after, restored, first: None }))
     }
 
     /// Whether this history has published `version`, and with that manifest if one is given. A restore

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::{Step, v2};
-use cellsync_replica::{Download, Part, Source};
+use cellsync_replica::{Download, FirstRecords, Part, Source};
 use cellsync_sync::{Cursor, LocalError};
 
 use super::Region;
@@ -72,6 +72,16 @@ impl cellsync_sync::Region for Region {
     ) -> cellsync_replica::Result<Part> {
         self.admission.lock().arrived_records = download.arrived_records();
         download.next(source).await
+    }
+
+    fn first_records(download: &Download) -> FirstRecords {
+        download.first_records()
+    }
+
+    fn renew_first_records(&self, download: &mut Download, later: &Step) {
+        if let Some(replica) = &*self.replica.lock() {
+            replica.renew_first_records(download, later);
+        }
     }
 
     fn admit(&self, bytes: u64) -> Result<(), LocalError> {

@@ -133,6 +133,7 @@ impl<'a> Cloud<'a> {
                 name: name.clone(),
                 regions: vec![region.clone()],
                 replace: false,
+                first: None,
             });
             let enrolled = self.harness.runtime.block_on(self.admin.enroll(enrolments.collect()));
             tokens.extend(enrolled.context("can't enrol the tablets")?);

@@ -130,13 +130,19 @@ impl LocalCloud {
     }
 
     pub fn reassign(&self, tablet: &str, region: &str) -> Result<()> {
-        let assignment = Assignment { regions: vec![region.into()], drop_first: false };
+        let assignment =
+            Assignment { regions: vec![region.into()], drop_first: false, first: None };
         Ok(self.runtime.block_on(self.office.reassign(tablet, &assignment))?)
     }
 
     /// The options of a new tablet, which syncs only when it is told to.
     pub fn enroll(&self, name: &str) -> Result<Options> {
-        let tablet = Enrolment { name: name.into(), regions: vec![REGION.into()], replace: true };
+        let tablet = Enrolment {
+            name: name.into(),
+            regions: vec![REGION.into()],
+            replace: true,
+            first: None,
+        };
         let token = self.runtime.block_on(self.office.enroll(vec![tablet]))?.concat();
         Ok(Options { auto_sync: false, ..Options::synced(&self.url, token) })
     }

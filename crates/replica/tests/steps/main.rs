@@ -1,5 +1,6 @@
 //! A replica reaches each version exactly, by every route, through cuts, crashes and damage.
 
+mod first;
 mod leaves;
 mod mending;
 mod origin;

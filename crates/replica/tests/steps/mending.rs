@@ -86,14 +86,7 @@ struct Visit<'a> {
 #[async_trait::async_trait]
 impl Source for Visit<'_> {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
-        if let Resource::Table { version }
-        | Resource::Anchors { version, .. }
-        | Resource::Members { version, .. }
-        | Resource::Sketch { version, .. }
-        | Resource::Cells { version, .. }
-        | Resource::Records { version, .. } = *resource
-            && version != self.origin.manifest.version
-        {
+        if resource.version().is_some_and(|version| version != self.origin.manifest.version) {
             return Err(Error::Gone);
         }
         let mut limited = |bytes: &[u8]| {

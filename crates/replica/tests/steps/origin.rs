@@ -12,6 +12,13 @@ use rand_chacha::ChaCha8Rng;
 
 const CELLS: Cell = 8;
 
+/// The payload of every tenth record, and a filter that matches those.
+pub const NEAR: &str = r#"{"near":true}"#;
+
+fn payload(id: &str) -> &'static str {
+    if id.ends_with('0') { NEAR } else { "" }
+}
+
 pub fn collection() -> Collection {
     Collection { id: 1, dim: 16, metric: Metric::L2, model: None, dtype: Dtype::F32 }
 }
@@ -77,7 +84,7 @@ impl Origin {
         for (id, code) in ids.iter().zip(&encoded.codes) {
             let cell = self.rng.random_range(0..CELLS);
             self.records.insert(Key::of(id), (cell, id.clone(), code.clone()));
-            cells[cell as usize].inserted.push(Record { id, payload: "", code });
+            cells[cell as usize].inserted.push(Record { id, payload: payload(id), code });
         }
 
         cells.retain(|delta| retrain || delta.removed.len() + delta.inserted.len() > 0);
@@ -99,12 +106,12 @@ impl Origin {
 
     pub fn comparison(&self) -> Step {
         let target = self.manifest.clone();
-        Step { target, route: Route::Compare, receipts_after: None, restored: false }
+        Step { target, route: Route::Compare, receipts_after: None, restored: false, first: None }
     }
 
     pub fn cell(&self, cell: Cell) -> Vec<Record<'_>> {
         let members = self.records.values().filter(|record| record.0 == cell);
-        members.map(|(_, id, code)| Record { id, payload: "", code }).collect()
+        members.map(|(_, id, code)| Record { id, payload: payload(id), code }).collect()
     }
 
     pub fn all(&self) -> Vec<Record<'_>> {
@@ -151,9 +158,23 @@ impl Origin {
                 seal(&MemberLists(cells.iter().map(list).collect()))
             }
             Resource::Sketch { set, symbols, .. } => {
-                let (MemberSet::InCells(cells) | MemberSet::Regrouped(cells)) = set;
-                let members = self.members(cells).into_iter().map(|member| set.sketched(member));
-                seal(&Sketch::of(members, symbols.clone()))
+                let members = match set {
+                    MemberSet::InCells(cells) | MemberSet::Regrouped(cells) => self.members(cells),
+                    MemberSet::Matching(wanted) => {
+                        let all = self.members(&CellSet::of(&Vec::from_iter(0..CELLS))).into_iter();
+                        all.filter(|it| payload(&self.records[&it.key].1) == wanted).collect()
+                    }
+                };
+                seal(&Sketch::of(members.into_iter().map(|it| set.sketched(it)), symbols.clone()))
+            }
+            Resource::Keyed { keys, .. } => {
+                self.records_sent.fetch_add(keys.len(), Relaxed);
+                let lists =
+                    keys.iter().map(|key| &self.records[key]).map(|(cell, id, code)| CellRecords {
+                        cell: *cell,
+                        records: vec![Record { id, payload: payload(id), code }],
+                    });
+                seal(&KeyedRecords::new(lists.collect(), &self.anchors))
             }
             Resource::Cells { cells, .. } => seal(&CellList::encode(&Vec::from_iter(
                 self.members(cells).iter().map(|it| it.cell),

@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 
 use crate::faults::Fault;
 use crate::model::Mode;
+use crate::payload::RandomFilter;
 use crate::world::{ADMIN_KEY, REGIONS, World};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -134,13 +135,21 @@ impl Admin {
         regions: &[&str],
         replace: bool,
     ) -> Result<Option<String>> {
-        let body = json!({"devices": [{"name": name, "regions": regions, "replace": replace}]});
+        let first = self.any_first_filter();
+        let device = json!({"name": name, "regions": regions, "replace": replace, "first": first});
+        let body = json!({"devices": [device]});
         let answer = self.call::<Tokens>("POST", "devices", body).await.or_none()?;
         Ok(answer.and_then(|mut answer| answer.tokens.pop()))
     }
 
     pub async fn assign(&self, name: &str, regions: &[&str]) -> Reply<Value> {
-        self.call("PUT", &format!("devices/{name}"), json!({"regions": regions})).await
+        let assignment = json!({"regions": regions, "first": self.any_first_filter()});
+        self.call("PUT", &format!("devices/{name}"), assignment).await
+    }
+
+    fn any_first_filter(&self) -> Option<Value> {
+        let sim = &self.0.sim;
+        sim.injects(Fault::SomeRecordsFirst, 0.5).then(|| RandomFilter::new(sim).json)
     }
 
     pub async fn revoke(&self, name: &str, wipe: bool) -> Reply<Value> {

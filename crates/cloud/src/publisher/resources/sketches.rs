@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_codec::{Cell, Member, Record};
-use cellsync_protocol::{CellList, CellSet, MAX_FETCH_SYMBOLS, MemberSet, Sketch, seal};
+use cellsync_index::Filter;
+use cellsync_protocol::{CellList, CellSet, Digest, MAX_FETCH_SYMBOLS, MemberSet, Sketch, seal};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Publication, RegionMetadata, Snapshot, count_members};
@@ -12,8 +13,9 @@ use crate::{Error, Result};
 
 /// How many stretches of a region one request reads at once.
 const PARALLEL_STRETCHES: usize = 8;
+/// The filter that every record matches.
+const EVERYTHING: &str = "{}";
 
-/// The members of one cell, in order.
 type Members = Arc<[Member]>;
 
 impl Publication {
@@ -29,8 +31,13 @@ impl Publication {
                 "a download may have {MAX_FETCH_SYMBOLS} symbols at most"
             )));
         }
-        let (MemberSet::InCells(cells) | MemberSet::Regrouped(cells)) = set;
-        let by_cell = self.members_by_cell(snapshot, metadata, &listed(metadata, cells)?).await?;
+        let by_cell = match set {
+            MemberSet::InCells(cells) | MemberSet::Regrouped(cells) => {
+                self.members_by_cell(snapshot, metadata, &listed(metadata, cells)?, EVERYTHING)
+                    .await?
+            }
+            MemberSet::Matching(filter) => vec![self.matching(snapshot, metadata, filter).await?],
+        };
         let set = set.clone();
         let make = move || {
             let members = by_cell.iter().flat_map(|members| members.iter());
@@ -45,7 +52,8 @@ impl Publication {
         metadata: &RegionMetadata,
         cells: &CellSet,
     ) -> Result<Vec<u8>> {
-        let by_cell = self.members_by_cell(snapshot, metadata, &listed(metadata, cells)?).await?;
+        let by_cell =
+            self.members_by_cell(snapshot, metadata, &listed(metadata, cells)?, EVERYTHING).await?;
         let make = move || {
             let mut members = by_cell.concat();
             members.sort_unstable();
@@ -54,7 +62,23 @@ impl Publication {
         Ok(self.shared.offload(make).await)
     }
 
-    /// The members of each of `cells`, in no order of cells.
+    /// A version's members that match a filter. Those who ask at the same time share one scan.
+    async fn matching(
+        &self,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
+        filter: &str,
+    ) -> Result<Members> {
+        let scan = async {
+            let cells = Vec::from_iter((0..=Cell::MAX).take(metadata.table.len()));
+            let members = self.members_by_cell(snapshot, metadata, &cells, filter).await?.concat();
+            let bytes = size_of_val(&*members);
+            Ok((Members::from(members), bytes))
+        };
+        self.blobs.cache.get_or_load(&(&self.name, snapshot.manifest.content, filter), scan).await
+    }
+
+    /// The members of each of `cells` that match a filter, in no order of cells.
     ///
     /// They are cached by the cell's content. So a device's next request, or one for a later
     /// version, reads only the cells that have changed, and a request that timed out has gained ground.
@@ -63,16 +87,20 @@ impl Publication {
         snapshot: &Snapshot,
         metadata: &RegionMetadata,
         cells: &[Cell],
+        filter: &str,
     ) -> Result<Vec<Members>> {
-        let cache = &self.blobs.cache;
-        let name = |cell: Cell| (&self.name, cell, metadata.table[usize::from(cell)].sum);
-        let take = |_, members: Vec<(Member, Record)>| {
-            Ok(Members::from_iter(members.iter().map(|&(member, _)| member)))
+        let (cache, filter_name) = (&self.blobs.cache, Digest::of(filter.as_bytes()));
+        let name =
+            |cell: Cell| (&self.name, filter_name, cell, metadata.table[usize::from(cell)].sum);
+        let filter: Arc<Filter> = Arc::new(serde_json::from_str(filter).map_err(Error::invalid)?);
+        let take = &move |_, members: Vec<(Member, Record)>| {
+            let matches = members.into_iter().filter(|&(_, record)| filter.accepts(record));
+            Ok(Members::from_iter(matches.map(|(member, _)| member)))
         };
         let read = |mut stretch: Vec<Cell>| async move {
             let mut found = Vec::new();
             stretch.retain(|&cell| cache.get(&name(cell)).map(|it| found.push(it)).is_none());
-            let fresh = self.each_cell(snapshot, metadata, &stretch, take).await?;
+            let fresh = self.each_cell(snapshot, metadata, &stretch, take.clone()).await?;
             for (cell, members) in stretch.into_iter().zip(fresh) {
                 cache.insert(&name(cell), members.clone(), size_of_val(&*members));
                 found.push(members);

@@ -416,12 +416,19 @@ async fn a_bad_import_is_refused_by_name() {
 
 #[tokio::test(start_paused = true)]
 async fn a_download_that_names_what_is_not_there_is_refused() {
+    use cellsync_protocol::CellSet;
+    use cellsync_protocol::MemberSet::{InCells, Matching};
+
     let (world, node, _) = started(small(), 50).await;
     let version = world.head();
     let pick = |cell, span| cellsync_protocol::Pick { cell, positions: vec![span] };
     let wrong = [
         Resource::Anchors { version, ids: vec![u32::MAX] },
         Resource::Members { version, cells: vec![0, 0] },
+        Resource::Cells { version, cells: CellSet::of(&[0, 0]) },
+        Resource::Sketch { version, set: InCells(CellSet::of(&[u16::MAX])), symbols: 0..1 },
+        Resource::Sketch { version, set: InCells(CellSet::of(&[0])), symbols: 0..u32::MAX },
+        Resource::Sketch { version, set: Matching("[".into()), symbols: 0..1 },
         Resource::Members { version, cells: vec![u16::MAX] },
         Resource::Records { version, picks: vec![pick(0, 0..51)] },
         Resource::Records { version, picks: vec![pick(0, 0..u32::MAX)] },

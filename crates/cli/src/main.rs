@@ -17,6 +17,7 @@ mod input;
 mod process;
 mod records;
 mod recovery;
+mod search;
 mod settings;
 mod status;
 
@@ -48,6 +49,10 @@ enum Command {
     Region(settings::Region),
     /// Load a file of vectors into a region, and return once devices can sync them
     Import(import::Args),
+    /// Search a region in the cloud, or a running tablet
+    Search(Box<search::Search>),
+    /// Count a running tablet's records, in all or by a field
+    Count(search::Count),
     /// Replace the payloads of some records
     Patch(records::Patch),
     /// Make a new version with the records of an earlier one
@@ -101,6 +106,8 @@ impl Command {
             Command::Collection(args) => run(args.run()),
             Command::Region(args) => run(args.run()),
             Command::Import(args) => run(args.run()),
+            Command::Search(args) => run(args.run()),
+            Command::Count(args) => run(args.run()),
             Command::Patch(args) => run(args.run()),
             Command::Rollback(args) => run(args.run()),
             Command::Captures(args) => run(args.run()),

@@ -15,5 +15,6 @@ mod memory;
 mod nginx;
 mod openapi;
 mod proxy;
+mod queries;
 mod releases;
 mod removed_files;

@@ -1,0 +1,124 @@
+//! `cellsync search` and `cellsync count`: asking the cloud, or a running tablet.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result};
+use cellsync::{CountRequest, Filter, Like, SearchRequest};
+use cellsync_cloud::{Client, ClientError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+
+use crate::connect::{Connection, ask};
+use crate::console::{print, waiting};
+use crate::process::secret;
+
+const LOCAL_KEY: &str = "CELLSYNC_LOCAL_KEY";
+
+#[derive(clap::Args)]
+#[command(after_help = "It prints the answer of the HTTP API, as JSON.")]
+pub struct Search {
+    /// The region to search, in the cloud unless --device is given
+    #[arg(long, value_name = "R", required_unless_present = "device")]
+    region: Option<String>,
+    /// Search the tablet that `cellsync device` serves here; its key is CELLSYNC_LOCAL_KEY
+    #[arg(long, value_name = "URL")]
+    device: Option<String>,
+    /// The query, as a list of numbers
+    #[arg(long, value_name = "JSON", value_parser = from_json::<Cow<'static, [f32]>>)]
+    vector: Option<Cow<'static, [f32]>>,
+    /// Words and codes to find in payloads, with a vector or without
+    #[arg(long, value_name = "WORDS")]
+    text: Option<String>,
+    /// Take this record's vector as the query, and leave the record out
+    #[arg(long, value_name = "ID")]
+    like: Option<String>,
+    /// That record's region, if two of a tablet's regions have its id
+    #[arg(long, value_name = "R", requires = "like")]
+    like_region: Option<String>,
+    /// How many hits [default: 10]
+    #[arg(short, long)]
+    k: Option<usize>,
+    /// Which records may be hits, such as '{"kind": "photo"}'
+    #[arg(long, value_name = "JSON", value_parser = from_json::<Filter>)]
+    filter: Option<Filter>,
+    /// Give only the best hit for each value of this field
+    #[arg(long, value_name = "FIELD")]
+    group_by: Option<String>,
+    /// The `next` of the page before
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    after: Option<String>,
+    /// Search only the tablet's own captures
+    #[arg(long, requires = "device")]
+    own_captures: bool,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Search {
+    pub async fn run(self) -> Result<()> {
+        let like_region = self.like_region.map(Cow::from);
+        let request = SearchRequest {
+            vector: self.vector,
+            like: self.like.map(|id| Like { id: id.into(), region: like_region }),
+            text: self.text.map(Cow::from),
+            k: self.k,
+            filter: self.filter.map(Cow::Owned),
+            group_by: self.group_by.map(Cow::from),
+            after: self.after.map(Cow::from),
+            region: self.region.map(Cow::from),
+            own_captures: self.own_captures,
+        };
+        request.check()?;
+        match (&self.device, request.region.as_deref().unwrap_or_default()) {
+            (Some(url), _) => print(ask_device(url, "search", &request).await?),
+            (None, region) => print(ask(self.cloud.client()?.search_raw(region, &request)).await?),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "It prints the answer of the HTTP API, as JSON.")]
+pub struct Count {
+    /// The tablet that `cellsync device` serves here; its key is CELLSYNC_LOCAL_KEY
+    #[arg(long, value_name = "URL")]
+    device: String,
+    /// Which records to count, such as '{"kind": "photo"}' [default: all]
+    #[arg(long, value_name = "JSON", value_parser = from_json::<Filter>)]
+    filter: Option<Filter>,
+    /// Also count each value of this field
+    #[arg(long, value_name = "FIELD")]
+    by: Option<String>,
+    /// Count only this region
+    #[arg(long, value_name = "R")]
+    region: Option<String>,
+    /// Count only the tablet's own captures
+    #[arg(long)]
+    own_captures: bool,
+}
+
+impl Count {
+    pub async fn run(self) -> Result<()> {
+        let request = CountRequest {
+            filter: self.filter.map(Cow::Owned),
+            by: self.by.map(Cow::from),
+            region: self.region.map(Cow::from),
+            own_captures: self.own_captures,
+        };
+        print(ask_device(&self.device, "count", &request).await?)
+    }
+}
+
+/// A tablet's API has the cloud's conventions, so one client serves both.
+async fn ask_device(url: &str, route: &str, request: &impl Serialize) -> Result<Box<RawValue>> {
+    let key = secret(LOCAL_KEY)?.with_context(|| format!("there is no key: set {LOCAL_KEY}"))?;
+    let client = Client::new(url, key.parse().context(LOCAL_KEY)?, None)?;
+    match waiting("waiting for the tablet", client.post(route, request)).await {
+        Err(ClientError::Network(cause)) => Err(cause).context("cannot reach the tablet"),
+        answer => Ok(answer?),
+    }
+}
+
+fn from_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_str(text)
+}

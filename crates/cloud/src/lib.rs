@@ -1,41 +1,32 @@
 //! A cloud node. It holds only caches: the truth is in an object store.
 //!
+//! The layers below it are crates of their own: [`cellsync_store`], [`cellsync_region`] and
+//! [`cellsync_publisher`]. Each module here uses only those above it in this table.
+//!
 //! | Module | Job |
 //! | --- | --- |
-//! | `store` | the object store, reduced to the calls that are relied on |
-//! | `context`, `admission` | what all parts share, and the limits on what is let in |
-//! | `log` | a hash-chained log on the store, which any node may append to |
-//! | `control` | the log of the collection, devices and keys |
-//! | `region` | a region's log, which orders and confirms its writes |
+//! | `admission` | the limits on what is let in |
+//! | `audit` | the log of who made each admin write |
 //! | `requests` | what makes an admin write take effect once |
-//! | `uploads` | objects with the bytes of many regions' uploads, which their logs refer to |
-//! | `publisher` | turns that log into versions that devices download |
+//! | `control` | the log of the collection, devices and keys |
 //! | `cluster` | which nodes are alive, and which writes each region |
 //! | `node` | all of the above as one node, with its duties |
-//! | `http`, [`api`] | its routes, their JSON bodies, and a client |
-//! | `serve` | a node as a process: real stores, sockets and TLS |
+//! | `http` | its routes, whose JSON bodies and client are in [`api`] |
+//! | `serve` | a node as a process: sockets and TLS |
 
 mod admission;
-pub mod api;
 mod audit;
 mod cluster;
-mod context;
 mod control;
-mod error;
 mod http;
-mod log;
 mod node;
-mod publisher;
-mod region;
 mod requests;
 mod serve;
-mod store;
-mod uploads;
 
-pub use api::{Client, ClientError};
+pub use cellsync_admin as api;
+pub use cellsync_admin::{Client, ClientError, ImportPart};
+pub use cellsync_store::context::{PublishTuning, Tuning};
+pub use cellsync_store::{Error, Result};
 pub use cluster::{NoPeers, Peers};
-pub use context::Tuning;
-pub use error::{Error, Result};
 pub use node::{Node, NodeParts};
-pub use publisher::{ImportPart, PublishTuning};
 pub use serve::{Config, StoreAt, Tls, serve};

@@ -4,17 +4,19 @@
 //! client can have more under way than those allow, with or without a key.
 
 use std::future::poll_fn;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use cellsync_region::caller::Caller;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Caller, Permit};
+use super::Permit;
 
 /// The most requests on one connection that no caller answers for. Each takes about 15 KB.
 const MAX_UNCLAIMED: usize = 16;

@@ -6,33 +6,23 @@
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
-//! | one device's requests a second | [`DeviceRateLimiter`] | is refused |
 //! | processor time | [`LoadShedder`] | is refused |
 //! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
-//! | calls of the store a second | [`RateLimiter`] | waits |
-//! | jobs of one kind at once | [`JobLimits`] | waits |
-//! | their memory, where sizes differ | [`ByteLimit`] | waits |
+//!
+//! The limits on rates and on jobs are in [`cellsync_store::limits`].
 
 mod budget;
-mod caller;
 mod concurrency;
 mod connections;
 mod download_cache;
 mod exchange;
 mod handshakes;
-mod jobs;
-mod memory;
-mod rate;
 mod shedder;
 
 pub(crate) use budget::{Budget, Reservation};
-pub(crate) use caller::{AccessControl, Caller, Credential, Reply, revoked};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use handshakes::HandshakeQueue;
-pub(crate) use jobs::JobLimits;
-pub(crate) use memory::{ByteLimit, bounds};
-pub(crate) use rate::{DeviceRateLimiter, RateLimiter};
 pub(crate) use shedder::{LoadShedder, Urgency};

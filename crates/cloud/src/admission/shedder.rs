@@ -7,11 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_store::limits::{Rate, RateLimiter};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::HandshakeQueue;
-use super::rate::{Rate, RateLimiter};
 
 const TICK: Duration = Duration::from_millis(20);
 /// One pause of the whole machine, however long, is no overload.

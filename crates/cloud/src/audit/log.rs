@@ -4,18 +4,18 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_admin::Action;
 use cellsync_protocol::Digest;
+use cellsync_region::KeyId;
+use cellsync_store::context::{Context, Moment};
+use cellsync_store::log::{Coalesced, Log, State};
+use cellsync_store::stored::same_layout;
+use cellsync_store::{Format, stored};
 use futures::{StreamExt, TryStreamExt, stream};
 use imbl::{OrdMap, Vector};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use super::KeyId;
-use crate::api::Action;
-use crate::context::{Context, Moment};
-use crate::log::{Coalesced, Log, State};
-use crate::store::stored::same_layout;
-use crate::store::{Format, stored};
 use crate::{Error, Result};
 
 const FOLDER: &str = "audit";

@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_store::{MOST_TRIAL_BYTES, Store};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::absence::Absence;
 use super::{Cluster, Peer};
-use crate::store::{MOST_TRIAL_BYTES, Store};
 
 /// The least time for which a node goes without regions.
 pub(super) const BEATS_AWAY: u32 = 20;

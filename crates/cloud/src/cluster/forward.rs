@@ -13,13 +13,13 @@ use std::time::Duration;
 use axum::http::{HeaderValue, Request, Response, StatusCode};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
+use cellsync_store::usual_time;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fitness::BEATS_AWAY;
 use super::relays::{NUMBER, Waiting, Work};
 use super::{Cluster, Peer};
-use crate::store::usual_time;
 
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";

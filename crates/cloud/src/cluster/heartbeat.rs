@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
 use bytes::Bytes;
+use cellsync_store::{Format, date_ms};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
@@ -21,7 +22,6 @@ use super::fitness::Condition;
 use super::forward::BEATS_OF_SILENCE;
 use super::{BEATS_TO_DEATH, Cluster, Peer};
 use crate::Result;
-use crate::store::{Format, date_ms};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
 /// On a ping, the URL of the node that sends it.

@@ -18,29 +18,30 @@ mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use cellsync_protocol::Digest;
-use futures::future::try_join_all;
-use object_store::ObjectMeta;
-use object_store::path::Path;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use crate::context::Context;
-use crate::log::Coalesced;
-use crate::store::{Format, Store, date_ms};
-use crate::{Error, Result};
 use absence::Absence;
+use cellsync_protocol::Digest;
+use cellsync_store::context::Context;
+use cellsync_store::log::Coalesced;
+use cellsync_store::{Format, Store, date_ms};
 pub(crate) use crowds::Crowds;
 use fitness::{Condition, Fitness};
 pub(crate) use forward::{Forwarded, PEER_KEY};
 pub use forward::{NoPeers, Peers};
+use futures::future::try_join_all;
 pub(crate) use heartbeat::PING_PATH;
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use parking_lot::Mutex;
 use relays::Relays;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Error, Result};
 
 const FOLDER: &str = "nodes";
 const BEATS_TO_DEATH: u32 = 5;

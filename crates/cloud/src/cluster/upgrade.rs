@@ -4,11 +4,11 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_store::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{BEATS_TO_DEATH, Cluster, Peer};
 use crate::Result;
-use crate::store::Format;
 
 impl Cluster {
     /// The newest format that every live node reads, as far as this one knows.

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cellsync_admin::Action;
 use serde::{Deserialize, Serialize};
 
 use super::{Control, Edit, Entry};
-use crate::api::Action;
 
 /// What a request decides, whether or not that changes anything.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
 //! The collection's settings, and the moment when they become fixed.
 
+use cellsync_admin::CollectionSettings;
 use cellsync_codec::{Metric, Space};
 use cellsync_protocol::{Collection, Digest, Dtype};
 use serde::{Deserialize, Serialize};
 
 use super::{Control, Edit};
-use crate::api::CollectionSettings;
 use crate::{Error, Result};
 
 const MAX_MODEL_BYTES: usize = 256;

@@ -1,11 +1,11 @@
 //! Devices: their regions, their tokens, and the tokens that they used to have.
 
+use cellsync_admin::Enrolment;
 use cellsync_protocol::{Digest, Token, check_name};
 use serde::{Deserialize, Serialize};
 
 use super::adopt::Decided;
 use super::{Control, Edit};
-use crate::api::Enrolment;
 use crate::{Error, Result};
 
 /// The most regions that one device searches.
@@ -254,9 +254,10 @@ impl Control {
 
 #[cfg(test)]
 mod tests {
+    use cellsync_store::log::State;
+
     use super::*;
     use crate::control::Entry;
-    use crate::log::State;
 
     fn apply(control: &mut Control, edits: Vec<Edit>) {
         control.apply(1, &Entry { edits, ..Entry::default() });

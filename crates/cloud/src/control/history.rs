@@ -2,10 +2,10 @@
 
 use cellsync_host::Host;
 use cellsync_protocol::v2::HistoryId;
+use cellsync_store::context::Context;
 use serde::{Deserialize, Serialize};
 
 use super::Control;
-use crate::context::Context;
 
 /// A stretch of the store's life in which no log goes back.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use cellsync_admin::{KeyRequest, Role};
 use cellsync_protocol::Digest;
+use cellsync_region::KeyId;
 
 use super::{Control, Edit};
-use crate::api::{KeyRequest, Role};
-use crate::audit::KeyId;
 use crate::{Error, Result};
 
 const MAX_NAME_CHARS: usize = 64;

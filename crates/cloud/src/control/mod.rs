@@ -14,23 +14,22 @@ mod moves;
 mod old_layout;
 mod witness;
 
-use cellsync_protocol::Digest;
-use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
-
-use crate::api::{CaptureMode, Role};
-use crate::audit::{Author, KeyId};
-use crate::context::{Context, Era};
-use crate::log::State;
-use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 pub(crate) use adopt::{Edited, Subject};
+use cellsync_admin::{CaptureMode, Role};
+use cellsync_protocol::Digest;
+use cellsync_region::verdicts::{Fate, Remembers, Verdict, Verdicts};
+use cellsync_region::{Author, KeyId};
+use cellsync_store::context::{Context, Era};
+use cellsync_store::log::State;
 use collection::Embedding;
 pub(crate) use deletions::Deletion;
 pub(crate) use devices::Device;
 use devices::RetiredToken;
 pub(crate) use history::History;
+use imbl::{OrdMap, OrdSet};
 use moves::Move;
 pub(crate) use moves::MoveEdit;
+use serde::{Deserialize, Serialize};
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;

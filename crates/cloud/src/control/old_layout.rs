@@ -4,10 +4,10 @@
 //! lacking, and stored that as a revoked key.
 
 use cellsync_protocol::Digest;
+use cellsync_store::stored::Layout;
 use serde::Serialize;
 
 use super::{Control, Edit, Entry};
-use crate::store::stored::Layout;
 
 const LACKED_TOKENS: Digest = Digest(*b"lacks its tokens");
 
@@ -57,9 +57,10 @@ impl Layout for Entry {
 
 #[cfg(test)]
 mod tests {
+    use cellsync_store::log::State;
+    use cellsync_store::stored::from_postcard;
+
     use super::*;
-    use crate::log::State;
-    use crate::store::stored::from_postcard;
 
     #[test]
     fn the_key_that_stood_for_lacking_tokens_is_read_as_that_and_written_back() {

@@ -4,21 +4,19 @@
 
 use cellsync_protocol::Digest;
 use cellsync_protocol::v2::{LogPosition, Witness};
+use cellsync_store::log::Tip;
 
 use super::{Control, History};
-use crate::log::Tip;
 
-impl Tip<Control> {
-    /// The cloud's word that the control log has reached this tip, and `region`'s log `position`.
+impl Control {
+    /// The cloud's word that the control log has reached `tip`, and `region`'s log `position`.
     /// There is none before store format 4.
-    pub fn witness(&self, region: &str, position: LogPosition) -> Option<Witness> {
-        let (history, control) = (self.state.history()?, self.position());
+    pub fn witness(tip: &Tip<Control>, region: &str, position: LogPosition) -> Option<Witness> {
+        let (history, control) = (tip.state.history()?, tip.position());
         let signature = history.signature(control, region, position);
         Some(Witness { history: history.id, control, region: region.into(), position, signature })
     }
-}
 
-impl Control {
     /// Whether a node made `witness` in the present history.
     pub fn has_signed(&self, witness: &Witness) -> bool {
         let Witness { history: id, control, region, position, signature } = witness;

@@ -7,17 +7,19 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use cellsync_admin::{Action, Role};
 use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Token, routes};
+use cellsync_region::caller::{Caller, Credential};
+use cellsync_region::{Author, KeyId};
 use cellsync_server::{ApiError, bearer};
+use cellsync_store::limits::DeviceRateLimiter;
+use cellsync_store::log::Tip;
 
 use super::{Answer, refuse};
-use crate::admission::{Caller, ConcurrencyLimit, Credential, DeviceRateLimiter, Permit};
-use crate::api::{Action, Role};
-use crate::audit::{Author, KeyId};
+use crate::admission::{ConcurrencyLimit, Permit};
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
-use crate::log::Tip;
 use crate::node::Cloud;
 
 /// A node that is cut off from the store says so after this long, and its clients try another.
@@ -146,7 +148,7 @@ impl Access {
         let (device, key) = match need {
             Need::Peer => check_peer(headers).map(|()| Default::default())?,
             Need::Role(needed) => match tip.state.role(key_hash(headers)?, cloud.startup_key) {
-                Some(role) if role >= needed => (String::new(), KeyId::of_request(headers)),
+                Some(role) if role >= needed => (String::new(), key_id(headers)),
                 Some(_) => return Err(ApiError::forbidden("this key is read-only")),
                 None => return Err(ApiError::unauthorized("the key is wrong or revoked")),
             },
@@ -258,4 +260,9 @@ pub(super) fn check_peer(headers: &HeaderMap) -> Answer<()> {
 /// The hash of a request's key.
 pub(super) fn key_hash(headers: &HeaderMap) -> Answer<Digest> {
     Ok(Digest::of(bearer(headers)?.as_bytes()))
+}
+
+/// The id of the key of a request that has been let in.
+pub(super) fn key_id(headers: &HeaderMap) -> KeyId {
+    KeyId::of_hash(Digest::of(bearer(headers).unwrap_or_default().as_bytes()))
 }

@@ -3,16 +3,19 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use cellsync_admin::{
+    Action, Import, ImportPart, ImportPreview, Imported, Rollback, Staged, Written,
+};
 use cellsync_protocol::Digest;
+use cellsync_publisher::{check_part, dim_of_part};
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Path, parse, read_body};
 
 use super::auth::Access;
 use super::relay::Repeats;
 use super::{Answer, RegionName, Shared};
-use crate::api::{Action, Import, ImportPreview, Imported, Rollback, Staged, Written};
+use crate::Error;
 use crate::control::Control;
 use crate::requests::Attempt;
-use crate::{Error, ImportPart};
 
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
@@ -48,12 +51,9 @@ pub(super) async fn stage(
     let mut control = access.control().clone();
     if control.collection().is_none() {
         let draft = control
-            .proposed_collection(
-                cloud.collection_seed(&control).await?,
-                Some(ImportPart::dim(&body)?),
-            )
+            .proposed_collection(cloud.collection_seed(&control).await?, Some(dim_of_part(&body)?))
             .expect("it has a dim");
-        ImportPart::check(&body, &draft.space().map_err(ApiError::invalid)?)?;
+        check_part(&body, &draft.space().map_err(ApiError::invalid)?)?;
         let fix = |control: &Control| Ok(Vec::from_iter(control.fix(&draft)?));
         control = cloud.edit(None, fix).await?;
     }

@@ -8,6 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use cellsync_admin::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
 use cellsync_protocol::{Digest, Token, routes, v2};
 use cellsync_server::{
     ApiError, Json, MAX_BODY_BYTES, Path, Query, bearer, check_count, parse, read_body,
@@ -19,7 +20,6 @@ use super::keys::{secret_for, secret_lost};
 use super::relay::Repeats;
 use super::{Answer, Shared, refuse, standing, sync};
 use crate::Error;
-use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
 use crate::control::{Control, Device, Edit, MoveEdit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};

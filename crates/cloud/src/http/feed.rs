@@ -5,7 +5,11 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
+use cellsync_admin::{
+    Acknowledgement, Action, Base64, Capture, Captures, Promote, Promoted, Record,
+};
 use cellsync_protocol::check_id;
+use cellsync_region::{Cursor, FeedEntry, Promotion, fault};
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, check_count, parse, read_body};
 use chrono::DateTime;
 use serde::Deserialize;
@@ -15,8 +19,6 @@ use super::auth::Access;
 use super::relay::Repeats;
 use super::replies::{ReplyRoom, SMALL_BYTES};
 use super::{Answer, RegionName, Shared, page_size};
-use crate::api::{Acknowledgement, Action, Base64, Capture, Captures, Promote, Promoted, Record};
-use crate::region::{Cursor, FeedEntry, Promotion, fault};
 use crate::requests::{Attempt, Scope};
 
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.

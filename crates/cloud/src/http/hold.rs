@@ -15,6 +15,7 @@ use bytes::Bytes;
 use cellsync_protocol::Token;
 use cellsync_protocol::routes::{self, KEEP_ALIVE_INTERVAL};
 use cellsync_protocol::v2::HistoryId;
+use cellsync_region::RegionState;
 use cellsync_server::{bearer, read_body};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -27,7 +28,6 @@ use super::{Answer, RegionName, Shared, apart};
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
 use crate::node::Cloud;
-use crate::region::RegionState;
 
 /// How many of one device's polls a node holds at once: one for each of its regions, and those that
 /// it lost to a cut.

@@ -10,6 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use cellsync_admin::{ImportPart, Role};
 use cellsync_protocol::Token;
 use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, bearer, read_body_while};
 
@@ -17,9 +18,7 @@ use super::auth::{Access, Need, busy, revoked};
 use super::hold::{MAX_HELD_POLLS, asked_hold};
 use super::relay::{MAX_SYNC_BYTES, no_room};
 use super::{Answer, refuse};
-use crate::ImportPart;
 use crate::admission::{ConcurrencyLimit, Exchange, Reservation};
-use crate::api::Role;
 use crate::node::Cloud;
 
 /// A body up to this long is let in whatever the load, so that large writes never crowd out reads.

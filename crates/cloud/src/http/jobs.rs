@@ -17,8 +17,10 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cellsync_admin::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
 use cellsync_protocol::Digest;
 use cellsync_server::{ApiError, Json, read_body};
+use cellsync_store::context::stopped;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
@@ -30,8 +32,6 @@ use super::auth::{Access, Need};
 use super::intake::BodyRoom;
 use super::relay::{self, SoleCopy, name_request};
 use super::{Answer, Shared, refuse, request_id};
-use crate::api::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
-use crate::context::stopped;
 use crate::node::{CLOUD_WIDE, Cloud};
 
 /// How long a request waits for its job before it gets 202.

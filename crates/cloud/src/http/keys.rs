@@ -4,20 +4,20 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use cellsync_admin::{Action, KeyInfo, KeyRequest, Keys, NewKey};
 use cellsync_protocol::Digest;
+use cellsync_region::KeyId;
 use cellsync_server::{Json, MAX_BODY_BYTES, Path, bearer, parse, read_body};
+use cellsync_store::SALT;
 use serde_json::{Value, json};
 
 use super::auth::{Access, key_hash};
 use super::relay::{Repeats, idempotency_key};
 use super::{Answer, Shared};
 use crate::Error;
-use crate::api::{Action, KeyInfo, KeyRequest, Keys, NewKey};
-use crate::audit::KeyId;
 use crate::control::{Control, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::Scope;
-use crate::store::SALT;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
 /// request that is sent again gets the same secret although the cloud stores none. Without the

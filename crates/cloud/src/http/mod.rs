@@ -36,16 +36,15 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use cellsync_protocol::v2::codes;
+use cellsync_admin::IDEMPOTENCY_KEY;
 use cellsync_protocol::{Digest, check_name};
 use cellsync_server::{ApiError, MAX_RECORDS, bearer, discard, with_json_errors};
+use cellsync_store::context::stopped;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::admission::{Exchange, Urgency};
-use crate::api::IDEMPOTENCY_KEY;
 use crate::cluster::PEER_KEY;
-use crate::context::stopped;
 use crate::node::Cloud;
 use crate::{Error, Node};
 
@@ -181,28 +180,6 @@ fn page_size(limit: Option<usize>) -> Answer<usize> {
         limit @ 1..=MAX_RECORDS => Ok(limit),
         limit => {
             Err(ApiError::invalid(format!("limit is {limit}, but must be 1 to {MAX_RECORDS}")))
-        }
-    }
-}
-
-impl From<Error> for ApiError {
-    fn from(error: Error) -> ApiError {
-        match error {
-            Error::Invalid(_) => ApiError::invalid(error),
-            Error::NotFound(_) => ApiError::not_found(error),
-            Error::Conflict(_) | Error::AnswerLost(_) => ApiError::conflict(error),
-            Error::Overloaded(_) => ApiError::overloaded(error),
-            Error::Gone(_) => ApiError::gone(error),
-            Error::Unavailable(_) => ApiError::unavailable(error),
-            Error::RestoreNeeded(message) => {
-                ApiError::new(StatusCode::SERVICE_UNAVAILABLE, codes::RESTORE_NEEDED, message)
-            }
-            // It names the endpoint and the bucket, and the caller's key may not be checked yet.
-            Error::Store(_) => ApiError::unavailable("the object store failed: see the node's log"),
-            Error::Damaged(_) | Error::Cache(_) => {
-                tracing::error!(%error, "a request failed");
-                ApiError::internal(error)
-            }
         }
     }
 }

@@ -8,6 +8,9 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use cellsync_admin::{
+    Action, Audit, CollectionSettings, Restore, Restored, Retrained, Role, Verified,
+};
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, parse, read_body};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -16,7 +19,6 @@ use super::auth::{Access, Need, check_peer, cut_off};
 use super::jobs::JobId;
 use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
-use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Role, Verified};
 use crate::control::{Control, Subject};
 use crate::requests::{Attempt, Scope};
 

@@ -7,11 +7,13 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
+use cellsync_admin::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
+use cellsync_region::{Batch, Head, Write, fault};
 use cellsync_server::{
-    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Query, Vector,
-    check_count, parse, parse_search, read_body, search_response,
+    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Query, check_count, parse,
+    parse_search, read_body, search_response,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,11 +25,8 @@ use super::relay::Repeats;
 use super::replies::ReplyRoom;
 use super::{Answer, RegionName, Shared};
 use crate::Error;
-use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Served};
-use crate::region::history::RawRecord;
-use crate::region::{Batch, Head, Write, fault};
 use crate::requests::{Attempt, Once, Scope};
 
 /// About what each value of a filter takes once it is parsed, however short its text.
@@ -213,10 +212,4 @@ pub(super) async fn search(
     });
     let versions = BTreeMap::from([(&region, version)]);
     Ok(search_response(hits, &page.next, &versions, true, started.elapsed()))
-}
-
-impl From<RawRecord> for Record {
-    fn from(RawRecord { id, payload, vector }: RawRecord) -> Record {
-        Record { id, vector: Vector(vector), payload: Payload(payload) }
-    }
 }

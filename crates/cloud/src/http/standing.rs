@@ -8,6 +8,7 @@ use cellsync_server::ApiError;
 use super::Answer;
 use super::auth::Access;
 use crate::Error;
+use crate::control::Control;
 use crate::node::Cloud;
 
 /// Upgrading the last node takes an operator some time.
@@ -59,7 +60,7 @@ pub(super) fn standing<'a>(
         drop_first: access.control().drops_first(&access.device),
     };
     for (region, position, highest_time) in regions {
-        standing.witnesses.extend(access.control_tip().witness(region, position));
+        standing.witnesses.extend(Control::witness(access.control_tip(), region, position));
         standing.highest_time = standing.highest_time.max(highest_time);
     }
     Ok(standing)

@@ -14,7 +14,12 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cellsync_admin::{
+    BUNDLE_TYPE, CHECKED_END_HEADER, EXPORT_TYPE, LAYOUT_HEADER, Record, VERSION_HEADER, stream_end,
+};
 use cellsync_protocol::{Digest, exported_payload};
+use cellsync_publisher::{Published, replica_error};
+use cellsync_region::history::RawRecord;
 use cellsync_replica::Bundle;
 use cellsync_server::{ApiError, Query};
 use futures::stream::{self, BoxStream};
@@ -23,16 +28,10 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::auth::Access;
+use super::auth::{Access, key_id};
 use super::regions::existing;
 use super::{Answer, RegionName, Shared};
-use crate::api::{
-    BUNDLE_TYPE, CHECKED_END_HEADER, EXPORT_TYPE, LAYOUT_HEADER, Record, VERSION_HEADER, stream_end,
-};
-use crate::audit::KeyId;
 use crate::node::{Cloud, Served};
-use crate::publisher::Published;
-use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// How many streams a node makes at once. Each takes about 10 MB.
@@ -108,7 +107,7 @@ pub(super) async fn bundle(
     let version = manifest.version;
     let collection = served.replay.collection.clone();
     let sections = Bundle::sections(collection, region, manifest, served.publication.clone());
-    let mut sections = sections.map_err(Error::from).boxed();
+    let mut sections = sections.map_err(replica_error).boxed();
     let head = sections.try_next().await?.unwrap_or_default();
     let layout = Digest::of(&head).to_string();
     // After the same head a version's bundle is the same bytes, so resuming is only skipping some.
@@ -157,7 +156,7 @@ fn send(
              a key, or {MAX_STREAMS} in all"
         ))
     };
-    let key = KeyId::of_request(asked).to_string();
+    let key = key_id(asked).to_string();
     let enter =
         |of_key, in_all| cloud.streams.enter(&key, of_key).zip(cloud.streams.enter("", in_all));
     let turn = enter(MAX_STREAMS_OF_KEY, MAX_STREAMS)

@@ -12,6 +12,7 @@ use axum::{Extension, middleware};
 use bytes::Bytes;
 use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
 use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, routes, seal};
+use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
 
 use super::auth::{Access, Need};
@@ -21,7 +22,6 @@ use crate::Error;
 use crate::control::{Control, Edit};
 use crate::node::health::Report;
 use crate::node::{Cloud, Served};
-use crate::region::Head;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);

@@ -18,19 +18,20 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::{Kind, WireError, routes, seal, v2};
+use cellsync_region::caller::Caller;
 use cellsync_server::ApiError;
+pub(super) use chunk::Chunk;
+use envelopes::Envelopes;
 use tokio::time::{Instant, sleep};
+pub(super) use writer_call::{relayed_caller, serve_writer_call};
 
 use super::auth::{Access, Need, token_revoked};
 use super::defer::BodyEnd;
 use super::relay::admit;
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse, release_0_2};
-use crate::admission::{Caller, Exchange, Permit};
+use crate::admission::{Exchange, Permit};
 use crate::node::Cloud;
-pub(super) use chunk::Chunk;
-use envelopes::Envelopes;
-pub(super) use writer_call::{relayed_caller, serve_writer_call};
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use cellsync_region::caller::{AccessControl, Caller, Credential, revoked};
 use tokio::time::sleep;
 
 use super::Cloud;
 use crate::Result;
-use crate::admission::{AccessControl, Caller, Credential, revoked};
 use crate::control::Control;
 
 /// Asking again trusts a read of the control log that began at most this long ago. A revocation

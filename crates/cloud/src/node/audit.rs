@@ -1,13 +1,14 @@
 //! Copying admin writes into the audit from the logs that hold them, and reading it.
 
+use cellsync_admin::{Action, Audit, AuditEntry};
+use cellsync_region::KeyId;
+use cellsync_store::log::{ATTEMPTS, Body, Slot};
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
-use crate::api::{Action, Audit, AuditEntry};
-use crate::audit::{Copied, Cursor, Event, KeyId, Round};
+use crate::audit::{Copied, Cursor, Event, Round};
 use crate::control::{Control, Edit, Entry};
-use crate::log::{ATTEMPTS, Body, Slot};
 use crate::{Error, Result};
 
 const PARALLEL_REGIONS: usize = 32;

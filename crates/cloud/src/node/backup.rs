@@ -11,7 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backon::{ExponentialBuilder, Retryable};
+use cellsync_store::context::Context;
+use cellsync_store::log::{Floor, Log};
+use cellsync_store::{Store, numbered, with_retries};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -19,10 +21,7 @@ use object_store::path::Path;
 use super::Node;
 use super::clock::UNKNOWN_TIME;
 use super::restore::RESTORED_VERSION;
-use crate::context::Context;
 use crate::control::Control;
-use crate::log::{Floor, Log};
-use crate::store::{Store, numbered};
 use crate::{Error, Result};
 
 /// It is in a copy from its start to its end, and names the collection that is being copied.
@@ -33,9 +32,7 @@ const FIRST_WRITES: Duration = Duration::from_secs(10);
 const PARALLEL_COPIES: usize = 8;
 /// How often a copy starts again because what it was copying got collected.
 const ATTEMPTS: usize = 5;
-/// How often a call that failed is repeated. A bucket's client waits out throttling by itself.
-const RETRIES: usize = 3;
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// Copies all that a store can't do without to an empty one, or finishes such a copy.
 pub(crate) async fn back_up(
@@ -102,15 +99,6 @@ pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
     }
 }
 
-/// Repeats a call of the store, with growing pauses, while that may help.
-pub(crate) async fn with_retries<T, F>(call: impl Fn() -> F) -> Result<T>
-where
-    F: Future<Output = Result<T>>,
-{
-    let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_times(RETRIES);
-    call.retry(backoff).when(|error| matches!(error, Error::Store(_) | Error::Unavailable(_))).await
-}
-
 struct Copier<'a> {
     from: &'a Store,
     to: &'a Store,
@@ -142,7 +130,7 @@ impl Copier<'_> {
             while tokio::time::Instant::now() < deadline
                 && with_retries(|| self.from.is_empty(&slots)).await?
             {
-                tokio::time::sleep(FIRST_PAUSE).await;
+                tokio::time::sleep(PAUSE).await;
             }
             self.object(&Path::from(format!("{log}/acknowledged"))).await?;
             self.folder(&format!("{log}/read")).await?;
@@ -276,18 +264,18 @@ fn other_history() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
 
+    use cellsync_admin::Changes;
     use cellsync_host::{Host, MemoryDisk};
+    use cellsync_region::{Author, Batch, KeyId, Ticket, Write};
     use object_store::memory::InMemory;
     use tokio::sync::Notify;
 
     use super::*;
     use crate::Tuning;
-    use crate::api::Changes;
-    use crate::audit::{Author, KeyId};
     use crate::node::Cloud;
-    use crate::region::{Batch, Ticket, Write};
 
     fn empty(seed: u64) -> Arc<Context> {
         let host = Host::simulated(MemoryDisk::new(seed), seed);
@@ -299,7 +287,7 @@ mod tests {
         let cloud = Cloud::alone(empty(seed), "/cache".into());
         cloud.prepare(&Control::default(), "north", None).await.unwrap();
         for since_slot in 0..count {
-            let author = Author { key: KeyId::default(), action: crate::api::Action::Change };
+            let author = Author { key: KeyId::default(), action: cellsync_admin::Action::Change };
             let request = cellsync_protocol::Digest::of_value(&since_slot);
             let batch = Batch::new(Changes::default(), None).unwrap();
             let write = Write::Change(Ticket { request, since_slot, author }, batch);

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use cellsync_host::files::{if_found, open_or_create};
 use cellsync_host::{Disk, Lock};
+use cellsync_publisher::{SEARCH_DIR, is_scratch_file};
 
-use crate::publisher::{SEARCH_DIR, is_scratch_file};
 use crate::{Error, Result};
 
 /// Says that a node has taken the folder that it lies in.

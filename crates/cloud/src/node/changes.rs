@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::Collection;
+use cellsync_publisher::Goal;
+use cellsync_region::{Batch, Ticket, Write, fault};
+use cellsync_store::log::ATTEMPTS;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockWriteGuard, Semaphore};
 use tokio::time::timeout;
 
 use super::{Cloud, Served};
 use crate::control::Control;
-use crate::log::ATTEMPTS;
-use crate::publisher::Goal;
-use crate::region::{Batch, Ticket, Write, fault};
 use crate::{Error, Result};
 
 /// How long a write waits for its turn before it is refused. Proxies give up after a minute.

@@ -1,17 +1,17 @@
-//! Keeping the [store's time](crate::context::StoreClock) from one run of a node to the next.
+//! Keeping the [store's time](cellsync_store::context::StoreClock) from one run of a node to the next.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cellsync_region::Region;
+use cellsync_store::context::{BootTime, CALENDAR_SKEW_MS, Mark};
+use cellsync_store::log::Written;
+use cellsync_store::{numbered, stored};
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::Cloud;
-use crate::context::{BootTime, CALENDAR_SKEW_MS, Mark};
-use crate::log::Written;
-use crate::region::Region;
-use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
 pub(super) const MARK: &str = "clock";

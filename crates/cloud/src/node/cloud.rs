@@ -4,8 +4,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use cellsync_admin::RegionSettings;
 use cellsync_protocol::{Collection, Digest};
+use cellsync_region::{Head, Region, Write, uploads};
 use cellsync_server::Key;
+use cellsync_store::context::Context;
+use cellsync_store::limits::DeviceRateLimiter;
+use cellsync_store::log::Log;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -14,15 +19,10 @@ use super::Vectors;
 use super::closure::Closure;
 use super::health::HealthRecords;
 use super::restore::AwaitedRestore;
-use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
-use crate::api::RegionSettings;
+use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, LoadShedder};
 use crate::audit::AuditLog;
 use crate::cluster::{Cluster, Crowds};
-use crate::context::Context;
 use crate::control::{Control, Edit};
-use crate::log::Log;
-use crate::region::{Head, Region, Write};
-use crate::uploads;
 use crate::{Error, NoPeers, Peers, Result};
 
 /// One node's state. All of it is a cache of the store.

@@ -1,12 +1,13 @@
 //! Appending to the control log.
 
+use cellsync_region::verdicts::{Fate, Remembers, Verdict, refused_before, search};
+use cellsync_region::{Author, Ticket};
+use cellsync_store::log::ATTEMPTS;
+
 use super::Cloud;
 use crate::Result;
-use crate::audit::Author;
 use crate::control::{Control, Edit, Entry, Subject};
-use crate::log::ATTEMPTS;
-use crate::region::Ticket;
-use crate::requests::{Attempt, Fate, Remembers, Verdict, refused_before, search};
+use crate::requests::Attempt;
 
 /// Why an entry was not appended.
 enum Hold {

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cellsync_admin::RegionSettings;
 use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{LogPosition, WriteId};
+use cellsync_region::{DeviceTimes, Head, Part, Stream, Upload, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::Cloud;
-use crate::api::RegionSettings;
 use crate::control::Control;
-use crate::region::{DeviceTimes, Head, Part, Stream, Upload, Write};
 use crate::{Error, Result};
 
 const PARALLEL_REGIONS: usize = 32;

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use cellsync_region::Author;
+use cellsync_store::Format;
+use cellsync_store::log::Tip;
+
 use super::Cloud;
 use crate::Result;
-use crate::audit::Author;
 use crate::control::{Control, Edit, Entry, History};
-use crate::log::Tip;
-use crate::store::Format;
 
 impl Cloud {
     /// A fresh control state that has a history. It switches the store to format 4 if need be.

@@ -1,18 +1,19 @@
 //! Importing staged parts, which may need a new epoch first.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
+use cellsync_admin::Imported;
 use cellsync_protocol::Digest;
+use cellsync_publisher::ImportIds;
+use cellsync_region::history::{Change, History};
+use cellsync_region::{Head, Replay, Ticket, Write};
+use cellsync_store::overtaken;
 use futures::FutureExt;
 
 use super::Cloud;
-use crate::api::Imported;
 use crate::control::Control;
-use crate::error::overtaken;
-use crate::publisher::ImportIds;
-use crate::region::history::{Change, History};
-use crate::region::{Head, Replay, Ticket, Write};
 use crate::{Error, Result};
 
 /// How often an import is checked again because the region changed meanwhile.

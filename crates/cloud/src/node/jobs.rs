@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_admin::Retrained;
 use cellsync_protocol::Digest;
+use cellsync_region::Author;
 use object_store::path::Path;
 
 use super::Cloud;
-use crate::api::Retrained;
-use crate::audit::{Author, Event};
+use crate::audit::Event;
 use crate::control::Control;
 use crate::{Error, Result};
 

@@ -30,23 +30,23 @@ mod verify;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub(crate) use backup::{back_up, check_not_unfinished};
+pub(crate) use cache::work_dir;
+use cellsync_admin::{Restore, Restored};
 use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
-use futures::FutureExt;
-use object_store::ObjectStore;
-
-use crate::api::{Restore, Restored};
-use crate::context::Context;
-use crate::store::probe;
-use crate::{Error, Peers, Result, Tuning};
-pub(crate) use backup::{back_up, check_not_unfinished, with_retries};
-pub(crate) use cache::work_dir;
+use cellsync_store::context::Context;
+use cellsync_store::probe;
 pub(crate) use cloud::Cloud;
 pub(crate) use device_writes::RegionReport;
+use futures::FutureExt;
 pub(crate) use jobs::Command;
+use object_store::ObjectStore;
 pub(crate) use served::Served;
 pub(crate) use upkeep::CLOUD_WIDE;
 pub(crate) use vectors::Vectors;
+
+use crate::{Error, Peers, Result, Tuning};
 
 /// What a [`Node`] is made of.
 pub struct NodeParts {

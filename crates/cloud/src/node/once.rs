@@ -1,15 +1,16 @@
 //! Running an admin write once, by the claims and verdicts of [`crate::requests`].
 
+use cellsync_region::Ticket;
+use cellsync_region::verdicts::{
+    Fate, Remembers, answer_lost, before_restore, refused_before, search,
+};
+use cellsync_store::log::Log;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Cloud, Command};
-use crate::log::Log;
-use crate::region::Ticket;
-use crate::requests::claims::{self, Answer, Claim, Claims, Place};
-use crate::requests::{
-    Attempt, Fate, Once, Remembers, Scope, answer_lost, before_restore, refused_before, search,
-};
+use crate::requests::claims::{Answer, Claim, Claims, Place};
+use crate::requests::{Attempt, Once, Scope, claims};
 use crate::{Error, Result};
 
 impl From<Ticket> for Command {

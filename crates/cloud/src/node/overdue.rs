@@ -1,9 +1,10 @@
 //! Making up for an erasure that fell due while no node ran, before a region publishes anything new.
 
+use cellsync_publisher::{Goal, Publication};
+use cellsync_region::Replay;
+use cellsync_region::history::{Commit, History};
+
 use crate::Result;
-use crate::publisher::{Goal, Publication};
-use crate::region::Replay;
-use crate::region::history::{Commit, History};
 
 /// A region's log as far as the slot `last`.
 struct LogUpTo<'a> {

@@ -1,10 +1,10 @@
 //! Deleting a region, by way of a [`Deletion`] that is first announced in the control log.
 
+use cellsync_region::{Author, Ticket};
+
 use super::Cloud;
 use crate::Result;
-use crate::audit::Author;
 use crate::control::{Control, Deletion, Entry};
-use crate::region::Ticket;
 
 impl Cloud {
     /// Deletes a region that has no tablets.

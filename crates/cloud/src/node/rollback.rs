@@ -1,8 +1,9 @@
 //! Rolling a region back to an earlier version.
 
+use cellsync_region::{Ticket, Write};
+
 use super::Cloud;
 use crate::control::Control;
-use crate::region::{Ticket, Write};
 use crate::{Error, Result};
 
 impl Cloud {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use cellsync_admin::Retrained;
+use cellsync_publisher::Training;
+use cellsync_region::Write;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use crate::Result;
-use crate::api::Retrained;
 use crate::control::Control;
-use crate::publisher::Training;
-use crate::region::Write;
 
 /// Regions that one node publishes at once during a retrain.
 const PARALLEL_REGIONS: usize = 4;

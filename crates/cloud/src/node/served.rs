@@ -5,6 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use cellsync_protocol::v2::Timestamp;
+use cellsync_publisher::{Goal, Publication, Published};
+use cellsync_region::{Head, PublishedIds, Region, Replay};
+use cellsync_store::context::{Context, stopped};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use object_store::path::Path;
@@ -14,9 +17,6 @@ use tokio::sync::oneshot;
 use super::Vectors;
 use super::changes::Backlog;
 use super::overdue::erase_overdue;
-use crate::context::{Context, stopped};
-use crate::publisher::{Goal, Publication, Published};
-use crate::region::{Head, PublishedIds, Region, Replay};
 use crate::{Error, Result};
 
 type Job = Shared<BoxFuture<'static, Result<Published>>>;
@@ -167,8 +167,8 @@ impl Served {
 }
 
 #[async_trait::async_trait]
-impl PublishedIds for Arc<Served> {
-    async fn imported(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>> {
+impl PublishedIds for Served {
+    async fn imported(self: Arc<Self>, version: u64, ids: Vec<String>) -> Result<Vec<String>> {
         if ids.is_empty() {
             return Ok(ids);
         }
@@ -176,8 +176,15 @@ impl PublishedIds for Arc<Served> {
         self.publication.touched_in(version, &ids).await
     }
 
-    async fn beaten(&self, version: u64, adds: Vec<(String, Timestamp)>) -> Result<Vec<String>> {
+    async fn beaten(
+        self: Arc<Self>,
+        version: u64,
+        adds: Vec<(String, Timestamp)>,
+    ) -> Result<Vec<String>> {
         self.publish(version).await?;
         self.publication.beaten(version, &adds).await
     }
 }
+
+#[cfg(test)]
+mod tests;

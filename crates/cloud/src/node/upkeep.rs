@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_admin::CaptureMode;
 use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
 use super::Cloud;
-use crate::api::CaptureMode;
 use crate::control::Control;
 use crate::{Error, Result};
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use cellsync_codec::Space;
 use cellsync_protocol::Collection;
+use cellsync_publisher::Publisher;
 use parking_lot::Mutex;
 
 use super::{Cloud, Served};
 use crate::control::Control;
-use crate::publisher::Publisher;
 use crate::{Error, Result};
 
 /// The part of a node that needs the collection to be fixed.

@@ -1,12 +1,12 @@
 //! Checking a whole store.
 
+use cellsync_admin::Verified;
+use cellsync_store::{AUTHORITY, SALT};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
-use crate::api::Verified;
 use crate::audit::Copied;
 use crate::control::Control;
-use crate::store::{AUTHORITY, SALT};
 use crate::{Error, Result};
 
 /// Two leave a node half of its calls of the store for other work.

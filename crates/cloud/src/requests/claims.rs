@@ -7,16 +7,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
+use cellsync_store::context::Context;
+use cellsync_store::log::{Log, State, Tip};
+use cellsync_store::{Store, numbered, stored, with_retries};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::Scope;
-use crate::context::Context;
-use crate::log::{Log, State, Tip};
-use crate::node::with_retries;
-use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
 
 const FOLDER: &str = "requests";

@@ -1,22 +1,16 @@
 //! Making an admin write take effect once, however often and however late its request is repeated.
 //!
 //! The first copy of a request stores a [claim](claims) that names its log's last slot. Whatever
-//! becomes of the request, a refusal too, is then a [verdict](verdicts) in a later slot of that log.
+//! becomes of the request, a refusal too, is then a verdict in a later slot of that log.
 //! A copy commits only directly after slots that it knows to have no such verdict. So there is one
 //! verdict, and a log's state needs to remember only the newest.
 
 pub(crate) mod claims;
-mod verdicts;
 
 use cellsync_protocol::Digest;
+use cellsync_region::verdicts::Done;
+use cellsync_region::{Author, Ticket};
 use serde::Serialize;
-
-use crate::audit::Author;
-use crate::region::Ticket;
-pub(crate) use verdicts::{
-    Done, Fate, Remembers, Verdict, Verdicts, answer_lost, before_restore, last_unsearched,
-    refused_before, search,
-};
 
 /// Which log orders a write.
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -5,10 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use cellsync_host::files::if_found;
+use cellsync_store::{Store, backend};
 
-use super::stores;
 use crate::node::work_dir;
-use crate::store::Store;
 use crate::{Error, Result};
 
 /// Names the store that the last node with this cache served.
@@ -18,7 +17,7 @@ const LAST_STORE: &str = "last-store";
 pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result<()> {
     fs::create_dir_all(cache)?;
     let own = cache.canonicalize()?;
-    if let Some(folder) = stores::folder_at(location)
+    if let Some(folder) = backend::folder_at(location)
         && (folder == own || folder.starts_with(work_dir(&own)))
     {
         return Err(Error::Invalid(format!(
@@ -53,6 +52,6 @@ pub(super) fn close_to_others(cache: &Path) {
 
 /// The same for each spelling of a folder's path.
 fn name(location: &str) -> Vec<u8> {
-    stores::folder_at(location)
+    backend::folder_at(location)
         .map_or_else(|| location.into(), |path| path.into_os_string().into_encoded_bytes())
 }

@@ -1,12 +1,8 @@
 //! A node as a process: a real store, real sockets and TLS.
 
-mod bucket;
 mod cache;
-mod folder;
-mod hidden_versions;
 mod offline;
 mod sockets;
-mod stores;
 mod tls;
 
 use std::net::SocketAddr;
@@ -22,17 +18,16 @@ use axum_server::Handle;
 use cellsync_host::Host;
 use cellsync_protocol::routes::BUSY_HEADER;
 use cellsync_server::Key;
+use cellsync_store::backend::{Opened, hidden_versions};
+use cellsync_store::context::Metrics;
+use cellsync_store::{Store, backend};
 use futures::future::{OptionFuture, join4};
+pub use offline::StoreAt;
+use sockets::{Handshakes, HttpPeers};
+use tls::Identity;
 use url::Url;
 
-use crate::context::Metrics;
-use crate::store::Store;
 use crate::{Error, Node, NodeParts, Result, Tuning};
-pub use offline::StoreAt;
-pub(crate) use sockets::http_client;
-use sockets::{Handshakes, HttpPeers};
-use stores::Opened;
-use tls::Identity;
 
 /// How long a shutdown waits for the store to hear of it.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(3);
@@ -109,7 +104,7 @@ pub async fn serve(
     }
     let location = &store;
     let Opened { objects: store, bucket, has_own_clock, has_expiring_keys } =
-        stores::open(location, instance_credentials).await?;
+        backend::open(location, instance_credentials).await?;
     if has_expiring_keys {
         tracing::warn!(
             "nothing can renew AWS_SESSION_TOKEN, and the node stops working when that expires: \
@@ -117,7 +112,8 @@ pub async fn serve(
         );
     }
     let mut tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
-    let before_start = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
+    let before_start =
+        Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
     cache::check(&cache, location, &before_start).await?;
     if let Some(bucket) = bucket
         && !tuning.allow_versioning

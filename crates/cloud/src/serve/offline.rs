@@ -5,13 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_admin::{Restore, Restored, Verified};
 use cellsync_host::Host;
+use cellsync_store::backend::Location;
+use cellsync_store::context::Context;
+use cellsync_store::{Format, backend, with_retries};
 
-use super::stores::{self, Location};
-use crate::api::{Restore, Restored, Verified};
-use crate::context::Context;
-use crate::node::{Cloud, back_up, check_not_unfinished, with_retries};
-use crate::store::Format;
+use crate::node::{Cloud, back_up, check_not_unfinished};
 use crate::{Error, Result, Tuning};
 
 /// No client waits on a command, whose link may be slow. A folder's transfers show no progress, and nor
@@ -38,7 +38,7 @@ impl StoreAt<'_> {
         back_up(&from, &to.open().await?, progress).await
     }
 
-    /// Does what [`Client::restore`](crate::Client::restore) does, and needs no running node.
+    /// Does what [`Client::restore`](cellsync_admin::Client::restore) does, and needs no running node.
     pub async fn restore(self, restore: Restore) -> Result<Restored> {
         self.as_lone_node(async |cloud| restore_and_mark(cloud, restore, None).await).await
     }
@@ -52,7 +52,7 @@ impl StoreAt<'_> {
         self.as_lone_node(restore).await
     }
 
-    /// Does what [`Client::verify`](crate::Client::verify) does. It changes nothing.
+    /// Does what [`Client::verify`](cellsync_admin::Client::verify) does. It changes nothing.
     pub async fn verify(self) -> Result<Verified> {
         self.as_lone_node(async |cloud| cloud.verify().await).await
     }
@@ -67,7 +67,7 @@ impl StoreAt<'_> {
     }
 
     async fn open(self) -> Result<Arc<Context>> {
-        let store = stores::open(self.location, self.instance_credentials).await?;
+        let store = backend::open(self.location, self.instance_credentials).await?;
         let tuning = Tuning { store_timeout: STORE_TIMEOUT, ..Tuning::default() };
         Ok(Context::new("command", Host::real(), store.objects, tuning))
     }

@@ -14,15 +14,15 @@ use std::time::Duration;
 use axum::Router;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
+use connection::{Counting, Limit};
+pub(super) use handshake::Handshakes;
 use hyper_util::rt::TokioTimer;
+pub(super) use peers::HttpPeers;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use crate::admission::Connections;
-use connection::{Counting, Limit};
-pub(super) use handshake::Handshakes;
-pub(super) use peers::HttpPeers;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
@@ -97,20 +97,4 @@ fn warn_if_out_of_files(_: Option<&SocketAddr>, error: &io::Error) {
         let limit = getrlimit(Resource::Nofile).current;
         tracing::warn!(limit, "{}", Connections::OUT_OF_FILES);
     }
-}
-
-/// Starts a client that follows no redirect, so that a key goes only where it was meant to.
-pub(crate) fn http_client(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuilder> {
-    // Large bodies on one HTTP/2 connection would hold up each other.
-    Ok(client_builder(ca_pem)?.http1_only())
-}
-
-fn client_builder(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuilder> {
-    let builder = reqwest::Client::builder()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(Duration::from_secs(5));
-    Ok(match ca_pem {
-        Some(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
-        None => builder,
-    })
 }

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use axum_server::tls_rustls::RustlsConfig;
 use cellsync_host::Host;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
+use cellsync_store::{AUTHORITY, Store};
+use operator::PemFiles;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
@@ -21,12 +23,10 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{CipherSuite, ServerConfig};
 use serde::{Deserialize, Serialize};
-
-use crate::store::{AUTHORITY, Store};
-use crate::{Error, Result};
-use operator::PemFiles;
 use tickets::Tickets;
 pub(super) use tickets::allow_ticket;
+
+use crate::{Error, Result};
 
 /// What a node serves, and the authority that its peers are checked against.
 pub(super) struct Identity {

@@ -11,11 +11,11 @@ use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use axum_extra::headers::authorization::Basic;
 use axum_extra::headers::{Authorization, HeaderMapExt};
+use cellsync_admin::Condition;
 use serde::{Deserialize, Serialize};
 
 use super::auth::Access;
 use super::{Answer, Shared};
-use crate::api::Condition;
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; \
                       form-action 'self'; frame-ancestors 'none'";

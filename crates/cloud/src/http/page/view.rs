@@ -1,10 +1,10 @@
 //! The fleet page's markup. `maud` escapes every value, so names and errors stay text.
 
+use cellsync_admin::{CaptureMode, Condition, DeviceStatus, Status};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use serde_json::json;
 
 use super::Choice;
-use crate::api::{CaptureMode, Condition, DeviceStatus, Status};
 
 const DEVICES_PER_PAGE: usize = 100;
 

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_protocol::open;
 use cellsync_protocol::v1::{LateFrame, Position};
+use cellsync_region::carried::Effect;
+use cellsync_region::{Act, Fingerprint, Op, Replay, SentRun, SentWrite, spans};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Result;
-use crate::region::carried::Effect;
-use crate::region::{Act, Fingerprint, Op, Replay, SentRun, SentWrite, spans};
 
 const PARALLEL_SLOTS: usize = 16;
 /// The most slots that are read for them.

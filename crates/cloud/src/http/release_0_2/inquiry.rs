@@ -4,18 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_admin::CaptureMode;
 use cellsync_codec::Key;
 use cellsync_protocol::v1::{
     AddsSince, Facts, Inquiry, Position, Question, Receipt, Receipts, Since,
 };
 use cellsync_protocol::{Resource, capture_id, open};
+use cellsync_region::history::RawRecord;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::device_writes::{LoggedWrite, find_writes};
-use crate::api::CaptureMode;
 use crate::node::Served;
-use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// How long facts may hold up a device's uploads, which otherwise need only the log.

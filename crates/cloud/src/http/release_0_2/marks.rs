@@ -8,15 +8,15 @@ use bytes::Bytes;
 use cellsync_protocol::v1::{Frame, Position, Refusal};
 use cellsync_protocol::v2::WriteId;
 use cellsync_protocol::{StreamId, open};
+use cellsync_region::carried::Carried;
+use cellsync_region::{
+    DeviceWrite, Frames, Head, Limits, Op, Part, RegionState, Streams, Upload, from_format_1,
+};
+use cellsync_store::log::Body;
 use tokio::time::timeout;
 
 use crate::control::Control;
-use crate::log::Body;
 use crate::node::Cloud;
-use crate::region::carried::Carried;
-use crate::region::{
-    DeviceWrite, Frames, Head, Limits, Op, Part, RegionState, Streams, Upload, from_format_1,
-};
 use crate::{Error, Result};
 
 /// How long an upload waits for the one that it follows, before the device has to send it again.

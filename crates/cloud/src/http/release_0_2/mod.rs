@@ -20,10 +20,11 @@ mod poll;
 mod referral;
 mod upload;
 
-use super::auth::Access;
 pub(super) use poll::{answer_poll, poll_nonce};
 pub(super) use referral::log_reference;
 pub(super) use upload::log_chunk;
+
+use super::auth::Access;
 
 /// The most former regions that a device is told of. It logs each delete once for each.
 const MAX_FORMER_REGIONS: usize = 32;

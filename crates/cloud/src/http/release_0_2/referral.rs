@@ -10,7 +10,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
 use cellsync_protocol::v1::Position;
 use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
+use cellsync_region::uploads::ObjectName;
+use cellsync_region::{Fingerprint, Frames, LoggedDelete, Part, Upload};
 use cellsync_server::{ApiError, read_body};
+use cellsync_store::log::Piece;
+use cellsync_store::stored::from_postcard;
 use serde::{Deserialize, Serialize};
 
 use super::marks::OrderedUpload;
@@ -18,11 +22,7 @@ use crate::cluster::Forwarded;
 use crate::http::auth::check_peer;
 use crate::http::upload::relayed_caller;
 use crate::http::{Answer, RegionName, Shared};
-use crate::log::Piece;
 use crate::node::Cloud;
-use crate::region::{Fingerprint, Frames, LoggedDelete, Part, Upload};
-use crate::store::stored::from_postcard;
-use crate::uploads::ObjectName;
 
 /// The commit checks its callers by a read of this age too, so asking for one costs nothing more.
 const CONTROL_AGE: Duration = Duration::from_millis(500);

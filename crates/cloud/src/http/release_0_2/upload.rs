@@ -2,7 +2,9 @@
 
 use cellsync_protocol::v1::{Briefing, OvertakenHead, Position, UploadHead, UploadReply};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, open, routes};
+use cellsync_region::Part;
 use cellsync_server::ApiError;
+use cellsync_store::stored::from_postcard;
 use futures::TryFutureExt;
 
 use super::marks::OrderedUpload;
@@ -13,8 +15,6 @@ use crate::http::Answer;
 use crate::http::auth::Access;
 use crate::http::relay::{relayed, unknown_outcome};
 use crate::http::upload::Chunk;
-use crate::region::Part;
-use crate::store::stored::from_postcard;
 
 pub(in crate::http) async fn log_chunk(mut chunk: Chunk<'_>) -> Answer<UploadReply> {
     let objection = Box::pin(objection(&chunk)).await?;

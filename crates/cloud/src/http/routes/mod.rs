@@ -13,6 +13,8 @@ use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
+use cellsync_admin::Role;
+use cellsync_store::limits::bounds;
 use url::Url;
 
 use super::auth::{self, Need};
@@ -20,8 +22,7 @@ use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::replies::{self, ReplyRoom};
 use super::{Answer, RegionName, refuse, relay};
-use crate::admission::{Budget, bounds};
-use crate::api::Role;
+use crate::admission::Budget;
 use crate::node::Cloud;
 
 type Route = MethodRouter<Arc<Cloud>>;

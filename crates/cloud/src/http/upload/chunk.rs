@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use cellsync_protocol::WireError;
+use cellsync_region::Limits;
 use cellsync_server::ApiError;
 
 use super::envelopes::weight;
@@ -13,7 +14,6 @@ use crate::http::Answer;
 use crate::http::auth::{Access, Need};
 use crate::http::relay::{forward, relayed, unknown_outcome};
 use crate::node::Cloud;
-use crate::region::Limits;
 
 /// Checking a chunk of this size takes less than handing it to another thread.
 const SHORT_CHUNK_BYTES: usize = 128 << 10;

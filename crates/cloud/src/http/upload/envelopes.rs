@@ -5,13 +5,13 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
 use cellsync_protocol::{MAX_UPLOAD_BYTES, WireError, sealed_len, unseal};
+use cellsync_region::open_frame;
 use cellsync_server::discard;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Reservation;
 use crate::node::Cloud;
-use crate::region::open_frame;
 
 /// A body that sends nothing for this long counts as cut.
 const STALL: Duration = Duration::from_secs(30);

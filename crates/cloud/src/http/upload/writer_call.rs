@@ -7,17 +7,17 @@ use axum::extract::State;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
 use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
+use cellsync_region::Upload;
+use cellsync_region::caller::{Caller, Credential};
 use cellsync_server::{ApiError, bearer, read_body};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::admission::{Caller, Credential};
 use crate::cluster::Forwarded;
 use crate::http::auth::check_peer;
 use crate::http::relay::{relayed, unknown_outcome};
 use crate::http::{Answer, RegionName, Shared};
 use crate::node::{Cloud, RegionReport};
-use crate::region::Upload;
 
 /// A short delete takes several times as much here as in its frame.
 const MAX_CALL_BYTES: usize = 8 * MAX_UPLOAD_BYTES;

@@ -8,6 +8,7 @@ use cellsync_protocol::v2::{
     self, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, codes,
 };
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, routes};
+use cellsync_region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
 use cellsync_server::ApiError;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
@@ -17,7 +18,6 @@ use super::writer_call::{Outcome, WriterCall};
 use crate::http::auth::Access;
 use crate::http::{Answer, standing};
 use crate::node::RegionReport;
-use crate::region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
 use crate::{Error, Result};
 
 /// No calendar gives a higher time. Above it a device may go only [`MAX_TIME_STEP`] past its

@@ -4,12 +4,12 @@ use std::io;
 use std::path::PathBuf;
 
 use cellsync_host::{Disk, files};
+use cellsync_store::context::Sighting;
+use cellsync_store::stored;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::context::Sighting;
 use crate::node::Cloud;
-use crate::store::stored;
 
 const FILE: &str = "sightings";
 

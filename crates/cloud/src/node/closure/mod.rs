@@ -12,16 +12,16 @@ mod cached;
 use std::time::Duration;
 
 use cellsync_protocol::v2::Witness;
+use cellsync_store::context::Sighting;
+use cellsync_store::log::Coalesced;
+use cellsync_store::stored;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Cloud;
-use crate::context::Sighting;
 use crate::control::Control;
-use crate::log::Coalesced;
-use crate::store::stored;
 use crate::{Error, Result};
 
 /// The object by which one node passes its evidence to the others, and to those that start later.

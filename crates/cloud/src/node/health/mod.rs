@@ -14,16 +14,16 @@ use bytes::Bytes;
 use cellsync_protocol::v1::Health;
 use cellsync_protocol::v2::Download;
 use cellsync_protocol::{Digest, MAX_ERROR_BYTES, Token};
+use cellsync_store::context::{Context, Moment};
+use cellsync_store::stored;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-
-use crate::context::{Context, Moment};
-use crate::store::stored;
-use crate::{Error, Result};
 use saved::Saved;
+use serde::{Deserialize, Serialize};
 use sessions::Sessions;
+
+use crate::{Error, Result};
 
 const FOLDER: &str = "health";
 /// A name seldom has more than two tablets.

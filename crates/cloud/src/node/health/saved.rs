@@ -1,10 +1,10 @@
 //! Devices' reports as nodes store and exchange them.
 
 use cellsync_protocol::v2::Download;
+use cellsync_store::context::{Context, Moment};
 use serde::{Deserialize, Serialize};
 
 use super::{DeviceReports, TokenUses};
-use crate::context::{Context, Moment};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Saved {

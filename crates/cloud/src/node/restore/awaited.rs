@@ -1,9 +1,11 @@
 //! What a node knows of whether its store is a copy that awaits its restore.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cellsync_store::log::Coalesced;
 
 use crate::Result;
-use crate::log::Coalesced;
 use crate::node::Cloud;
 
 #[derive(Default)]

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use cellsync_admin::Carried;
+use cellsync_region::{Act, Head, Region};
+use cellsync_store::log::{ATTEMPTS, Divergence};
+use cellsync_store::overtaken;
 use futures::TryStreamExt;
 
 use super::lost_store::{LostStore, Report, RestoredStore, TOO_OLD};
-use crate::api::Carried;
 use crate::control::Control;
-use crate::error::overtaken;
-use crate::log::{ATTEMPTS, Divergence};
 use crate::node::Cloud;
 use crate::node::verify::{lacks_log, short_log};
-use crate::region::{Act, Head, Region};
 use crate::{Error, Result};
 
 /// The part of a lost region's log that the restored store lacks.

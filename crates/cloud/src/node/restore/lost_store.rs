@@ -8,18 +8,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cellsync_admin::{Action, Carried};
 use cellsync_protocol::Digest;
+use cellsync_region::Author;
+use cellsync_store::log::{ATTEMPTS, Divergence, Tip};
+use cellsync_store::{AUTHORITY, Format, overtaken};
 use object_store::path::Path;
 
 use super::Issued;
-use crate::api::{Action, Carried};
-use crate::audit::{Author, Copied};
+use crate::audit::Copied;
 use crate::control::{Control, Edit, Edited, Entry};
-use crate::error::overtaken;
-use crate::log::{ATTEMPTS, Divergence, Tip};
 use crate::node::Cloud;
 use crate::node::verify::short_log;
-use crate::store::{AUTHORITY, Format};
 use crate::{Error, Result};
 
 /// A lost store, as far as it can be read.
@@ -252,7 +252,7 @@ impl Cloud {
         let read = async |cloud: &Cloud| {
             let bytes = cloud.context.store.get(&path).await?;
             bytes
-                .map(|bytes| crate::store::stored::digest(&path, &bytes).map(|_| bytes))
+                .map(|bytes| cellsync_store::stored::digest(&path, &bytes).map(|_| bytes))
                 .transpose()
         };
         let own = match read(self).await {

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use cellsync_store::stored;
 use object_store::path::Path;
 
 use crate::Result;
 use crate::node::Cloud;
-use crate::store::stored;
 
 const FOLDERS: [&str; 5] = ["control", "regions", "published", "epochs", "uploads"];
 

@@ -15,17 +15,16 @@ mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(super) use awaited::AwaitedRestore;
+use cellsync_admin::{Action, Restore, Restored};
 use cellsync_protocol::Digest;
+use cellsync_region::{Author, KeyId, Write};
+use cellsync_store::Format;
 use object_store::path::Path;
 
 use super::{Cloud, Command};
-use crate::api::{Action, Restore, Restored};
-use crate::audit::{Author, KeyId};
 use crate::control::{Control, Edit};
-use crate::region::Write;
-use crate::store::Format;
 use crate::{Error, Result};
-pub(super) use awaited::AwaitedRestore;
 
 /// A restore jumps to the time in milliseconds, times this. So it passes every version that an
 /// earlier restore led to, unless a region made a million a second since. It lasts until 2248.
@@ -46,7 +45,7 @@ struct Issued {
 }
 
 impl Issued {
-    fn note(&mut self, state: &crate::region::RegionState) {
+    fn note(&mut self, state: &cellsync_region::RegionState) {
         self.version = self.version.max(state.version);
         self.time = state.highest_times().map(|(_, time)| time).fold(self.time, u64::max);
     }

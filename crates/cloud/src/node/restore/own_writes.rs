@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cellsync_admin::RegionSettings;
 use cellsync_codec::Key;
 use cellsync_protocol::StreamId;
 use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{SeqSet, Timestamp};
+use cellsync_region::carried::Effect;
+use cellsync_region::history::Undo;
+use cellsync_region::{Act, LoggedAct, Region, SentRun, SentWrite};
 use futures::TryStreamExt;
 use imbl::{OrdMap, OrdSet};
 
-use crate::api::RegionSettings;
 use crate::node::Served;
-use crate::region::carried::Effect;
-use crate::region::history::Undo;
-use crate::region::{self, Act, LoggedAct, Region, SentRun, SentWrite};
 use crate::{Error, Result};
 
 /// Names a write that both stores may have.
@@ -125,7 +125,7 @@ pub(super) struct OwnWrites {
     /// The version that each rollback made, what it undid, and its origin if it was salvaged.
     rollbacks: Vec<(u64, Undo, Option<u64>)>,
     /// The versions that those have undone.
-    pub rolled_back: region::Undone,
+    pub rolled_back: cellsync_region::Undone,
     by_key: BTreeMap<Key, Vec<OwnWrite>>,
     /// The ids of those keys. An import doesn't list its own.
     ids: BTreeMap<Key, String>,
@@ -215,7 +215,7 @@ impl OwnWrites {
 
     fn note_rollback(&mut self, version: u64, undo: Undo, origin: Option<u64>) {
         self.rollbacks.push((version, undo, origin));
-        self.rolled_back = region::Undone::default();
+        self.rolled_back = cellsync_region::Undone::default();
         for &(version, Undo { to, until }, _) in self.rollbacks.iter().rev() {
             self.rolled_back.add_earlier_rollback(version, to, until);
         }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use cellsync_admin::{Condition, DeviceStatus};
 use cellsync_protocol::v2::Download;
+use cellsync_store::context::Moment;
 
 use super::download_size;
-use crate::api::{Condition, DeviceStatus};
-use crate::context::Moment;
 use crate::control::{Control, Device};
 use crate::node::health::{DeviceReports, Report, TokenUse, TokenUses};
 

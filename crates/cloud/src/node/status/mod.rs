@@ -4,16 +4,16 @@ mod condition;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cellsync_admin::{DeviceStatus, NodeStatus, RegionStatus, Status};
+use cellsync_store::context::Moment;
+use condition::{Evidence, Progress};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use super::health::{DeviceReports, Report, UNSAVED_PATH};
-use crate::api::{DeviceStatus, NodeStatus, RegionStatus, Status};
-use crate::context::Moment;
 use crate::control::Control;
 use crate::{Error, Result};
-use condition::{Evidence, Progress};
 
 const PARALLEL_REGIONS: usize = 32;
 /// A link of 200 kbps.

@@ -1,8 +1,9 @@
 //! Switching a store to a later [`Format`], which shuts out the releases that can't read it.
 
+use cellsync_store::Format;
+
 use crate::control::{Edit, Entry, History};
 use crate::node::Cloud;
-use crate::store::Format;
 use crate::{Error, Result};
 
 impl Cloud {

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_region::RegionState;
 use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
 use crate::control::Control;
 use crate::node::Cloud;
-use crate::region::RegionState;
 
 /// Shorter holds end just when they were asked to.
 const SHORTEST_ALIGNED: Duration = Duration::from_secs(20);

@@ -1,10 +1,11 @@
-//! Erasing the [objects of uploads](crate::uploads) that have passed their retention.
+//! Erasing the [objects of uploads](cellsync_region::uploads) that have passed their retention.
 
+use cellsync_region::uploads;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::PARALLEL_REGIONS;
+use crate::Result;
 use crate::node::Cloud;
-use crate::{Result, uploads};
 
 impl Cloud {
     pub(super) async fn collect_uploads(&self) -> Result<()> {

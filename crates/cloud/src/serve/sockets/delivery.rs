@@ -10,6 +10,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::Response;
 use axum::http::header::CONTENT_LENGTH;
 use bytes::Bytes;
+use cellsync_region::caller::Caller;
 use cellsync_server::Pace;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +18,7 @@ use tokio::sync::mpsc;
 
 use super::SILENCE;
 use super::connection::PATIENCE;
-use crate::admission::{Caller, Exchange, Unfinished};
+use crate::admission::{Exchange, Unfinished};
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// A connection buffers as much anyway.

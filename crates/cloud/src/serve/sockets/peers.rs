@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
+use cellsync_admin::{client_builder, http_client};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{PEER_STREAMS, client_builder, http_client};
+use super::PEER_STREAMS;
 use crate::Peers;
 
 /// A longer body would hold up the other requests on a shared connection.

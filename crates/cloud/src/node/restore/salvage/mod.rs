@@ -17,21 +17,21 @@ mod whole_region;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cellsync_admin::{Carried, RegionSettings};
 use cellsync_protocol::v2::Timestamp;
+use cellsync_region::carried::{Effect, Removal, Writer};
+use cellsync_region::{Act, Head, LoggedAct, Region, Salvaged, SentRun, SentWrite, SlotActs};
+use cellsync_store::log::ATTEMPTS;
 use futures::TryStreamExt;
 use imbl::{OrdMap, OrdSet};
 use tokio::sync::OnceCell;
+use whole_region::is_whole;
 
 use super::lost_region::{LostRegion, rollbacks_of, writes_to};
 use super::lost_store::{LostStore, Report, RestoredStore};
 use super::own_writes::{Later, OwnWrites, WriteId, WriteSet};
 use crate::Result;
-use crate::api::{Carried, RegionSettings};
-use crate::log::ATTEMPTS;
 use crate::node::{Cloud, Served};
-use crate::region::carried::{Effect, Removal, Writer};
-use crate::region::{Act, Head, LoggedAct, Region, Salvaged, SentRun, SentWrite, SlotActs};
-use whole_region::is_whole;
 
 /// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
 const MAX_COMMIT_ACTS: usize = 4096;

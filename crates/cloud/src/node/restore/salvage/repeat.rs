@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cellsync_region::carried::Writer;
+use cellsync_region::history::{Change, RawRecord};
+use cellsync_region::{Act, Salvaged};
+use cellsync_store::log::ATTEMPTS;
 use futures::TryStreamExt;
 
 use super::{MAX_COMMIT_ACTS, Salvage};
-use crate::log::ATTEMPTS;
 use crate::node::restore::own_writes::{OfficeKind, Undone};
-use crate::region::carried::Writer;
-use crate::region::history::{Change, RawRecord};
-use crate::region::{Act, Salvaged};
 use crate::{Error, Result};
 
 impl Salvage<'_> {

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use cellsync_admin::Action;
 use cellsync_protocol::v2::Timestamp;
+use cellsync_region::carried::{Removal, Writer};
+use cellsync_region::history::Undo;
+use cellsync_region::{Act, Head, LoggedAct, Salvaged, SlotActs};
 use futures::TryStreamExt;
 
 use super::{Progress, Salvage};
 use crate::Result;
-use crate::api::Action;
 use crate::node::restore::own_writes::{Later, WriteId};
-use crate::region::carried::{Removal, Writer};
-use crate::region::history::Undo;
-use crate::region::{Act, Head, LoggedAct, Salvaged, SlotActs};
 
 impl Salvage<'_> {
     /// Salvages a slot that has a rollback or a deletion.

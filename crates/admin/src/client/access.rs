@@ -1,0 +1,59 @@
+//! Devices' tokens and operators' keys.
+
+use bytes::Bytes;
+use reqwest::Method;
+
+use super::{Result, done, escape};
+use crate::*;
+
+impl Client {
+    /// Enrols devices, up to 10,000 at once, and returns their tokens in order.
+    pub async fn enroll(&self, devices: Vec<Enrolment>) -> Result<Vec<String>> {
+        let tokens: Tokens = self.post("devices", &Enrolments { devices }).await?;
+        Ok(tokens.tokens)
+    }
+
+    /// Gives a device other regions.
+    pub async fn reassign(&self, device: &str, assignment: &Assignment) -> Result<()> {
+        let path = format!("devices/{}", escape(device));
+        done(self.json(Method::PUT, &path, assignment).await?).await
+    }
+
+    /// Revokes a device's token, on every node at once.
+    pub async fn revoke(&self, device: &str) -> Result<()> {
+        let path = format!("devices/{}", escape(device));
+        done(self.send(Method::DELETE, &path, Bytes::new()).await?).await
+    }
+
+    /// Revokes a device's token, and has the tablet erase all but its unconfirmed captures at its
+    /// next contact.
+    pub async fn wipe(&self, device: &str) -> Result<()> {
+        let path = format!("devices/{}?wipe=true", escape(device));
+        done(self.send(Method::DELETE, &path, Bytes::new()).await?).await
+    }
+
+    /// One device's line of the status.
+    pub async fn device(&self, device: &str) -> Result<DeviceStatus> {
+        self.get(&format!("devices/{}", escape(device))).await
+    }
+
+    /// The keys that work.
+    pub async fn keys(&self) -> Result<Vec<KeyInfo>> {
+        Ok(self.get::<Keys>("keys").await?.keys)
+    }
+
+    /// Makes a key, which works on every node at once.
+    pub async fn create_key(&self, role: Role) -> Result<NewKey> {
+        self.post("keys", &KeyRequest { role, name: None }).await
+    }
+
+    /// The same, with a name for the audit to show.
+    pub async fn create_named_key(&self, role: Role, name: &str) -> Result<NewKey> {
+        self.post("keys", &KeyRequest { role, name: Some(name.into()) }).await
+    }
+
+    /// Revokes any key but this client's own, by its id or name.
+    pub async fn revoke_key(&self, id: &str) -> Result<()> {
+        done(self.send(Method::DELETE, &format!("keys/{}", escape(id)), Bytes::new()).await?).await
+    }
+}

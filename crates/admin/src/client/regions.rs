@@ -1,0 +1,96 @@
+//! Settings, records and the captures feed.
+
+use bytes::Bytes;
+use reqwest::{Method, StatusCode};
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::{Result, done, escape, region_path};
+use crate::*;
+
+impl Client {
+    /// The collection's settings.
+    pub async fn collection(&self) -> Result<CollectionSettings> {
+        self.get("collection").await
+    }
+
+    /// Sets the collection's settings.
+    pub async fn put_collection(&self, settings: &CollectionSettings) -> Result<()> {
+        done(self.json(Method::PUT, "collection", settings).await?).await
+    }
+
+    /// Creates a region, or changes its settings.
+    pub async fn put_region(&self, region: &str, settings: &RegionSettings) -> Result<()> {
+        done(self.json(Method::PUT, &region_path(region, ""), settings).await?).await
+    }
+
+    /// A region, with every write confirmed so far.
+    pub async fn region(&self, region: &str) -> Result<RegionInfo> {
+        self.get(&region_path(region, "")).await
+    }
+
+    /// Writes to a region, and returns the first version that has the changes.
+    pub async fn change(&self, region: &str, changes: &Changes) -> Result<u64> {
+        let written: Written = self.post(&region_path(region, "/changes"), changes).await?;
+        Ok(written.version)
+    }
+
+    /// Up to `limit` of a region's confirmed adds, from the start or after a cursor.
+    pub async fn captures(
+        &self,
+        region: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Captures> {
+        let after = after.map(|cursor| format!("&after={}", escape(cursor))).unwrap_or_default();
+        let path = region_path(region, &format!("/captures?encoding=base64&limit={limit}{after}"));
+        Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
+    }
+
+    /// Lets the captures before a page's `next` cursor expire.
+    pub async fn ack(&self, region: &str, cursor: &str) -> Result<()> {
+        let ack = Acknowledgement { cursor: cursor.into() };
+        done(self.json(Method::POST, &region_path(region, "/captures/ack"), &ack).await?).await
+    }
+
+    /// Makes records of those of `ids` that are held captures and have not been deleted.
+    pub async fn promote(&self, region: &str, ids: Vec<String>) -> Result<Promoted> {
+        self.promote_with(region, &Promote { ids, cursor: None }).await
+    }
+
+    /// The same, with the cursor that the feed has been read up to.
+    pub async fn promote_with(&self, region: &str, asked: &Promote) -> Result<Promoted> {
+        self.post(&region_path(region, "/promote"), asked).await
+    }
+
+    /// Deletes a region that has no devices, and no held captures that are not acknowledged.
+    pub async fn delete_region(&self, region: &str) -> Result<()> {
+        done(self.send(Method::DELETE, &region_path(region, ""), Bytes::new()).await?).await
+    }
+
+    /// A record as it was given, if the region has it.
+    pub async fn record(&self, region: &str, id: &str) -> Result<Option<Record>> {
+        match self.get(&region_path(region, &format!("/records/{}", escape(id)))).await {
+            Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// [`Client::search`], with the answer as JSON text. Long numbers in payloads keep their digits.
+    pub async fn search_raw(
+        &self,
+        region: &str,
+        request: &impl Serialize,
+    ) -> Result<Box<RawValue>> {
+        self.post(&region_path(region, "/search"), request).await
+    }
+
+    /// Searches a region. The request and the answer are as on a device.
+    pub async fn search(
+        &self,
+        region: &str,
+        request: &impl Serialize,
+    ) -> Result<serde_json::Value> {
+        self.post(&region_path(region, "/search"), request).await
+    }
+}

@@ -1,0 +1,333 @@
+//! Giving fresh records their codes, and finer ones to the neighbours that they crowd.
+//!
+//! Cells are taken in batches that fit in memory. Within a batch, small cells are pooled into
+//! groups with their nearest, and the groups are encoded in parallel. Meanwhile the next batch is
+//! loaded, and the last is written out.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use cellsync_codec::{AnchorId, Anchors, Budget, Cell, Encoded, Record, encode_group_within};
+use cellsync_store::context::PublishTuning;
+use cellsync_store::{Error, Result};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use super::fingerprints::Fingerprints;
+use super::route::Arrivals;
+use crate::metadata::{Router, points, project};
+use crate::publish::SWOLLEN;
+use crate::snapshot::{Coded, IdHash, Original};
+use crate::storage::{Blobs, Chunk, Entry, decode, decode_each, encode};
+
+/// The most fresh records in a batch. However short one is, it takes some hundreds of bytes.
+const BATCH_RECORDS: usize = 1 << 16;
+
+/// A record that awaits its code, as it is spilled.
+#[derive(Serialize, Deserialize)]
+pub struct Fresh<'a> {
+    pub id: IdHash,
+    pub serial: u64,
+    /// An encoded [`Original`].
+    #[serde(with = "serde_bytes")]
+    pub original: &'a [u8],
+}
+
+/// The same, with its cell, as it is encoded.
+struct Arrival {
+    cell: Cell,
+    id: IdHash,
+    serial: u64,
+    original: Bytes,
+}
+
+/// Spilled records that fit in memory.
+struct Batch {
+    chunks: Vec<Chunk>,
+    /// The cells that its groups may pool.
+    cells: Range<usize>,
+    /// Its last cell goes on in the next batch.
+    is_cut: bool,
+}
+
+/// A [`Batch`] in memory.
+struct Loaded {
+    fresh: BTreeMap<Cell, Vec<Arrival>>,
+    cells: Range<usize>,
+    is_cut: bool,
+}
+
+/// Records that are encoded together.
+#[derive(Default)]
+struct Group {
+    fresh: Vec<Arrival>,
+    /// From the tree of cells.
+    settled: Vec<Entry>,
+    /// None while it is to be done.
+    encoded: Option<Encoded>,
+}
+
+impl Draft<'_> {
+    /// Inserts the [`Fresh`] records that `arrivals` has spilled.
+    pub(super) async fn encode(&mut self, arrivals: Arrivals) -> Result<()> {
+        self.encode_finer(arrivals, 0).await
+    }
+
+    /// Inserts those records with `fresh_bits` more bits a value than the rest of the region gets.
+    pub(super) async fn encode_finer(&mut self, arrivals: Arrivals, fresh_bits: u8) -> Result<()> {
+        let budget = Budget {
+            records: self.metadata.count() + arrivals.count,
+            extra_bits: self.snapshot.codes.extra_bits,
+            fresh_bits,
+        };
+        let (blobs, router) = (self.blobs.clone(), self.router().await?);
+        let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();
+        let mut load_next = || load(&blobs, batches.next());
+        let (mut encoded, mut next) = (Vec::new(), load_next().await?);
+        while let Some(Loaded { fresh, cells, is_cut }) = next {
+            let groups = self.groups(&router, cells, fresh).await?;
+            let encoding = self.encode_groups(groups, budget);
+            let mut groups;
+            (groups, next, ()) =
+                tokio::try_join!(biased; encoding, load_next(), self.take_in(encoded))?;
+            if !self.losses.originals {
+                self.unsettle_coarse(&mut groups).await?;
+            }
+            encoded = self.encode_groups(groups, budget).await?;
+            if is_cut {
+                // The rest of the cell must see what was just encoded.
+                self.take_in(std::mem::take(&mut encoded)).await?;
+                self.flush().await?;
+            }
+        }
+        self.take_in(encoded).await
+    }
+
+    fn batches(&self, chunks: Vec<Chunk>) -> Vec<Batch> {
+        let (tuning, table) = (&self.shared.tuning, &self.metadata.table);
+        let mean_bytes = self.snapshot.record_bytes / self.snapshot.manifest.count.max(1);
+        let (mut chunks, mut first_cell) = (chunks.into_iter().peekable(), 0);
+        let mut batches = Vec::new();
+        while chunks.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::<Chunk>::new(), 0);
+            // A cell is cut in two only if it is larger than a batch.
+            while let Some(chunk) = chunks.next_if(|chunk| {
+                let continues = batch.last().is_some_and(|last| last.cell == chunk.cell);
+                bytes < tuning.batch_bytes * if continues { 2 } else { 1 }
+            }) {
+                if batch.last().is_none_or(|last| last.cell != chunk.cell) {
+                    let settled = table[usize::from(chunk.cell)].sum.count as usize;
+                    bytes += settled.max(tuning.group_records) * mean_bytes as usize;
+                }
+                bytes += chunk.len.max(chunk.count * tuning.batch_bytes / BATCH_RECORDS);
+                batch.push(chunk);
+            }
+            let next_cell = chunks.peek().map_or(table.len(), |chunk| chunk.cell.into());
+            let last_cell = batch.last().map_or(0, |chunk| usize::from(chunk.cell));
+            let cells = std::mem::replace(&mut first_cell, next_cell)..next_cell.max(last_cell + 1);
+            batches.push(Batch { chunks: batch, cells, is_cut: next_cell == last_cell });
+        }
+        batches
+    }
+
+    /// Pools `cells` into groups, and reads their settled records.
+    async fn groups(
+        &self,
+        router: &Router,
+        cells: Range<usize>,
+        mut fresh: BTreeMap<Cell, Vec<Arrival>>,
+    ) -> Result<Vec<Group>> {
+        let size = |cell: Cell| {
+            self.metadata.table[usize::from(cell)].sum.count as usize
+                + fresh.get(&cell).map_or(0, Vec::len)
+        };
+        let sizes =
+            cells.map(|cell| (cell as Cell, size(cell as Cell))).filter(|&(_, size)| size > 0);
+        let least = self.shared.tuning.group_records;
+        let group_of = pool(router, sizes.collect(), fresh.keys().copied(), least);
+
+        let count = group_of.values().max().map_or(0, |last| last + 1);
+        let mut groups: Vec<Group> = (0..count).map(|_| Group::default()).collect();
+        for (cell, &group) in &group_of {
+            groups[group].fresh.extend(fresh.remove(cell).unwrap_or_default());
+        }
+        let ranges = group_of.keys().map(|&cell| IdHash::range(cell)).collect();
+        for (key, coded) in self.snapshot.trees.cells.read(&self.blobs, ranges).await? {
+            if !self.edits.cells.contains_key(&key) {
+                groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
+            }
+        }
+        let most = most_settled(&self.shared.tuning, self.shared.space.width());
+        groups.iter_mut().for_each(|group| thin(&mut group.settled, most));
+        Ok(groups)
+    }
+
+    /// Inserts the anchors and the fresh records of encoded groups.
+    async fn take_in(&mut self, groups: Vec<Group>) -> Result<()> {
+        for Group { fresh, encoded, .. } in groups {
+            let mut encoded = encoded.unwrap_or_default();
+            encoded.renumber(self.snapshot.next_anchor);
+            for (id, anchor) in encoded.anchors {
+                self.add_anchor(id, anchor)?;
+            }
+            for (arrival, code) in fresh.iter().zip(&encoded.codes) {
+                let Original { id, payload, .. } = decode(&arrival.original)?;
+                let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
+                self.insert(arrival.cell, arrival.id, encode(&coded))?;
+            }
+        }
+        self.flush_if_large().await
+    }
+
+    fn encode_groups(
+        &self,
+        mut groups: Vec<Group>,
+        budget: Budget,
+    ) -> impl Future<Output = Result<Vec<Group>>> + use<> {
+        let (shared, anchors) = (self.shared.clone(), self.metadata.anchors.clone());
+        let first_free = self.snapshot.next_anchor;
+        let work = move || {
+            let mut due = Vec::from_iter(groups.iter_mut().filter(|group| group.encoded.is_none()));
+            // The largest first, so that no core is left to finish one alone.
+            due.sort_by_key(|group| Reverse(group.fresh.len()));
+            let due = due.into_iter().par_bridge();
+            due.try_for_each(|group| group.encode(&anchors, first_free, budget))?;
+            Ok(groups)
+        };
+        async move { shared.offload(work).await }
+    }
+
+    /// Removes each code that has proved too coarse, and adds its original to its group's fresh.
+    async fn unsettle_coarse(&mut self, groups: &mut [Group]) -> Result<()> {
+        let mut coarse = BTreeMap::new();
+        for (number, group) in groups.iter_mut().enumerate() {
+            let Some(encoded) = group.encoded.take_if(|encoded| !encoded.too_coarse.is_empty())
+            else {
+                continue;
+            };
+            for &position in encoded.too_coarse.iter().rev() {
+                let (key, coded) = group.settled.swap_remove(position);
+                let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(&coded)?);
+                self.remove(cell, id, &record);
+                coarse.insert(u128::from(serial), (number, cell, id));
+            }
+        }
+        let serials = Vec::from_iter(coarse.keys().copied());
+        let originals = self.snapshot.trees.originals.get_many(&self.blobs, &serials).await?;
+        if originals.len() != serials.len() {
+            return Err(Error::Damaged("a published record has no original".into()));
+        }
+        for ((serial, original), (group, cell, id)) in
+            originals.into_iter().zip(coarse.into_values())
+        {
+            groups[group].fresh.push(Arrival { cell, id, serial: serial as u64, original });
+        }
+        Ok(())
+    }
+}
+
+impl Group {
+    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId, budget: Budget) -> Result<()> {
+        let space = anchors.space();
+        let fresh =
+            points(space.width(), &self.fresh, |one, point| project(space, &one.original, point))?;
+        let originals = self.fresh.iter().map(|one| decode(&one.original));
+        let originals: Vec<Original> = originals.collect::<Result<_>>()?;
+        let fingerprints =
+            Fingerprints::new(originals.into_iter().zip(fresh.chunks(space.width())));
+        let records = self.settled.iter().map(|(_, coded)| decode::<Coded>(coded));
+        let codes = records.map(|coded| Ok(fingerprints.for_encoder(coded?.record)));
+        let codes: Vec<_> = codes.collect::<Result<_>>()?;
+        let settled = Vec::from_iter(codes.iter().map(AsRef::as_ref));
+        let mut encoded = encode_group_within(anchors, first_free, &settled, &fresh, budget);
+        fingerprints.publish(&mut encoded.codes);
+        self.encoded = Some(encoded);
+        Ok(())
+    }
+}
+
+/// The most settled records that a group's fresh ones are compared with, as each is decoded for that.
+/// Only a swollen cell has more, such as one that a faulty tablet has filled with one vector.
+fn most_settled(tuning: &PublishTuning, width: usize) -> usize {
+    let swollen = (SWOLLEN * tuning.cell_records) as usize;
+    swollen.max(2 * tuning.batch_bytes / (width * size_of::<f32>()))
+}
+
+/// Keeps at most `most` of `entries`, evenly spread.
+fn thin<T>(entries: &mut Vec<T>, most: usize) {
+    let (count, mut at) = (entries.len(), 0);
+    entries.retain(|_| {
+        at += 1;
+        count <= most || at * most % count < most
+    });
+}
+
+async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
+    let Some(Batch { chunks, cells, is_cut }) = batch else { return Ok(None) };
+    let chunks = Chunk::load(blobs, chunks).await?;
+    let parse = move || {
+        let mut fresh = BTreeMap::<Cell, Vec<Arrival>>::new();
+        for (cell, bytes) in chunks {
+            for one in decode_each(&bytes) {
+                let Fresh { id, serial, original } = one?;
+                let original = bytes.slice_ref(original);
+                fresh.entry(cell).or_default().push(Arrival { cell, id, serial, original });
+            }
+        }
+        Ok(Some(Loaded { fresh, cells, is_cut }))
+    };
+    blobs.context.host.offload(parse).await
+}
+
+/// Numbers the group of each cell that takes part: the `touched` ones, and enough of their nearest
+/// to give a group `least` records. `sizes` has every cell that may.
+fn pool(
+    router: &Router,
+    mut sizes: BTreeMap<Cell, usize>,
+    touched: impl Iterator<Item = Cell>,
+    least: usize,
+) -> BTreeMap<Cell, usize> {
+    let (mut group_of, mut groups) = (BTreeMap::new(), 0);
+    for cell in touched {
+        let Some(mut records) = sizes.remove(&cell) else { continue };
+        let (mut members, mut group) = (vec![cell], groups);
+        if let Some(centroids) = router.0.as_ref().filter(|_| records < least) {
+            let ranked = centroids.nearest(centroids.centre(cell.into()), centroids.count());
+            for near in ranked.into_iter().map(|(near, _)| near as Cell) {
+                if let Some(&taken) = group_of.get(&near) {
+                    // Its nearest neighbours are there, and matter more than any further ones.
+                    group = taken;
+                    break;
+                }
+                if let Some(size) = sizes.remove(&near) {
+                    members.push(near);
+                    records += size;
+                }
+                if records >= least {
+                    break;
+                }
+            }
+        }
+        groups = groups.max(group + 1);
+        group_of.extend(members.into_iter().map(|member| (member, group)));
+    }
+    group_of
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swollen_cell_is_thinned_to_what_fits_in_memory_and_no_other() {
+        let most = most_settled(&PublishTuning::default(), 4096);
+        for (count, kept) in [(20_000, 20_000), (700_000, 32_000)] {
+            let mut entries = Vec::from_iter(0..count);
+            thin(&mut entries, most);
+            assert_eq!((entries.len(), entries.last()), (kept, Some(&(count - 1))));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Letting the write with the highest timestamp win, and telling its device.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_codec::Key;
+use cellsync_protocol::v2::{Receipt, Timestamp, VectorHash};
+use cellsync_protocol::{Dtype, split_capture_id};
+use cellsync_region::DeviceTimes;
+use cellsync_region::carried::Writer;
+use cellsync_region::history::{Change, LoggedChange, PackedRecord};
+use cellsync_store::Result;
+
+use super::{Draft, EDIT_BYTES};
+use crate::snapshot::{Original, floats};
+use crate::storage::{Tree, encode_cbor};
+use crate::timestamps;
+use crate::timestamps::{CaptureKey, IdState, StampedWrite};
+
+/// How many of an import's ids are looked up at once.
+const IMPORTED_AT_ONCE: usize = 1 << 16;
+
+/// The rows of an import that have devices' ids.
+pub(super) struct ImportedCaptures<'a> {
+    times: &'a DeviceTimes,
+    dtype: Dtype,
+    writes: Vec<StampedWrite>,
+}
+
+impl<'a> ImportedCaptures<'a> {
+    pub fn new(times: &'a DeviceTimes, dtype: Dtype) -> ImportedCaptures<'a> {
+        ImportedCaptures { times, dtype, writes: Vec::new() }
+    }
+
+    /// Takes in any row.
+    pub fn add(&mut self, Original { id, vector, .. }: Original) {
+        let time = split_capture_id(id).and_then(|(device, _)| self.times.get(device));
+        self.writes.extend(time.and_then(|&time| {
+            Some(StampedWrite {
+                key: CaptureKey::of(id)?,
+                timestamp: Timestamp::of_cloud(time),
+                vector: Some(VectorHash::of(&floats(vector), self.dtype)),
+                is_by_device: false,
+            })
+        }));
+    }
+}
+
+impl Draft<'_> {
+    /// Those of `changes` that take effect. A change with no timestamp always does.
+    pub(super) async fn winners_among<'c>(
+        &mut self,
+        changes: &[&'c LoggedChange],
+    ) -> Result<Vec<&'c LoggedChange>> {
+        let writes = self.stamped_writes(changes).await?;
+        let tree = self.snapshot.trees.timestamps.clone();
+        let mut wins =
+            self.order(&tree, &Vec::from_iter(writes.iter().flatten())).await?.into_iter();
+        let mut takes_effect = |write: &Option<_>| write.is_none() || wins.next() == Some(true);
+        let winners = changes.iter().zip(&writes).filter(|(_, write)| takes_effect(write));
+        Ok(winners.map(|(change, _)| *change).collect())
+    }
+
+    /// One for each of `changes`, which is none unless that writes one id with a timestamp.
+    pub(super) async fn stamped_writes(
+        &self,
+        changes: &[&LoggedChange],
+    ) -> Result<Vec<Option<StampedWrite>>> {
+        let is_stamped = |logged: &LoggedChange| logged.timestamp != Timestamp::NONE;
+        let packed = Vec::from_iter(changes.iter().filter_map(|logged| match &logged.change {
+            Change::PackedShare(record) if is_stamped(logged) => Some(record.vector()),
+            _ => None,
+        }));
+        let mut packed_hashes = match packed.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self.shared.offload(|| PackedRecord::hashes(packed)).await?.into_iter(),
+        };
+        let write = |logged: &&LoggedChange| {
+            let LoggedChange { timestamp, ref change, .. } = **logged;
+            let vector = match change {
+                _ if !is_stamped(logged) => return None,
+                Change::Upsert(record) | Change::Share(record) => {
+                    Some(VectorHash::of(&record.vector, self.shared.dtype))
+                }
+                Change::PackedShare(_) => packed_hashes.next(),
+                Change::Delete(_) | Change::DeviceDelete(_) => None,
+                _ => return None,
+            };
+            let (key, is_by_device) =
+                (CaptureKey::of(change.id()?)?, change.writer() == Writer::Device);
+            Some(StampedWrite { key, timestamp, vector, is_by_device })
+        };
+        Ok(changes.iter().map(write).collect())
+    }
+
+    /// Stamps an import's ids. Its timestamps beat all that the region has.
+    pub(super) async fn stamp_imported(&mut self, imported: ImportedCaptures<'_>) -> Result<()> {
+        // No id occurs twice, so no look-up needs what an earlier batch has written.
+        let (tree, mut writes) = (self.snapshot.trees.timestamps.clone(), imported.writes);
+        writes.sort_unstable_by_key(|write| write.key);
+        for writes in writes.chunks(IMPORTED_AT_ONCE) {
+            self.order(&tree, &Vec::from_iter(writes)).await?;
+            self.flush_if_large().await?;
+        }
+        Ok(())
+    }
+
+    /// Stamps the region's deletion, which beats all that the region has and so stands for it.
+    pub(super) fn stamp_cleared(&mut self, times: &DeviceTimes) {
+        self.snapshot.trees.timestamps = Tree::default();
+        for (device, &time) in times {
+            let (device, timestamp) = (Key::of(device), Timestamp::of_cloud(time));
+            self.set_state(CaptureKey::all_of(device), IdState::deleted_at(timestamp));
+            self.receipts.push(device, Receipt::Cleared { timestamp });
+        }
+    }
+
+    pub(super) fn set_state(&mut self, key: CaptureKey, state: IdState) {
+        self.edit_bytes += EDIT_BYTES;
+        self.edits.timestamps.insert(key.into(), Some(encode_cbor(&state)));
+    }
+
+    /// Takes in `writes`, which follow what `tree` has, and says of each whether it wins.
+    async fn order(&mut self, tree: &Tree, writes: &[&StampedWrite]) -> Result<Vec<bool>> {
+        let keys = BTreeSet::from_iter(writes.iter().map(|write| write.key));
+        let before = timestamps::read(&self.blobs, tree, keys).await?;
+        let (mut after, mut wins) = (BTreeMap::new(), Vec::new());
+        for write in writes {
+            let CaptureKey { device, id } = write.key;
+            let state = after.entry(write.key).or_insert(before[&write.key]);
+            let has_won = state.take(write);
+            if !has_won && write.is_by_device {
+                self.receipts.push(device, Receipt::Lost { key: id.0, timestamp: write.timestamp });
+            }
+            self.receipts.push(device, state.receipt(id));
+            wins.push(has_won);
+        }
+        // Even an id that ends as it began needs its entry, as a rollback may stop between its writes.
+        after.into_iter().for_each(|(key, state)| self.set_state(key, state));
+        Ok(wins)
+    }
+}

@@ -1,0 +1,140 @@
+//! Publishing on from a snapshot that has lost part of a tree.
+//!
+//! Codes are made anew from the originals, timestamps and receipts from each other, and packs are
+//! dropped. Lost originals can't be made again, so a draft does without the work that would only read them to save bytes or recall.
+
+use std::collections::BTreeMap;
+
+use cellsync_codec::Key;
+use cellsync_protocol::v2::Receipt;
+use cellsync_store::Result;
+
+use super::Draft;
+use super::batch_check::RegionCheck;
+use crate::receipts;
+use crate::snapshot::{Snapshot, Trees};
+use crate::storage::{Blobs, Tree, decode_cbor};
+use crate::timestamps::{CaptureKey, IdState};
+
+/// What a snapshot is known to have lost a part of.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Losses {
+    pub originals: bool,
+    /// Any tree that follows from the originals.
+    pub codes: bool,
+    centroids: bool,
+    /// Packs, or the catalogs that they are merged by.
+    packs: bool,
+    links: bool,
+    timestamps: bool,
+    receipts: bool,
+}
+
+impl Losses {
+    pub async fn of(snapshot: &Snapshot, blobs: &Blobs) -> Result<Losses> {
+        let any = async |trees: Vec<&Tree>| -> Result<bool> {
+            for tree in trees {
+                if tree.has_lost_part(blobs).await? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let Trees { originals, catalog, cells, table, anchors, anchor_uses, packs, links, .. } =
+            &snapshot.trees;
+        let old_catalogs = snapshot.epoch_ends.iter().map(|(_, catalog)| catalog);
+        Ok(Losses {
+            originals: any(vec![originals]).await?,
+            codes: any(vec![catalog, cells, table, anchors, anchor_uses]).await?,
+            centroids: snapshot.centroids.is_some_and(|extent| blobs.damage.is_lost(&extent)),
+            packs: any(old_catalogs.chain([packs]).collect()).await?,
+            links: any(vec![links]).await?,
+            timestamps: any(vec![&snapshot.trees.timestamps]).await?,
+            receipts: any(vec![&snapshot.trees.receipts]).await?,
+        })
+    }
+}
+
+impl Draft<'_> {
+    /// Replaces or drops what is lost, as far as a new version can. Devices compare cells to reach it.
+    pub async fn replace_losses(&mut self) -> Result<()> {
+        let Losses { originals, codes, centroids, packs, links, timestamps, receipts } =
+            self.losses;
+        let parent = self.snapshot.manifest.version;
+        if centroids && let Some(centroids) = self.shared.centroids(self.epoch).await? {
+            self.snapshot.centroids =
+                Some(self.writer.add(bytemuck::cast_slice(centroids.centres())));
+            self.writer.upload_all().await?;
+        }
+        if packs || links {
+            self.snapshot.forget_packs_before(parent);
+            self.snapshot.epoch_ends.clear();
+        }
+        if links {
+            self.snapshot.trees.links.trim(parent.into());
+        }
+        if self.version == parent {
+            return Ok(());
+        }
+        if codes && !originals {
+            tracing::warn!(region = self.region.name, "encoding a region again, as codes are lost");
+            self.encode_anew().await?;
+            self.check_batches(0, RegionCheck::NotDue).await?;
+            self.flush().await?;
+        }
+        match (timestamps, receipts) {
+            (true, false) => self.timestamps_from_receipts().await,
+            (false, true) => self.receipts_from_timestamps().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Receipts don't keep every delete, so an id's highest winner stands in for its tombstone. That
+    /// only keeps a capture from being promoted once the upsert that overwrote it is rolled back.
+    async fn timestamps_from_receipts(&mut self) -> Result<()> {
+        self.snapshot.trees.timestamps = Tree::default();
+        let (blobs, tree) = (self.blobs.clone(), self.snapshot.trees.receipts.clone());
+        for device in receipts::devices(&blobs, &tree, u64::MAX).await? {
+            let mut states = BTreeMap::<CaptureKey, IdState>::new();
+            for receipt in
+                receipts::in_entries(&receipts::entries(&blobs, &tree, device, 0, u64::MAX).await?)?
+            {
+                match receipt {
+                    Receipt::Winner { key, timestamp, vector, is_promotion } => {
+                        let state = states.entry(CaptureKey { device, id: Key(key) }).or_default();
+                        let tombstone = state.tombstone.max(Some(timestamp));
+                        *state = IdState { winner: timestamp, vector, tombstone, is_promotion };
+                    }
+                    Receipt::Cleared { timestamp } => {
+                        states =
+                            [(CaptureKey::all_of(device), IdState::deleted_at(timestamp))].into();
+                    }
+                    Receipt::Lost { .. } => {}
+                }
+            }
+            states.into_iter().for_each(|(key, state)| self.set_state(key, state));
+            self.flush_if_large().await?;
+        }
+        self.flush().await
+    }
+
+    /// Every device hears anew of all its ids, with this version. So no step leads to an earlier one.
+    async fn receipts_from_timestamps(&mut self) -> Result<()> {
+        self.snapshot.trees.receipts = Tree::default();
+        self.snapshot.forget_versions_before(self.version);
+        let mut scan = self.snapshot.trees.timestamps.scan(0, self.shared.tuning.blob_bytes);
+        while let Some(entries) = scan.next(&self.blobs).await? {
+            for (key, state) in entries {
+                let (key, state) = (CaptureKey::from(key), decode_cbor::<IdState>(&state)?);
+                if key == CaptureKey::all_of(key.device) {
+                    self.receipts.push(key.device, Receipt::Cleared { timestamp: state.winner });
+                    continue;
+                }
+                for state in state.tombstone.map(IdState::deleted_at).into_iter().chain([state]) {
+                    self.receipts.push(key.device, state.receipt(key.id));
+                }
+            }
+        }
+        Ok(())
+    }
+}

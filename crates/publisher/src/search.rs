@@ -1,0 +1,145 @@
+//! Searching a region in the cloud.
+//!
+//! A [search replica](super::search_replica) answers in under a millisecond, but a large one takes a while
+//! to make. Until it is there, a search scores every code, straight from the store.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use cellsync_codec::Anchors;
+use cellsync_index::{HitPage, Plan, Rounds, SearchRequest, Stretch, Survey};
+use cellsync_store::{Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Publication;
+use super::metadata::RegionMetadata;
+use super::publish::Latest;
+use super::snapshot::Coded;
+use super::storage::decode;
+
+/// How many stretches of a region one scan reads and scores at once.
+const PARALLEL_STRETCHES: usize = 8;
+
+impl Publication {
+    /// The hits in the snapshot in memory or a later one, and that version.
+    pub async fn search(
+        self: &Arc<Self>,
+        request: SearchRequest<'static>,
+    ) -> Result<(u64, HitPage)> {
+        let region = Arc::from(self.name.as_str());
+        let plan = Arc::new(self.plan(request, &region).await?);
+        let (shared, snapshot) = (&self.shared, self.covering(0).await?);
+        let (replica, version) =
+            (self.search_replica(snapshot.record_bytes), snapshot.manifest.version);
+        self.advance_replica(&replica, version).await;
+        // The replica may become ready while a scan waits for its turn.
+        let _scan = match replica.at(version) {
+            Some(_) => None,
+            None => shared.context.jobs.scans.acquire().await.ok(),
+        };
+        if let Some((version, records)) = replica.at(version) {
+            let _turn = shared.context.jobs.searches.acquire().await;
+            let (plan, region) = (plan.clone(), region.clone());
+            let search = move || search_replica(&plan, &region, records);
+            if let Some(page) = shared.offload(search).await {
+                return Ok((version, page));
+            }
+        }
+        self.reading(version, |snapshot| self.scan(snapshot, &plan, &region)).await
+    }
+
+    /// Checks a request, and looks up the original vector of any `like`.
+    async fn plan(
+        &self,
+        request: SearchRequest<'static>,
+        region: &Arc<str>,
+    ) -> Result<Plan<'static>> {
+        let space = &self.shared.space;
+        let mut plan = Plan::new(request, space, None).map_err(Error::invalid)?;
+        if let Some(like) = plan.like() {
+            let absent = || Error::NotFound(format!("like: there is no record {:?}", like.id));
+            let record = self.record(&like.id).await?.ok_or_else(absent)?;
+            let mut point = vec![0.0; space.width()];
+            space.project(&record.vector, &mut point).map_err(Error::invalid)?;
+            plan.resolve_like(point, vec![region.clone()]);
+        }
+        Ok(plan)
+    }
+
+    async fn scan(
+        &self,
+        snapshot: Latest,
+        plan: &Arc<Plan<'static>>,
+        region: &Arc<str>,
+    ) -> Result<(u64, HitPage)> {
+        let anchors =
+            &RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?.anchors;
+        let store = StoredRegion { publication: self, snapshot: &snapshot, region, anchors };
+        let mut survey = Survey::default();
+        if plan.needs_survey() {
+            let plan = plan.clone();
+            store.pass(move |stretch| plan.survey(stretch), |more| survey.merge(more)).await?;
+        }
+        let (survey, mut rounds) = (Arc::new(survey), Rounds::new(plan));
+        while let Some(round) = rounds.next_round() {
+            let best_of = {
+                let (plan, round, survey) = (plan.clone(), round.clone(), survey.clone());
+                move |stretch: Stretch<'_>| plan.best_of(&round, &survey, stretch)
+            };
+            let mut best = Vec::new();
+            store.pass(best_of, |more| plan.merge(round, &mut best, more)).await?;
+            rounds.take(best);
+        }
+        Ok((snapshot.manifest.version, rounds.finish()))
+    }
+}
+
+/// The hits in a replica, unless that turns out to be damaged.
+fn search_replica(
+    plan: &Plan<'_>,
+    region: &Arc<str>,
+    records: cellsync_index::Snapshot,
+) -> Option<HitPage> {
+    // Nothing is assumed of a node's disk, so its cache may go bad at any time.
+    let records = records.distrusted();
+    Some(plan.search(&[(region, &records)], |_| {})).filter(|_| !records.is_damaged())
+}
+
+/// One version of a region, as the store has it.
+struct StoredRegion<'a> {
+    publication: &'a Publication,
+    snapshot: &'a Latest,
+    region: &'a Arc<str>,
+    anchors: &'a Anchors,
+}
+
+impl StoredRegion<'_> {
+    /// Reads every record. It does `work` on several stretches at once, and `gather`s each outcome.
+    async fn pass<T: Send + 'static>(
+        &self,
+        work: impl Fn(Stretch<'_>) -> T + Clone + Send + Sync + 'static,
+        mut gather: impl FnMut(T),
+    ) -> Result<()> {
+        let (Publication { blobs, shared, .. }, cells) =
+            (self.publication, &self.snapshot.trees.cells);
+        let (blocks, work) = (cells.block_ranges(blobs).await?, &work);
+        let stretches = blocks.chunks(blobs.tuning.blob_bytes.div_ceil(blobs.tuning.block_bytes));
+        let stretches =
+            Vec::from_iter(stretches.map(|some| *some[0].start()..=*some[some.len() - 1].end()));
+        let read = |stretch: RangeInclusive<u128>| async move {
+            let (region, anchors, work) = (self.region.clone(), self.anchors.clone(), work.clone());
+            let entries = cells.read(blobs, vec![stretch]).await?;
+            let decode_and_work = move || -> Result<T> {
+                let records = entries.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record));
+                let records = &records.collect::<Result<Vec<_>>>()?;
+                Ok(work(Stretch { region: &region, anchors: &anchors, records }))
+            };
+            shared.offload(decode_and_work).await
+        };
+        let mut outcomes = stream::iter(stretches).map(read).buffered(PARALLEL_STRETCHES);
+        while let Some(outcome) = outcomes.try_next().await? {
+            gather(outcome);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Reading the bulk of a slot's writes, wherever it lies.
+//!
+//! It is in the slot's own body, or in [objects of uploads](crate::uploads). Those hold other
+//! regions' records too, and so must go on time. A slot that outlasts them gets an *attachment*
+//! first: a copy of all that it refers to there, in order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_store::log::{Piece, Slot};
+use cellsync_store::{Error, Result, stored};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::PutPayload;
+
+use super::entry::Entry;
+use super::{Region, Write};
+use crate::uploads::ObjectName;
+
+const PARALLEL_READS: usize = 16;
+
+/// Where the bulk of a change or of a run is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Source {
+    /// Without one, the piece is of the slot's body.
+    pub object: Option<ObjectName>,
+    pub piece: Piece,
+}
+
+impl Region {
+    /// The bytes of some of a slot's `sources`, given in order, each checked against its digest.
+    pub(super) async fn bodies(
+        &self,
+        slot: &Slot<Entry>,
+        sources: &[Source],
+    ) -> Result<Vec<Bytes>> {
+        let own = sources.iter().filter(|source| source.object.is_none());
+        let own: Vec<Piece> = own.map(|source| source.piece).collect();
+        let shared = in_objects(sources).map(|(object, piece)| self.uploaded(slot, object, piece));
+        let shared = stream::iter(Vec::from_iter(shared)).buffered(PARALLEL_READS).try_collect();
+        let (own, shared): (_, Vec<Bytes>) =
+            tokio::try_join!(biased; self.log.pieces(slot, &own), shared)?;
+        let (mut own, mut shared) = (own.into_iter(), shared.into_iter());
+        let next =
+            |source: &Source| if source.object.is_some() { shared.next() } else { own.next() };
+        Ok(sources.iter().filter_map(next).collect())
+    }
+
+    /// Checks all that a slot refers to in objects of uploads, and keeps none of it in memory.
+    pub(super) async fn verify_uploads(&self, slot: &Slot<Entry>) -> Result<()> {
+        for (object, piece) in in_objects(&slot.entry.sources(true)) {
+            self.uploaded(slot, object, piece).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the log independent of the objects of these rising `periods`, now and for good.
+    pub async fn release_uploads(self: &Arc<Self>, periods: &[u64]) -> Result<()> {
+        let Some(&period) = periods.last() else { return Ok(()) };
+        let floor = self.log.floor().await?;
+        let head = self.submit(Write::Fence { period, floor }).await?.head;
+        for slots in periods.iter().filter_map(|period| head.state.upload_periods.get(period)) {
+            for number in floor.max(*slots.start())..=*slots.end() {
+                match self.attach_uploads(number, period).await {
+                    // It has been collected meanwhile.
+                    Err(Error::Gone(_)) => {}
+                    attached => attached?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a slot its attachment, if it refers to `period` or an earlier one.
+    async fn attach_uploads(&self, number: u64, period: u64) -> Result<()> {
+        let slot = &*self.log.read(number, number).await?.remove(0);
+        let (store, path) = (&self.context.store, self.log.attachment(slot));
+        let pieces: Vec<_> = in_objects(&slot.entry.sources(true)).collect();
+        if pieces.iter().all(|(object, _)| object.period > period)
+            || store.get_range(&path, 0..1).await?.is_some()
+        {
+            return Ok(());
+        }
+        let read = |(object, piece): (ObjectName, Piece)| async move {
+            let mut bytes = self.uploaded(slot, object, piece).await;
+            if matches!(bytes, Err(Error::Damaged(_))) {
+                // Giving it up is for good, and the store may only have been away for a moment.
+                store.check_identity().await?;
+                bytes = self.uploaded(slot, object, piece).await;
+            }
+            match bytes {
+                // Waiting wouldn't mend it, and would stop every region's erasure.
+                Err(error @ Error::Damaged(_)) => {
+                    tracing::error!(%error, "an upload is lost");
+                    Ok(Bytes::from(vec![0; piece.len as usize]))
+                }
+                bytes => bytes,
+            }
+        };
+        let copy: Vec<Bytes> =
+            stream::iter(pieces).map(read).buffered(PARALLEL_READS).try_collect().await?;
+        // A rival may have made it, and then deleted the objects, while this node read them.
+        if store.create(&path, PutPayload::from_iter(copy)).await?
+            || store.get_range(&path, 0..1).await?.is_some()
+        {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!("{path} can be neither created nor read")))
+    }
+
+    /// A piece of an object of uploads, from there or else from the slot's attachment.
+    async fn uploaded(
+        &self,
+        slot: &Slot<Entry>,
+        object: ObjectName,
+        piece: Piece,
+    ) -> Result<Bytes> {
+        let (store, mut path) = (&self.context.store, object.path());
+        let mut bytes = store.get_range(&path, piece.range()).await?;
+        if bytes.is_none() {
+            let sources = slot.entry.sources(true);
+            let before = in_objects(&sources).take_while(|&other| other != (object, piece));
+            let offset: u64 = before.map(|(_, piece)| piece.len).sum();
+            path = self.log.attachment(slot);
+            bytes = store.get_range(&path, offset..offset + piece.len).await?;
+        }
+        match bytes {
+            Some(bytes) if piece.is(&bytes) => Ok(bytes),
+            Some(_) => Err(stored::damaged(&path, "fails its checksum")),
+            None if slot.number < self.log.floor().await? => Err(self.log.expired(slot.number)),
+            None => {
+                let (number, log) = (slot.number, &self.folder);
+                Err(stored::damaged(
+                    &object.path(),
+                    &format!("is missing for slot {number} of {log}"),
+                ))
+            }
+        }
+    }
+}
+
+fn in_objects(sources: &[Source]) -> impl Iterator<Item = (ObjectName, Piece)> {
+    sources.iter().filter_map(|source| Some((source.object?, source.piece)))
+}

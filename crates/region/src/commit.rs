@@ -1,0 +1,242 @@
+//! Group commit: the writes that arrive while one slot is being stored share the next.
+//!
+//! On a quiet node a write waits only for the store. On a busy one, uploads also wait for their
+//! region's [turn](cellsync_store::limits::RateLimiter), unless there are enough of them to be worth a
+//! commit already.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use cellsync_admin::RegionSettings;
+use cellsync_store::Result;
+use cellsync_store::context::stopped;
+use cellsync_store::log::{ATTEMPTS, Body, State};
+use tokio::time::Instant;
+
+use super::entry::{Entry, Op};
+use super::write::Decision;
+use super::{Head, Region, Ticket, Write};
+use crate::caller::Reply;
+use crate::verdicts::{Verdict, last_unsearched};
+
+/// The most writes in one commit, however small they are.
+const MAX_COMMIT_WRITES: usize = 4096;
+/// Uploads of this size in all don't wait for a turn.
+const WORTHWHILE_BYTES: usize = 4 << 20;
+/// For this long after its commit, a node supposes that it is still the only writer.
+const SOLE_WRITER_FOR: Duration = Duration::from_secs(2);
+
+/// What became of a write.
+pub struct Outcome {
+    /// The first version that has it. There is none if what it was prepared against has changed.
+    pub version: Option<u64>,
+    /// A head that covers it.
+    pub head: Head,
+}
+
+/// The writes that wait. Their callers hold the memory budget that bounds it.
+#[derive(Default)]
+pub(super) struct Queue {
+    waiting: VecDeque<Waiting>,
+    committing: bool,
+    last_commit: Option<Instant>,
+    /// What is logged ahead of an upload that turns out to make a deleted region again.
+    first_settings: Option<RegionSettings>,
+}
+
+impl Queue {
+    /// Whether what waits is only a few uploads.
+    fn can_wait(&self) -> bool {
+        let writes = || self.waiting.iter().map(|(write, _)| write);
+        writes().all(|write| matches!(write, Write::Upload(..)))
+            && (1..WORTHWHILE_BYTES).contains(&writes().map(Write::bytes).sum())
+    }
+}
+
+type Waiting = (Write, Reply<Outcome>);
+
+impl Region {
+    /// Logs `write`, and returns once that is durable.
+    pub async fn submit(self: &Arc<Self>, write: Write) -> Result<Outcome> {
+        let (reply, outcome) = Reply::channel();
+        let was_committing = {
+            let mut queue = self.queue.lock();
+            queue.waiting.push_back((write, reply));
+            std::mem::replace(&mut queue.committing, true)
+        };
+        if was_committing {
+            self.arrived.notify_one();
+        } else {
+            self.context.spawn(self.clone().commit_until_idle());
+        }
+        outcome.await.map_err(|_| stopped())?
+    }
+
+    /// Logs a write that depends on nothing that can change, and returns its version.
+    pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
+        Ok(self.submit(write).await?.version.expect("it can't go stale"))
+    }
+
+    /// Has later uploads give the region these `settings`, should they find it deleted.
+    pub fn set_first_settings(&self, settings: RegionSettings) {
+        self.queue.lock().first_settings = Some(settings);
+    }
+
+    /// Logs that a request is refused, and says so, unless it has taken effect.
+    pub async fn refuse(self: &Arc<Self>, ticket: Ticket) -> Result<bool> {
+        Ok(self.submit(Write::Refuse(ticket)).await?.version.is_none())
+    }
+
+    /// Makes every commit that has chosen its slot, on any node, land now or decide again.
+    pub async fn overtake_commits(&self) -> Result<()> {
+        let head = self.head().await?;
+        let (entry, body, _) = self.plan(&head, &[&Write::Pad]).await;
+        // If another writer takes the slot, that does as well.
+        self.log.append(&head, entry, body).await.map(drop)
+    }
+
+    async fn commit_until_idle(self: Arc<Self>) {
+        while let Some(mut group) = self.next_group().await {
+            let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
+            let committed = self.commit(&mut group, recent.and(self.log.seen())).await;
+            let replies = group.into_iter().map(|(_, reply)| reply);
+            match committed {
+                Ok((head, versions)) => {
+                    for (reply, version) in replies.zip(versions) {
+                        let outcome =
+                            version.map(|version| Outcome { version, head: head.clone() });
+                        reply.send(outcome);
+                    }
+                    self.queue.lock().last_commit = Some(Instant::now());
+                }
+                Err(error) => {
+                    tracing::warn!(log = %self.folder, %error, "a commit failed");
+                    replies.for_each(|reply| reply.send(Err(error.clone())));
+                }
+            }
+        }
+    }
+
+    async fn next_group(&self) -> Option<Vec<Waiting>> {
+        let mut turn = std::pin::pin!(self.context.commit_rate.turn());
+        while self.queue.lock().can_wait() {
+            tokio::select! {
+                biased;
+                () = &mut turn => break,
+                () = self.arrived.notified() => {}
+            }
+        }
+        let mut queue = self.queue.lock();
+        queue.waiting.retain(|(_, reply)| !reply.is_closed());
+        let Some(first) = queue.waiting.pop_front() else {
+            queue.committing = false;
+            return None;
+        };
+        let (mut bytes, alone) = (first.0.bytes(), first.0.goes_alone());
+        let mut group = vec![first];
+        while !alone
+            && bytes < self.context.tuning.commit_bytes
+            && group.len() < MAX_COMMIT_WRITES
+            && let Some(next) = queue.waiting.pop_front_if(|(write, _)| !write.goes_alone())
+        {
+            bytes += next.0.bytes();
+            group.push(next);
+        }
+        Some(group)
+    }
+
+    /// Every decision, even to do nothing, holds only if the head that it was made on turns out to
+    /// be the newest: by winning the next slot, or by having been read just now. Each attempt first
+    /// takes the writes of revoked callers out of `group`.
+    async fn commit(
+        &self,
+        group: &mut Vec<Waiting>,
+        mut guess: Option<Head>,
+    ) -> Result<(Head, Vec<Result<Option<u64>>>)> {
+        for _ in 0..ATTEMPTS {
+            let fresh = guess.is_none();
+            let head = match guess.take() {
+                Some(head) => head,
+                None => self.head().await?,
+            };
+            *group = Reply::refuse_revoked(std::mem::take(group)).await;
+            if let [(Write::Import { precondition, .. }, _)] = &group[..] {
+                precondition(head.clone()).await?;
+            }
+            let change;
+            let writes = match &group[..] {
+                [(Write::Promote(promotion), _)] => {
+                    change = Box::pin(promotion.after(&head)).await?;
+                    vec![&change]
+                }
+                group => Vec::from_iter(group.iter().map(|(write, _)| write)),
+            };
+            let (entry, body, versions) = self.plan(&head, &writes).await;
+            if entry.ops.is_empty() && entry.verdicts.is_empty() && entry.acknowledged.is_none() {
+                if fresh {
+                    return Ok((head, versions));
+                }
+            } else if let Some(next) = self.log.append(&head, entry, body).await? {
+                self.context.metrics.commits.inc();
+                self.context.metrics.captures.inc_by(next.state.captures - head.state.captures);
+                self.has_news.fetch_or(next.state.is_news_after(&head.state), Relaxed);
+                return Ok((next, versions));
+            }
+        }
+        Err(self.log.contended())
+    }
+
+    pub(super) async fn plan(
+        &self,
+        head: &Head,
+        writes: &[&Write],
+    ) -> (Entry, Body, Vec<Result<Option<u64>>>) {
+        let tickets = writes.iter().filter_map(|write| write.ticket().copied()).collect();
+        let unsearched_slot = Box::pin(last_unsearched(&self.log, head, tickets)).await;
+        let (mut state, mut body) = (head.state.clone(), Body::default());
+        let mut entry = Entry {
+            version: state.version,
+            captures: state.captures,
+            recent_requests: self.context.tuning.recent_requests,
+            ops: Vec::new(),
+            authors: Vec::new(),
+            verdicts: Vec::new(),
+            acknowledged: None,
+        };
+        let (slot, first_settings) = (head.slot + 1, self.queue.lock().first_settings);
+        let decide = |write: &Write| {
+            if let Some(outcome) = write.settled(&state, unsearched_slot) {
+                return outcome;
+            }
+            if let Some(first) = first_settings.filter(|_| write.is_upload_that_revives(&state)) {
+                state.apply_op(slot, &Op::Settings(first));
+                entry.ops.push(Op::Settings(first));
+            }
+            let mut unnamed = write.ticket();
+            let version = match write.decide(&state, &mut body)? {
+                Decision::Log(op) => {
+                    state.apply_op(slot, &op);
+                    let named = unnamed.take_if(|_| op.request().is_some());
+                    entry.authors.extend(named.map(|ticket| ticket.author));
+                    entry.ops.push(op);
+                    Some(state.version)
+                }
+                Decision::Acknowledge(cursor) => {
+                    (state.acknowledged, entry.acknowledged) = (cursor, Some(cursor));
+                    Some(state.version)
+                }
+                Decision::Done(version) => Some(version),
+                Decision::Refuse => None,
+                Decision::Stale => return Ok(None),
+            };
+            let verdict = unnamed.map(|ticket| Verdict { request: ticket.request, version });
+            state.verdicts.note(slot, verdict);
+            entry.verdicts.extend(verdict);
+            Ok(version)
+        };
+        let versions = writes.iter().copied().map(decide).collect();
+        (entry, body, versions)
+    }
+}

@@ -1,0 +1,210 @@
+//! Finding the slots of a region's log that may mention some captures' ids.
+//!
+//! The index is derived from the log, and is built when it is first needed. A *segment* covers an
+//! aligned range of 32, 1,024 or 32,768 slots, and lists a fingerprint of each id with its slot.
+//! It is named by its last slot's digest, so rivals store the same bytes, and a segment of another
+//! history is never read.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use cellsync_protocol::split_capture_id;
+use cellsync_store::{Error, Result};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::history::RawRecord;
+use super::replay::WINDOW;
+use super::{Head, Region, Replay};
+
+/// The segments of one level that make one of the next.
+const FAN_OUT: u64 = 32;
+const LARGEST_SPAN: u64 = FAN_OUT.pow(3);
+/// Segments aren't merged past this many ids, so that reading one takes little memory.
+const MAX_SEGMENT_IDS: usize = 1 << 20;
+/// It is in each name. Earlier releases' segments leave out imports and rollbacks.
+const EDITION: u8 = 2;
+const PARALLEL_SEGMENTS: usize = 4;
+
+/// Stands for an id. Two ids may have the same, which costs a needless read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint(pub(super) [u8; 4]);
+
+impl Fingerprint {
+    /// Stands for every id, in a slot that has an import or a rollback.
+    pub const WHOLE_REGION: Fingerprint = Fingerprint([0; 4]);
+
+    pub fn of(id: &str) -> Fingerprint {
+        Fingerprint((xxh3_64(id.as_bytes()) as u32).to_le_bytes())
+    }
+}
+
+/// The slots `last - len + 1` to `last`, where `len` is a power of [`FAN_OUT`] that divides `last`.
+#[derive(Clone, Copy)]
+pub struct Span {
+    last: u64,
+    len: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Segment {
+    /// Each with how far its slot is before the span's last.
+    Ids(Vec<(Fingerprint, u16)>),
+    /// There are too many ids, so the segments of the level below are read instead.
+    Split,
+}
+
+/// A few spans that cover `slots`, newest first. The oldest may start before them, but by half of
+/// its length at most, so that a commit which checks a few slots never has to index thousands.
+pub fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
+    let (first, mut last) = slots.into_inner();
+    std::iter::from_fn(move || {
+        let mut len = 1;
+        let longest = LARGEST_SPAN.min(2 * (last + 1).saturating_sub(first));
+        while len * FAN_OUT <= longest && last.is_multiple_of(len * FAN_OUT) {
+            len *= FAN_OUT;
+        }
+        let span = (last >= first.max(1)).then_some(Span { last, len })?;
+        last -= len;
+        Some(span)
+    })
+}
+
+impl Span {
+    /// Those that it is made of, newest first, as far back as the slot `first`.
+    fn parts(self, first: u64) -> impl Iterator<Item = Span> {
+        let len = self.len / FAN_OUT;
+        let parts = (0..FAN_OUT).map(move |back| Span { last: self.last - back * len, len });
+        parts.take_while(move |part| part.last >= first)
+    }
+}
+
+impl Replay {
+    /// The slots of `span`, from `floor` on, that may mention one of `wanted`. The newest is first.
+    pub async fn slots_mentioning(
+        &self,
+        span: Span,
+        floor: u64,
+        wanted: &BTreeSet<Fingerprint>,
+    ) -> Result<Vec<u64>> {
+        if span.len == 1 {
+            return Ok(vec![span.last]);
+        }
+        let mut slots = Vec::new();
+        match self.segment(span, floor).await? {
+            Segment::Ids(ids) => {
+                let found = ids.into_iter().filter(|(id, _)| wanted.contains(id));
+                slots.extend(found.map(|(_, back)| span.last - u64::from(back)));
+                slots.dedup();
+                slots.retain(|&slot| slot >= floor);
+            }
+            Segment::Split => {
+                for part in span.parts(floor) {
+                    slots.extend(Box::pin(self.slots_mentioning(part, floor, wanted)).await?);
+                }
+            }
+        }
+        Ok(slots)
+    }
+
+    /// The live held captures among `ids`, as of `head`.
+    pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
+        let slots = head.state.deleted_slot..=head.slot;
+        let found = self.find_captures(ids, u64::MAX, slots).await?;
+        Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
+    }
+
+    /// Builds the segments that are missing, so that a promotion seldom has to.
+    pub async fn update_id_index(&self) -> Result<()> {
+        let (head, floor) = (self.region.head().await?, self.region.log.floor().await?);
+        let stored = self.region.context.store.list(&self.region.id_index()).await?;
+        let stored = BTreeSet::from_iter(stored.into_iter().map(|object| object.location));
+        for span in spans(floor..=head.slot).filter(|span| span.len > 1) {
+            if !stored.contains(&self.segment_path(span).await?) {
+                self.segment(span, floor).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A span's segment. It may lack the slots before `floor`, which are gone for good.
+    fn segment(&self, span: Span, floor: u64) -> BoxFuture<'_, Result<Segment>> {
+        let load_or_build = async move {
+            if span.len == 1 {
+                let ids = self.fingerprints(self.slot(span.last).await?).await?;
+                return Ok(Segment::Ids(ids.into_iter().map(|id| (id, 0)).collect()));
+            }
+            let (store, path) = (&self.region.context.store, self.segment_path(span).await?);
+            match store.get_value(&path).await {
+                Ok(Some(segment)) => return Ok(segment),
+                Ok(None) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+            let segment = self.merge_parts(span, floor).await?;
+            store.put_value(&path, &segment).await?;
+            Ok(segment)
+        };
+        load_or_build.boxed()
+    }
+
+    async fn merge_parts(&self, span: Span, floor: u64) -> Result<Segment> {
+        let is_lowest = span.len == FAN_OUT;
+        let load = |part: Span| self.segment(part, floor).map(move |found| Ok((part, found?)));
+        let loads: Vec<_> = span.parts(floor).map(load).collect();
+        let at_once = if is_lowest { WINDOW as usize } else { PARALLEL_SEGMENTS };
+        let merge = |merged, (part, segment): (Span, Segment)| async move {
+            let (Segment::Ids(mut all), Segment::Ids(ids)) = (merged, segment) else {
+                return Ok::<_, Error>(Segment::Split);
+            };
+            let offset = (span.last - part.last) as u16;
+            all.extend(ids.into_iter().map(|(id, back)| (id, back + offset)));
+            let fits = is_lowest || all.len() <= MAX_SEGMENT_IDS;
+            Ok(if fits { Segment::Ids(all) } else { Segment::Split })
+        };
+        stream::iter(loads).buffered(at_once).try_fold(Segment::Ids(Vec::new()), merge).await
+    }
+
+    async fn segment_path(&self, Span { last, len }: Span) -> Result<Path> {
+        let digest = self.slot(last).await?.digest;
+        Ok(self.region.id_index().join(format!("{last:016}-{len}-{digest}-{EDITION}")))
+    }
+}
+
+/// Whether a write to `id` can concern a capture.
+pub(super) fn is_capture_id(id: &str) -> bool {
+    split_capture_id(id).is_some()
+}
+
+impl Region {
+    /// Removes the segments whose slots have all been collected.
+    pub(super) async fn collect_id_index(&self, floor: u64) -> Result<()> {
+        self.context.store.delete_numbered_before(&self.id_index(), floor).await
+    }
+
+    fn id_index(&self) -> Path {
+        self.folder.clone().join("ids")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn few_spans_cover_each_slot_once(first in 1..100_000u64, count in 0..100_000u64) {
+            let mut next = first + count - 1;
+            for (at, span) in spans(first..=next).enumerate() {
+                prop_assert!(span.last == next && next >= first && (at as u64) < 5 * FAN_OUT);
+                prop_assert!(span.len <= 2 * (next + 1 - first));
+                next -= span.len;
+            }
+            prop_assert!(next < first);
+        }
+    }
+}

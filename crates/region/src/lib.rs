@@ -1,0 +1,173 @@
+//! One region's log, which orders and confirms every write to it.
+//!
+//! ```text
+//! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
+//! regions/REGION/marks/DEVICE/N                       an archive of a device's older streams
+//! regions/REGION/acknowledged                         how far the back office has the feed
+//! regions/REGION/read/{N,latest}                      how far the feed has been handed out
+//! regions/REGION/ids/                                 an index of captures' ids, for promotions
+//! ```
+
+#![allow(missing_docs, reason = "only a node's own crates call this one")]
+
+mod acts;
+mod authors;
+mod batch;
+mod bodies;
+pub mod caller;
+pub mod carried;
+mod commit;
+mod entry;
+mod exactly_once;
+mod feed;
+mod fences;
+mod frames;
+pub mod history;
+mod id_index;
+mod key_id;
+mod live_captures;
+mod lost_time;
+mod old_layout;
+mod promote;
+mod replaced;
+mod replay;
+mod retention;
+mod salvaged;
+mod state;
+mod streams;
+mod timestamps;
+mod undone;
+mod upload;
+pub mod uploads;
+pub mod verdicts;
+mod versions;
+mod write;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+pub use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
+pub use batch::{Batch, fault};
+use cellsync_store::Result;
+use cellsync_store::context::Context;
+use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Tip};
+pub use entry::{LoggedDelete, Op};
+pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
+pub use feed::{Cursor, FeedEntry};
+pub use frames::{from_format_1, open_frame};
+pub use id_index::{Fingerprint, spans};
+pub use key_id::{Author, KeyId};
+use object_store::path::Path;
+use parking_lot::Mutex;
+pub use promote::{Promotion, PublishedIds};
+pub use replay::Replay;
+pub use salvaged::Salvaged;
+pub use state::RegionState;
+pub use streams::{Stream, Streams};
+pub use timestamps::{DeviceTimes, Timestamps};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+pub use undone::Undone;
+pub use upload::{Frames, Limits, Part, Upload};
+pub use verdicts::Ticket;
+pub use write::Write;
+
+/// A region's log as of one slot.
+pub type Head = Arc<Tip<RegionState>>;
+
+/// One node's handle on a region. A region that was never written is an empty log.
+pub struct Region {
+    context: Arc<Context>,
+    folder: Path,
+    log: Log<RegionState>,
+    queue: Mutex<commit::Queue>,
+    /// Tells a commit that waits for its turn that more has arrived.
+    arrived: Notify,
+    /// Whether this node has made a commit that tablets should hear of, since that was last asked.
+    has_news: AtomicBool,
+    polls: Coalesced<Result<Head>>,
+    /// When each device whose streams are paced may next have some [archived](streams).
+    next_archives: Mutex<BTreeMap<String, Instant>>,
+    /// The versions of the rollbacks that the publisher has skipped. They are no [`Act`].
+    skipped_rollbacks: Mutex<Vec<u64>>,
+}
+
+impl Region {
+    /// Reads nothing yet. The name must have passed `check_name`.
+    pub fn new(context: Arc<Context>, name: &str) -> Region {
+        let folder = Path::from_iter(["regions", name]);
+        let log = Log::new(context.clone(), folder.clone());
+        let (queue, arrived, has_news, polls, next_archives, skipped_rollbacks) =
+            Default::default();
+        Region {
+            context,
+            folder,
+            log,
+            queue,
+            arrived,
+            has_news,
+            polls,
+            next_archives,
+            skipped_rollbacks,
+        }
+    }
+
+    pub fn log(&self) -> &Log<RegionState> {
+        &self.log
+    }
+
+    pub fn set_skipped_rollbacks(&self, versions: Vec<u64>) {
+        *self.skipped_rollbacks.lock() = versions;
+    }
+
+    /// Whether this node has changed the region's version or settings since the last call.
+    pub fn take_news(&self) -> bool {
+        self.has_news.swap(false, Relaxed)
+    }
+
+    /// A head that covers every write confirmed before this call.
+    pub async fn head(&self) -> Result<Head> {
+        self.log.refresh().await
+    }
+
+    /// The same for a device, which on a busy node waits to share the read with others.
+    pub async fn head_in_turn(&self) -> Result<Head> {
+        self.polls.run_after(self.context.poll_rate.turn(), || self.head()).await
+    }
+
+    /// Gives the log a first slot that changes nothing, unless it has one.
+    pub async fn begin_log(&self) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let head = self.head().await?;
+            let (entry, body, _) = self.plan(&head, &[]).await;
+            if head.slot > 0 || self.log.append(&head, entry, body).await?.is_some() {
+                return Ok(());
+            }
+        }
+        Err(self.log.contended())
+    }
+
+    /// Reads the whole log and its archives from the store, and counts its slots.
+    pub async fn verify(&self) -> Result<u64> {
+        let own_pieces = |entry: &entry::Entry| {
+            let sources = entry.sources(true).into_iter();
+            sources.filter(|source| source.object.is_none()).map(|source| source.piece).collect()
+        };
+        let uploads = |slot: Arc<_>| async move { self.verify_uploads(&slot).await };
+        let (head, slots) = self.log.verify_with(own_pieces, uploads).await?;
+        for device in head.state.devices.keys() {
+            self.read_archive(head.clone(), device).await?;
+        }
+        Ok(slots)
+    }
+
+    /// The newest head that this node has seen, which may be stale.
+    pub async fn seen(&self) -> Result<Head> {
+        match self.log.seen() {
+            Some(head) => Ok(head),
+            None => self.head().await,
+        }
+    }
+}

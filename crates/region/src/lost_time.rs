@@ -1,0 +1,119 @@
+//! The slots that a restore has taken from a lost store, and what no longer counts in them.
+//!
+//! The slots stay byte for byte, so every backup of either store remains a prefix of the log. They
+//! are read without the back office's upserts, patches, imports and promotions, and without epochs.
+//! A restore keeps the backup's publication, so nothing that is published has to be undone.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use cellsync_store::Result;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Entry, Op};
+use super::history::Change;
+use super::salvaged::jump_past;
+use super::{Act, Cursor, Head, Region, RegionState};
+
+/// Ends the slots that were taken from a lost store. It holds what goes back to the backup's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Rewind {
+    backup_slot: u64,
+    backup_version: u64,
+    epoch: u32,
+    /// The captures after it are kept until the back office has read them again.
+    acknowledged: Cursor,
+    /// The lost store may have collected, and so forgotten, slots that the backup still has.
+    upload_periods: OrdMap<u64, RangeInclusive<u64>>,
+}
+
+/// Each stretch of a log between a backup and its restore, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LostTimes(Vec<LostTime>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct LostTime {
+    slots: RangeInclusive<u64>,
+    versions: RangeInclusive<u64>,
+}
+
+impl LostTimes {
+    pub fn has_slot(&self, slot: u64) -> bool {
+        self.salt(slot) != 0
+    }
+
+    pub fn has_version(&self, version: u64) -> bool {
+        self.0.iter().any(|lost| lost.versions.contains(&version))
+    }
+
+    /// Adds versions that mean one thing here, and another in a lost history. Their slots still count.
+    pub(super) fn add_reused(&mut self, versions: RangeInclusive<u64>) {
+        self.0.push(LostTime { slots: 0..=0, versions });
+    }
+
+    /// What tells a cursor into `slot` from one that was given before the restore.
+    pub fn salt(&self, slot: u64) -> u64 {
+        let lost = self.0.iter().find(|lost| lost.slots.contains(&slot));
+        lost.map_or(0, |lost| *lost.slots.end())
+    }
+}
+
+impl Change {
+    /// Whether it counts in a slot of a lost time.
+    pub(super) fn outlasts_restore(&self) -> bool {
+        !matches!(
+            self,
+            Change::Upsert(_) | Change::Patch { .. } | Change::Import { .. } | Change::Epoch(_)
+        )
+    }
+}
+
+impl Act {
+    /// Whether it counts in a slot of a lost time.
+    pub(super) fn outlasts_restore(&self) -> bool {
+        !matches!(self, Act::Upsert(_) | Act::Patch { .. } | Act::Import(_))
+    }
+}
+
+impl RegionState {
+    pub(super) fn rewind(&mut self, slot: u64, rewind: &Rewind) {
+        // What an earlier restore dropped counts again if this backup has published it.
+        self.lost_times.0.retain(|earlier| *earlier.slots.end() <= rewind.backup_slot);
+        self.lost_times.0.push(LostTime {
+            slots: rewind.backup_slot + 1..=slot,
+            versions: rewind.backup_version + 1..=self.version,
+        });
+        (self.epoch, self.acknowledged) = (rewind.epoch, rewind.acknowledged);
+        for (period, slots) in &rewind.upload_periods {
+            self.upload_periods.entry(*period).or_insert_with(|| slots.clone());
+        }
+    }
+}
+
+impl Region {
+    /// Whether a slot that this node has read is of a lost time. Whoever sees such a slot sees the
+    /// [`Rewind`] after it.
+    pub fn is_lost_time(&self, slot: u64) -> bool {
+        self.log.seen().is_some_and(|head| head.state.lost_times.has_slot(slot))
+    }
+
+    /// Takes the `lost` store's slots from the `backup`'s head up to `end`, as a lost time. It returns
+    /// false if another write has come first. The objects of uploads must have been copied.
+    pub async fn graft(self: &Arc<Self>, backup: &Head, lost: &Region, end: &Head) -> Result<bool> {
+        let archives = self.archives_after(backup, end);
+        self.context.store.copy_from(&lost.context.store, archives).await?;
+        let rewind = Rewind {
+            backup_slot: backup.slot,
+            backup_version: backup.state.version,
+            epoch: backup.state.epoch,
+            acknowledged: backup.state.acknowledged,
+            upload_periods: backup.state.upload_periods.clone(),
+        };
+        let closing = Entry {
+            ops: vec![Op::Rewind(rewind), jump_past(end.state.version)],
+            ..self.plan(end, &[]).await.0
+        };
+        self.log.graft(backup, &lost.log, end, closing).await
+    }
+}

@@ -1,0 +1,196 @@
+//! Making records of held captures.
+//!
+//! The ids are [looked up](super::live_captures) first, and the slots that came meanwhile are
+//! checked as part of the commit, which holds only if it wins the very next slot. So no delete can
+//! come between the check and the promotion. A record keeps its add's timestamp, so a delete that
+//! arrives later still ends it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_protocol::split_capture_id;
+use cellsync_protocol::v2::Timestamp;
+use cellsync_store::{Error, Result};
+
+use super::id_index::is_capture_id;
+use super::live_captures::{Found, Held};
+use super::retention::overtaken;
+use super::{Batch, Cursor, Head, Replay, Ticket, Write};
+
+/// What a promotion did. Each id that was asked for is in one of the lists, once.
+#[derive(Debug)]
+pub struct Promotion {
+    pub version: u64,
+    pub promoted: Vec<String>,
+    pub skipped: Vec<String>,
+}
+
+/// What the publisher knows of a region's ids, and a search of its log doesn't find.
+#[async_trait::async_trait]
+pub trait PublishedIds: Send + Sync {
+    /// Those of these ids of captures in sync format 1 that the import which made `version` wrote.
+    async fn imported(self: Arc<Self>, version: u64, ids: Vec<String>) -> Result<Vec<String>>;
+
+    /// The ids of those of `adds` that a record or a tombstone beats, at `version` or later.
+    async fn beaten(
+        self: Arc<Self>,
+        version: u64,
+        adds: Vec<(String, Timestamp)>,
+    ) -> Result<Vec<String>>;
+}
+
+/// A promotion that waits for its commit.
+pub struct PendingPromotion {
+    replay: Replay,
+    ticket: Ticket,
+    ids: BTreeSet<String>,
+    /// How many of the feed's first captures it may take.
+    first: u64,
+    /// The last slot that `found` covers.
+    checked_slot: u64,
+    found: Found,
+}
+
+impl PendingPromotion {
+    /// The change that it comes to directly after `head`.
+    pub(super) async fn after(&self, head: &Head) -> Result<Write> {
+        if head.slot < self.checked_slot {
+            return Err(Error::Unavailable("the store has lost the end of a log".into()));
+        }
+        let (mut live, unchecked) =
+            (Vec::from_iter(self.found.live()), self.checked_slot + 1..=head.slot);
+        if !unchecked.is_empty() && head.state.answered(self.ticket.request).is_none() {
+            let newer = self.replay.find_captures(&self.ids, self.first, unchecked).await?;
+            if head.state.deleted_slot > self.checked_slot {
+                return Err(Error::Conflict("the region was deleted meanwhile".into()));
+            }
+            if newer.last_rollback.is_some() || !newer.imports.is_empty() {
+                return Err(Error::Unavailable("an import or a rollback came meanwhile".into()));
+            }
+            // A slot that was collected unread may have had a delete.
+            if self.replay.region.log.floor().await? > self.checked_slot + 1 {
+                return Err(self.replay.region.log.expired(self.checked_slot + 1));
+            }
+            live.retain(|(held, timestamp)| {
+                !newer.highest.get(&held.record.id).is_some_and(|it| it.timestamp.beats(*timestamp))
+            });
+        }
+        let batch = Batch::of_upserts(live.iter().map(|(held, _)| held.record.clone()));
+        let timestamps = live.iter().map(|(held, timestamp)| (held.record.id.clone(), *timestamp));
+        Ok(Write::Change(self.ticket, batch.keeping(timestamps)))
+    }
+}
+
+impl Replay {
+    /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
+    /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
+    /// out those that [have replaced](super::replaced) the ones that were read.
+    pub async fn promote(
+        &self,
+        ticket: Ticket,
+        ids: Vec<String>,
+        cursor: Option<Cursor>,
+        published: &Arc<impl PublishedIds>,
+    ) -> Result<Promotion> {
+        if let Some(cursor) = cursor {
+            // It refuses one of another history.
+            self.skip(Some(cursor), 0).await?;
+        }
+        self.look_up_and_commit(ticket, ids, cursor, published).await.map_err(overtaken)
+    }
+
+    async fn look_up_and_commit(
+        &self,
+        ticket: Ticket,
+        ids: Vec<String>,
+        cursor: Option<Cursor>,
+        published: &Arc<impl PublishedIds>,
+    ) -> Result<Promotion> {
+        let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
+        let (head, mut found) = match self.look_up(&wanted, cursor).await {
+            // A collection overtook the search.
+            Err(Error::Gone(_)) => self.look_up(&wanted, cursor).await,
+            found => found,
+        }?;
+        drop_beaten(&head, &mut found, published).await?;
+        let (replay, checked_slot) = (self.clone(), head.slot);
+        let first = first_captures(&head, cursor);
+        let pending = PendingPromotion { replay, ticket, ids: wanted, first, checked_slot, found };
+        let head = self.region.submit(Write::Promote(Box::new(pending))).await?.head;
+
+        // From the log, because an earlier copy of the request may be what took effect.
+        let answered = head.state.answered(ticket.request).ok_or_else(forgotten)?;
+        self.promotion_in(answered.slot, answered.version, ids).await
+    }
+
+    /// The answer to a promotion of `ids` that was logged in `slot`, and made `version`.
+    pub async fn promotion_in(
+        &self,
+        slot: u64,
+        version: u64,
+        mut ids: Vec<String>,
+    ) -> Result<Promotion> {
+        let slot = self.slot(slot).await?;
+        let bodies = self.region.bodies(&slot, &slot.entry.sources(false)).await?;
+        let mut upserted = BTreeSet::new();
+        for change in Batch::decode(bodies.first().ok_or_else(forgotten)?)? {
+            upserted.extend(change.id().map(String::from));
+        }
+        let mut seen = BTreeSet::new();
+        ids.retain(|id| seen.insert(id.clone()));
+        let (promoted, skipped) = ids.into_iter().partition(|id| upserted.contains(id));
+        Ok(Promotion { version, promoted, skipped })
+    }
+
+    async fn look_up(
+        &self,
+        ids: &BTreeSet<String>,
+        cursor: Option<Cursor>,
+    ) -> Result<(Head, Found)> {
+        let head = self.region.head().await?;
+        let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
+        let mut found = self.find_captures(ids, first, slots).await?;
+        if cursor.is_none() {
+            self.drop_replacements(&head, &mut found).await?;
+        }
+        Ok((head, found))
+    }
+}
+
+/// Takes those captures out of `found` that an import has overwritten, or that lose to a write which
+/// was logged before them.
+async fn drop_beaten(
+    head: &Head,
+    found: &mut Found,
+    published: &Arc<impl PublishedIds>,
+) -> Result<()> {
+    for version in found.imports.clone() {
+        let earlier = found.live().filter(|(held, it)| held.version < version && it.is_of_cloud());
+        let earlier = earlier.map(|(held, _)| held.record.id.clone()).collect();
+        for id in published.clone().imported(version, earlier).await? {
+            found.highest.remove(&id);
+        }
+    }
+    // While a device's highest time is 0, its writes keep the log's order.
+    let is_stamped = |(held, timestamp): &(&Held, Timestamp)| {
+        let device = split_capture_id(&held.record.id).map(|(device, _)| device);
+        *timestamp != Timestamp::NONE || device.is_some_and(|it| head.state.highest_time(it) > 0)
+    };
+    let stamped = Vec::from_iter(found.live().filter(is_stamped));
+    let Some(logged) = stamped.iter().map(|(held, _)| held.version).max() else { return Ok(()) };
+    let later = found.imports.first().copied().max(found.last_rollback).unwrap_or(0);
+    let adds = stamped.iter().map(|(held, timestamp)| (held.record.id.clone(), *timestamp));
+    for id in published.clone().beaten(logged.max(later), adds.collect()).await? {
+        found.highest.remove(&id);
+    }
+    Ok(())
+}
+
+/// How many of the feed's first captures the caller can have read, when the log was at `head`.
+fn first_captures(head: &Head, cursor: Option<Cursor>) -> u64 {
+    cursor.map_or(head.state.captures, Cursor::passed)
+}
+
+fn forgotten() -> Error {
+    Error::Unavailable("the promotion's outcome is no longer known".into())
+}

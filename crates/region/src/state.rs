@@ -1,0 +1,305 @@
+//! What a region's log adds up to.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use cellsync_admin::CaptureMode;
+use cellsync_protocol::v2::WriteId;
+use cellsync_protocol::{Digest, StreamId};
+use cellsync_store::log::State;
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use super::carried::{Carried, LogEnd};
+use super::entry::{Entry, LoggedUpload, Op};
+use super::fences::Fences;
+use super::lost_time::LostTimes;
+use super::{Cursor, Stream};
+use crate::verdicts::{Done, Fate, Remembers, Verdict, Verdicts};
+
+const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
+
+/// All that confirming a write needs. It grows with the region's devices, and not with its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegionState {
+    pub version: u64,
+    pub epoch: u32,
+    pub mode: CaptureMode,
+    pub keep_captures: u64,
+    /// The adds ever confirmed.
+    pub captures: u64,
+    /// The version of the back office's last upsert or import.
+    pub last_upsert: u64,
+    /// Each is shared, since a commit copies the part of the map that it changes.
+    pub devices: OrdMap<String, Arc<DeviceState>>,
+    /// The back office's newest writes, oldest first.
+    pub requests: Vector<Answered>,
+    /// The last slot with a write that `requests` has dropped.
+    pub forgotten_slot: u64,
+    /// The slot that last deleted the region, or 0.
+    pub deleted_slot: u64,
+    pub(super) is_deleted: bool,
+    /// The adds confirmed before that deletion. A checkpoint in format 3 doesn't say.
+    pub(super) captures_at_deletion: Option<u64>,
+    /// The newest period whose objects of uploads the log no longer takes.
+    pub uploads_fence: u64,
+    /// For each period that kept slots refer to, the first and the last of them.
+    pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
+    /// How far release 0.2.0 had carried over each lost history. Only that release reads it.
+    pub carried: Vec<LogEnd>,
+    /// Whether nothing has been written to the region yet.
+    pub is_new: bool,
+    /// No later slot holds a capture. After an older release's checkpoint, any slot up to that may.
+    pub last_held_slot: Option<u64>,
+    /// The furthest cursor that was acknowledged since the last checkpoint of an older release.
+    pub acknowledged: Cursor,
+    pub fences: Fences,
+    #[serde(default)]
+    pub lost_times: LostTimes,
+    #[serde(skip)]
+    pub verdicts: Verdicts,
+}
+
+/// What a region has of one device.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DeviceState {
+    /// The stream that was written last is last.
+    pub recent: Vec<(StreamId, Stream)>,
+    /// Names the archive that has the other streams. It is 0 if there are none.
+    pub archive_slot: u64,
+    /// None of its own writes has a higher time.
+    pub highest_own_time: u64,
+    /// The highest time that the back office's writes to its ids have had.
+    pub highest_office_time: u64,
+    /// None of its adds has a higher time.
+    pub highest_add_time: u64,
+}
+
+/// A back-office write that took effect.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Answered {
+    pub request: Digest,
+    pub slot: u64,
+    pub version: u64,
+}
+
+impl Default for RegionState {
+    fn default() -> RegionState {
+        RegionState {
+            version: 0,
+            epoch: 0,
+            mode: CaptureMode::default(),
+            keep_captures: DEFAULT_KEEP_CAPTURES,
+            captures: 0,
+            last_upsert: 0,
+            devices: OrdMap::new(),
+            requests: Vector::new(),
+            forgotten_slot: 0,
+            deleted_slot: 0,
+            is_deleted: false,
+            captures_at_deletion: None,
+            uploads_fence: 0,
+            upload_periods: OrdMap::new(),
+            carried: Vec::new(),
+            is_new: true,
+            last_held_slot: None,
+            acknowledged: Cursor::default(),
+            fences: Fences::default(),
+            lost_times: LostTimes::default(),
+            verdicts: Verdicts::default(),
+        }
+    }
+}
+
+impl DeviceState {
+    pub fn highest_time(&self) -> u64 {
+        self.highest_own_time.max(self.highest_office_time)
+    }
+
+    /// A stream, if it is among the recent ones.
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.recent.iter().rfind(|(other, _)| *other == id).map(|(_, stream)| stream)
+    }
+
+    /// Makes a stream the most recent.
+    fn touch(&mut self, id: StreamId) -> &mut Stream {
+        let at = self.recent.iter().rposition(|(other, _)| *other == id);
+        let stream = at.map(|at| self.recent.remove(at).1).unwrap_or_default();
+        self.recent.push((id, stream));
+        &mut self.recent.last_mut().expect("it was just pushed").1
+    }
+}
+
+impl RegionState {
+    /// Takes in one write of the commit in `slot`.
+    pub fn apply_op(&mut self, slot: u64, op: &Op) {
+        self.version = op.version_after(self.version);
+        let only_fences = op.upload().is_some_and(|upload| upload.runs.is_empty());
+        self.is_new &= only_fences || matches!(op, Op::Generation { .. } | Op::Restore { .. });
+        self.is_deleted &= !op.revives();
+        if let Some(upload) = op.upload() {
+            self.apply_upload(upload);
+        }
+        if let Some(request) = op.request() {
+            self.requests.push_back(Answered { request, slot, version: self.version });
+            for (device, time) in op.timestamps().times() {
+                if time > self.highest_time(device) {
+                    self.device_mut(device).highest_office_time = time;
+                }
+            }
+        }
+        match op {
+            Op::StoredUpload { object, .. } => {
+                let slots = self.upload_periods.entry(object.period).or_insert(slot..=slot);
+                *slots = *slots.start()..=slot;
+            }
+            &Op::Fence { period, floor } => {
+                self.uploads_fence = period;
+                let periods = std::mem::take(&mut self.upload_periods).into_iter();
+                self.upload_periods = periods.filter(|(_, slots)| *slots.end() >= floor).collect();
+            }
+            Op::Change { upserts: true, .. } | Op::Import { .. } | Op::Rollback { .. } => {
+                self.last_upsert = self.version;
+            }
+            Op::Delete { .. } => {
+                (self.is_deleted, self.deleted_slot) = (true, slot);
+                self.captures_at_deletion = Some(self.captures);
+                self.keep_captures = DEFAULT_KEEP_CAPTURES;
+            }
+            &Op::DeletedBefore { slot, captures } => {
+                (self.deleted_slot, self.captures_at_deletion) = (slot, Some(captures));
+            }
+            Op::Rewind(rewind) => self.rewind(slot, rewind),
+            Op::Reused(versions) => self.lost_times.add_reused(versions.clone()),
+            Op::Reserve => self.is_deleted = true,
+            Op::Epoch(epoch) => self.epoch = *epoch,
+            Op::Settings(settings) => {
+                self.mode = settings.captures.unwrap_or(self.mode);
+                self.keep_captures = settings.keep_captures.unwrap_or(self.keep_captures);
+            }
+            Op::Archive { device, slot, moved } => {
+                let device = self.device_mut(device);
+                device.recent.retain(|(id, stream)| !moved.contains(&(*id, stream.progress())));
+                device.archive_slot = *slot;
+            }
+            Op::Carried(Carried::Mark { device, upto }) => {
+                self.device_mut(device).touch(upto.stream).logged.insert(1..upto.seq + 1);
+            }
+            Op::Carried(Carried::Progress(ends)) => self.carried.clone_from(ends),
+            Op::Generation { device, generation } => {
+                self.fences.set_generation(device, *generation);
+            }
+            Op::Upload(_) | Op::Change { .. } | Op::Restore { .. } | Op::Pad | Op::Carried(_) => {}
+        }
+    }
+
+    fn apply_upload(&mut self, upload: &LoggedUpload) {
+        self.captures += upload.adds();
+        if !upload.is_of_format_1() {
+            self.fences.note_upgrade(&upload.device);
+        }
+        let device = Arc::make_mut(self.devices.entry(upload.device.clone()).or_default());
+        for (id, archived) in &upload.recalled {
+            device.touch(*id).clone_from(archived);
+        }
+        for &WriteId { stream, seq } in &upload.announced {
+            device.touch(stream).announced = seq;
+        }
+        for run in &upload.runs {
+            let stream = device.touch(run.stream);
+            if upload.is_of_format_1() {
+                self.fences.note_run(&upload.device, run.stream, stream.mark(), run.first);
+            }
+            stream.logged.insert(upload.covered(run.first..run.last + 1));
+            let time = upload.timestamp(run, *run.times.end()).time;
+            device.highest_own_time = device.highest_own_time.max(time);
+            if run.adds() > 0 {
+                device.highest_add_time = device.highest_add_time.max(time);
+            }
+        }
+    }
+
+    fn device_mut(&mut self, name: &str) -> &mut DeviceState {
+        Arc::make_mut(self.devices.entry(name.into()).or_default())
+    }
+
+    /// The highest time of any write to one of a device's ids.
+    pub fn highest_time(&self, device: &str) -> u64 {
+        self.devices.get(device).map_or(0, |device| device.highest_time())
+    }
+
+    /// The highest time of a device's own writes.
+    pub fn highest_own_time(&self, device: &str) -> u64 {
+        self.devices.get(device).map_or(0, |device| device.highest_own_time)
+    }
+
+    /// Each device, with its [highest time](RegionState::highest_time).
+    pub fn highest_times(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.devices.iter().map(|(name, device)| (name.as_str(), device.highest_time()))
+    }
+
+    /// The version that a recent back-office write made.
+    pub fn answer_to(&self, request: Digest) -> Option<u64> {
+        self.answered(request).map(|done| done.version)
+    }
+
+    pub fn answered(&self, request: Digest) -> Option<Answered> {
+        self.requests.iter().find(|done| done.request == request).copied()
+    }
+
+    /// How many captures have arrived since the region was last deleted, and are not acknowledged.
+    pub fn captures_since_deletion(&self) -> u64 {
+        let known = self.captures_at_deletion.unwrap_or(self.captures);
+        self.captures.saturating_sub(known.max(self.acknowledged.passed()))
+    }
+
+    /// Whether the region was deleted or only reserved, and nothing has made it exist since.
+    pub fn is_deleted(&self) -> bool {
+        self.is_deleted
+    }
+}
+
+impl State for RegionState {
+    type Entry = Entry;
+
+    /// Held captures are none: they would wake a region's polls twice a second.
+    fn is_news_after(&self, earlier: &RegionState) -> bool {
+        (self.version, self.keep_captures) != (earlier.version, earlier.keep_captures)
+    }
+
+    fn apply(&mut self, slot: u64, entry: &Entry) {
+        for op in &entry.ops {
+            self.apply_op(slot, op);
+        }
+        let last_held = self.last_held_slot.unwrap_or(slot - 1);
+        self.last_held_slot = Some(if entry.holds_captures_past(0) { slot } else { last_held });
+        self.acknowledged = entry.acknowledged.unwrap_or(self.acknowledged);
+        self.verdicts.note(slot, entry.verdicts.iter().copied());
+        self.verdicts.keep_newest(entry.recent_requests);
+        while self.requests.len() > entry.recent_requests
+            && let Some(oldest) = self.requests.pop_front()
+        {
+            self.forgotten_slot = oldest.slot;
+        }
+    }
+}
+
+impl Remembers for RegionState {
+    fn recall(&self, request: Digest) -> Option<Fate> {
+        let done = |Answered { slot, version, .. }| Fate::Done(Done { slot, version });
+        self.answered(request).map(done).or_else(|| self.verdicts.recall(request))
+    }
+
+    fn forgotten_slot(&self, last_slot: u64) -> u64 {
+        self.forgotten_slot.max(self.verdicts.forgotten_slot(last_slot))
+    }
+
+    fn verdict_in(entry: &Entry, request: Digest) -> Option<Verdict> {
+        let mut version = entry.version;
+        let named = entry.ops.iter().find_map(|op| {
+            version = op.version_after(version);
+            (op.request() == Some(request)).then_some(Verdict { request, version: Some(version) })
+        });
+        named.or_else(|| entry.verdicts.iter().copied().find(|verdict| verdict.request == request))
+    }
+}

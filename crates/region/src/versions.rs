@@ -1,0 +1,44 @@
+//! Which numbers are versions of a region as it is now.
+
+use cellsync_store::{Error, Result};
+
+use super::{Head, Region};
+
+impl Region {
+    /// Refuses a `version`, up to `head`'s, that a restore has jumped over, or that is from before
+    /// the region was last deleted. Of the slots that have been collected it knows nothing.
+    pub async fn check_version(&self, head: &Head, version: u64) -> Result<()> {
+        if version >= head.state.version {
+            return Ok(());
+        }
+        let low = self.slot_leaving(head, version).await?;
+        let entry = &self.log.read(low, low).await?[0].entry;
+        if low <= head.state.deleted_slot {
+            return Err(Error::Gone(format!("version {version} went when the region was deleted")));
+        }
+        let reached = entry.ops.iter().fold(entry.version, |before, op| match before < version {
+            true => op.version_after(before),
+            false => before,
+        });
+        if (entry.version < version && version < reached)
+            || head.state.lost_times.has_version(version)
+        {
+            let cause = format!("version {version} is of a history that was lost in a restore");
+            return Err(Error::Gone(cause));
+        }
+        Ok(())
+    }
+
+    /// The last kept slot that starts at or below `version`, or else the first that is kept.
+    pub async fn slot_leaving(&self, head: &Head, version: u64) -> Result<u64> {
+        let (mut low, mut high) = (self.log.floor().await?, head.slot);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            match self.log.read(middle, middle).await?[0].entry.version <= version {
+                true => low = middle,
+                false => high = middle - 1,
+            }
+        }
+        Ok(low)
+    }
+}

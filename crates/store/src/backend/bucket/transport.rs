@@ -1,0 +1,147 @@
+//! The HTTP under the S3 library.
+//!
+//! The library's own client follows redirects with the session token, ends each transfer after 30 s,
+//! and treats a request to slow down like any other 5xx. This one has no deadline, but tells each
+//! call's [`Activity`] how it fares.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::http::header::CONTENT_LENGTH;
+use axum::http::{Method, Response, StatusCode};
+use backon::{BackoffBuilder, ExponentialBuilder};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use http_body_util::BodyExt;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::settings::is_region;
+use crate::backend::http_client;
+use crate::store::Activity;
+
+/// S3 answers 503 for minutes while it adds partitions. A signature holds for a quarter of an hour.
+const THROTTLE_PATIENCE: Duration = Duration::from_mins(5);
+/// Short, so that a node is back soon after its store. Its calls under way are few enough for that.
+const THROTTLE_PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_secs(2))
+    .with_jitter()
+    .without_max_times();
+/// A request's body goes to the socket in pieces of this size, each of which is a sign of progress.
+const PIECE_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Connector {
+    named_region: Arc<Mutex<Option<String>>>,
+}
+
+impl Connector {
+    /// The region that S3 gave as the bucket's when it last turned a request down.
+    pub fn region_named_in_refusal(&self) -> Option<String> {
+        self.named_region.lock().clone()
+    }
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
+        let client = http_client().user_agent(concat!("cellsync/", env!("CARGO_PKG_VERSION")));
+        let client =
+            client.https_only(allows_http.is_none_or(|allows| allows != "true")).build().map_err(
+                |error| object_store::Error::Generic { store: "S3", source: error.into() },
+            )?;
+        Ok(HttpClient::new(Transport { client, named_region: self.named_region.clone() }))
+    }
+}
+
+#[derive(Debug)]
+struct Transport {
+    client: reqwest::Client,
+    named_region: Arc<Mutex<Option<String>>>,
+}
+
+#[async_trait::async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (began, activity) = (Instant::now(), Activity::current());
+        let mut pauses =
+            THROTTLE_PAUSES.build().take_while(|_| began.elapsed() < THROTTLE_PATIENCE);
+        loop {
+            let response = self.send(request.clone(), activity.clone()).await?;
+            let is_throttled = matches!(
+                response.status(),
+                StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
+            );
+            let Some(pause) = is_throttled.then(|| pauses.next()).flatten() else {
+                return Ok(response);
+            };
+            activity.iter().for_each(|activity| activity.note_throttled(pause));
+            // Read to its end, the reply leaves its connection fit for the next request.
+            _ = response.into_body().bytes().await;
+            sleep(pause).await;
+        }
+    }
+}
+
+impl Transport {
+    async fn send(
+        &self,
+        request: HttpRequest,
+        activity: Option<Activity>,
+    ) -> Result<HttpResponse, HttpError> {
+        let moved = Arc::new(AtomicU64::new(0));
+        let note = move |piece: &Bytes| {
+            let bytes = moved.fetch_add(piece.len() as u64, Relaxed) + piece.len() as u64;
+            activity.iter().for_each(|activity| activity.note_moved(bytes));
+        };
+        let (head, body) = request.into_parts();
+        let method = head.method.clone();
+        let mut request = self.client.request(head.method, head.uri.to_string());
+        if let length @ 1.. = body.content_length() {
+            let pieces = body.into_data_stream().map_ok(in_pieces).try_flatten();
+            let body = reqwest::Body::wrap_stream(pieces.inspect_ok(note.clone()));
+            request = request.header(CONTENT_LENGTH, length).body(body);
+        }
+        let sent = request.headers(head.headers).send().await;
+        let response = Response::from(sent.map_err(|error| classify(error, &method))?);
+        if !response.status().is_success()
+            && let Some(region) = response.headers().get("x-amz-bucket-region")
+        {
+            *self.named_region.lock() =
+                region.to_str().ok().filter(|it| is_region(it)).map(String::from);
+        }
+        Ok(response.map(|body| {
+            let body = body.map_frame(move |frame| {
+                frame.data_ref().inspect(|piece| note(piece));
+                frame
+            });
+            HttpResponseBody::new(body.map_err(move |error| classify(error, &method)))
+        }))
+    }
+}
+
+fn in_pieces(mut rest: Bytes) -> impl futures::Stream<Item = Result<Bytes, HttpError>> {
+    stream::iter(std::iter::from_fn(move || {
+        (!rest.is_empty()).then(|| Ok(rest.split_to(rest.len().min(PIECE_BYTES))))
+    }))
+}
+
+/// The kind decides whether the library sends the request again.
+fn classify(error: reqwest::Error, method: &Method) -> HttpError {
+    let kind = match *method {
+        _ if error.is_builder() => HttpErrorKind::Decode,
+        _ if error.is_connect() => HttpErrorKind::Connect,
+        // The library doesn't know that a bulk delete is safe to repeat.
+        Method::POST => HttpErrorKind::Request,
+        _ => HttpErrorKind::Interrupted,
+    };
+    HttpError::new(kind, error.without_url())
+}

@@ -1,0 +1,21 @@
+//! The lowest layer of a cloud node: the object store, and the logs on it.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | [`Store`] | the object store, reduced to the calls that are relied on |
+//! | [`backend`] | the real stores: an S3 bucket, and a folder |
+//! | [`log`] | a hash-chained log on the store, which any node may append to |
+//! | [`context`] | what all parts of a node share: the store, its clock, tuning and metrics |
+//! | [`limits`] | the limits on rates, and on jobs at once |
+
+#![allow(missing_docs, reason = "only a node's own crates call this one")]
+
+pub mod backend;
+pub mod context;
+mod error;
+pub mod limits;
+pub mod log;
+mod store;
+
+pub use error::{Error, Result, overtaken};
+pub use store::*;

@@ -1,0 +1,62 @@
+//! How many jobs of each kind a node runs at once. The others wait, in the order of their arrival.
+//!
+//! Together with each job's own bound, these are what limits a node's memory.
+
+use tokio::sync::Semaphore;
+
+use super::{ByteLimit, bounds};
+
+/// One node's permits, by kind of job.
+#[derive(Debug)]
+pub struct JobLimits {
+    /// Decoding, checking or searching for a request. More would only take the processors from the
+    /// commits and heartbeats.
+    pub computing: Semaphore,
+    /// The memory in which changes are parsed.
+    pub parsing: ByteLimit,
+    /// The memory in which pages of feeds are put together.
+    pub feed_pages: ByteLimit,
+    /// Putting together a page of a feed or of the status, which takes tens of megabytes.
+    pub pages: Semaphore,
+    /// Publishing an import, an epoch or anything else that goes through a whole region.
+    pub large_publishes: Semaphore,
+    /// Logging such a change, and waiting until it is published.
+    pub rollouts: Semaphore,
+    /// Holding what was read of a log until it is published, which takes tens of megabytes.
+    pub unpublished_reads: Semaphore,
+    /// Publishing anything less.
+    pub small_publishes: Semaphore,
+    /// Making small merged packs. One of a full step counts as eight.
+    pub merges: Semaphore,
+    /// Putting together a download of cells.
+    pub downloads: Semaphore,
+    /// Searching a region's search replica.
+    pub searches: Semaphore,
+    /// Reading a whole region for a search or a preview.
+    pub scans: Semaphore,
+    /// Filling a search replica.
+    pub replica_fills: Semaphore,
+    /// Waiting for a search replica's leaves, and describing them.
+    pub leaf_hints: Semaphore,
+}
+
+impl Default for JobLimits {
+    fn default() -> JobLimits {
+        JobLimits {
+            computing: Semaphore::new(8),
+            parsing: ByteLimit::new(bounds::PARSING),
+            feed_pages: ByteLimit::new(bounds::FEED_PAGES),
+            pages: Semaphore::new(8),
+            large_publishes: Semaphore::new(1),
+            rollouts: Semaphore::new(1),
+            unpublished_reads: Semaphore::new(8),
+            small_publishes: Semaphore::new(4),
+            merges: Semaphore::new(64),
+            downloads: Semaphore::new(16),
+            searches: Semaphore::new(8),
+            scans: Semaphore::new(2),
+            replica_fills: Semaphore::new(1),
+            leaf_hints: Semaphore::new(1),
+        }
+    }
+}

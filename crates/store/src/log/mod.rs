@@ -1,0 +1,428 @@
+//! A hash-chained log of numbered objects, which any number of nodes may read and append to.
+//!
+//! A slot is won by creating it. That alone would do if slots were never removed. But a writer
+//! that was paused can create a slot that has been collected, and a reader can take a collected
+//! slot for the end. So a collector first raises the [floor], and nobody trusts a create or
+//! a read until they have seen, afterwards, that the floor is not above it.
+//!
+//! ```text
+//! FOLDER/slots/N        an entry, then any body
+//! FOLDER/stripes/N-..   the body of slot N, if it is long
+//! FOLDER/checkpoints/N  the state after slot N
+//! FOLDER/floors/K       the first slot that the Kth collection kept
+//! ```
+
+mod age;
+mod body;
+mod checkpoint;
+mod coalesce;
+mod floor;
+mod fork;
+mod graft;
+mod loss;
+mod slot;
+mod verify;
+mod watch;
+
+use std::ops::{Deref, RangeInclusive};
+use std::sync::Arc;
+
+pub use body::{Body, Piece};
+use cellsync_protocol::Digest;
+pub use coalesce::Coalesced;
+pub use floor::Floor;
+pub use fork::Divergence;
+use futures::future::try_join_all;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use slot::Slots;
+pub use slot::{Slot, Written};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::context::{Context, Era};
+use crate::store::stored::Layout;
+use crate::store::{Format, stored};
+use crate::{Error, Result};
+
+/// How often a read, or a write that keeps losing its slot, starts again before it gives up.
+pub const ATTEMPTS: usize = 32;
+/// The most reads of a log that go on with no caller.
+const ABANDONED_READS: usize = 2;
+/// The most slots that are requested at once.
+const READ_AHEAD: u64 = 16;
+
+/// What a log's entries add up to. It is cloned for each commit.
+pub trait State: Clone + Default + Layout + Send + Sync + 'static {
+    /// What a slot holds.
+    type Entry: Layout + Send + Sync + 'static;
+
+    /// Takes in the entry of slot number `slot`.
+    fn apply(&mut self, slot: u64, entry: &Self::Entry);
+
+    /// Whether the change from `earlier` is worth waking those who [watch](Log::watch) the log.
+    fn is_news_after(&self, _earlier: &Self) -> bool {
+        true
+    }
+
+    /// Lets the one log that names the store's history put that into the `era` of its newest state,
+    /// and tell the other logs.
+    fn name_history(&self, _era: &mut Era, _context: &Context) {}
+}
+
+/// A log as of one slot. Slots count from 1, so the default is the empty log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tip<S> {
+    pub slot: u64,
+    /// That slot's digest, which stands for the whole history.
+    pub digest: Digest,
+    pub state: S,
+}
+
+impl<S: Layout> Layout for Tip<S> {
+    type Old = Tip<S::Old>;
+
+    fn from_old(Tip { slot, digest, state }: Tip<S::Old>) -> Tip<S> {
+        Tip { slot, digest, state: S::from_old(state) }
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        Some(Tip { slot: self.slot, digest: self.digest, state: self.state.to_old()? })
+    }
+}
+
+impl<S: State> Tip<S> {
+    fn advance(&mut self, slot: &Slot<S::Entry>) {
+        self.state.apply(slot.number, &slot.entry);
+        (self.slot, self.digest) = (slot.number, slot.digest);
+    }
+}
+
+/// One node's view of one log.
+pub struct Log<S: State>(Arc<View<S>>);
+
+impl<S: State> Deref for Log<S> {
+    type Target = View<S>;
+
+    fn deref(&self) -> &View<S> {
+        &self.0
+    }
+}
+
+/// What a [`Log`] shares with the reads that have outlasted their callers.
+pub struct View<S: State> {
+    context: Arc<Context>,
+    folder: Path,
+    slots: Slots<S::Entry>,
+    floor: Floor,
+    /// With the era in which the store last had it. It is absent until the first read.
+    tip: Mutex<Option<(Arc<Tip<S>>, Era)>>,
+    refreshes: Coalesced<Result<Arc<Tip<S>>>>,
+    /// Keeps a node's own updates from racing each other.
+    updating: tokio::sync::Mutex<()>,
+    /// Wakes those who [watch](Log::watch) the log.
+    news: Notify,
+    /// Wakes those who wait for any slot.
+    advanced: Notify,
+    /// When the store is next asked on their behalf. The one who will do that holds the lock.
+    next_look: tokio::sync::Mutex<Instant>,
+}
+
+impl<S: State> Log<S> {
+    /// Reads nothing yet.
+    pub fn new(context: Arc<Context>, folder: Path) -> Log<S> {
+        Log(Arc::new(View {
+            slots: Slots::new(context.clone(), &folder),
+            floor: Floor::new(context.store.clone(), &folder),
+            context,
+            folder,
+            tip: Mutex::default(),
+            refreshes: Coalesced::default(),
+            updating: Default::default(),
+            news: Notify::new(),
+            advanced: Notify::new(),
+            next_look: Instant::now().into(),
+        }))
+    }
+
+    /// The newest tip that this node has seen. It may be stale, but there is none if any log has gone
+    /// back since it was read.
+    pub fn seen(&self) -> Option<Arc<Tip<S>>> {
+        let (tip, era) = self.tip.lock().clone()?;
+        (era.rewinds == self.context.sightings.era().rewinds).then_some(tip)
+    }
+
+    /// A tip that covers every append that returned before this call, on any node.
+    pub async fn refresh(&self) -> Result<Arc<Tip<S>>> {
+        self.refreshes.run(|| self.catch_up()).await
+    }
+
+    /// Reads to the end even if its caller gives up, or else a node that is further behind than any
+    /// caller will wait for would never get there.
+    async fn catch_up(&self) -> Result<Arc<Tip<S>>> {
+        if Arc::strong_count(&self.0) > ABANDONED_READS {
+            return self.read_to_end().await;
+        }
+        let log = Log(self.0.clone());
+        self.context.detach(async move { log.read_to_end().await }).await?
+    }
+
+    /// Appends `entry` directly after `tip`. There is no new tip if another writer took that slot:
+    /// refresh, and decide again. After an error the outcome is unknown.
+    pub async fn append(
+        &self,
+        tip: &Tip<S>,
+        entry: S::Entry,
+        body: Body,
+    ) -> Result<Option<Arc<Tip<S>>>> {
+        self.append_as(self.context.store.format_to_write(), tip, entry, body).await
+    }
+
+    /// Appends an `entry` in `format`, unless the store has that or a later one already.
+    pub async fn switch_to(&self, format: Format, entry: impl Fn() -> S::Entry) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let tip = self.refresh().await?;
+            if self.context.store.format() >= format {
+                return Ok(());
+            }
+            self.append_as(format, &tip, entry(), Body::default()).await?;
+        }
+        Err(self.contended())
+    }
+
+    async fn append_as(
+        &self,
+        format: Format,
+        tip: &Tip<S>,
+        entry: S::Entry,
+        body: Body,
+    ) -> Result<Option<Arc<Tip<S>>>> {
+        let era = self.context.sightings.era();
+        let (slot, bytes, stripes) =
+            Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body)?;
+        let won = self.slots.create(&slot, bytes, stripes).await?;
+        let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
+        if slot.number < floor {
+            self.tip.lock().take();
+            return Err(Error::Unavailable("the log moved on while this node was paused".into()));
+        }
+        if !rooted && self.is_lost(tip).await? {
+            // The store was put back under this node, so the slot follows nothing.
+            self.forget_if_lost().await?;
+            if won {
+                self.slots.delete(slot.number).await?;
+            }
+            return Err(Error::Unavailable("the store has lost the end of a log".into()));
+        }
+        if !won {
+            self.context.metrics.lost_races.inc();
+            return Ok(None);
+        }
+        self.context.store.note_format(format);
+        let mut next = tip.clone();
+        next.advance(&slot);
+        self.slots.remember(Arc::new(slot));
+        let next = self.install(Arc::new(next), era);
+        if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) {
+            self.checkpoint_soon(next.clone());
+        }
+        Ok(Some(next))
+    }
+
+    /// Appends the entry, if any, that `decide` makes of the newest state, and returns the tip
+    /// that results. It asks again whenever another writer gets in first.
+    pub async fn update(
+        &self,
+        mut decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
+    ) -> Result<Arc<Tip<S>>> {
+        let _alone = self.updating.lock().await;
+        for _ in 0..ATTEMPTS {
+            let tip = self.refresh().await?;
+            let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
+            if let Some(tip) = Box::pin(self.append(&tip, entry, Body::default())).await? {
+                return Ok(tip);
+            }
+        }
+        Err(self.contended())
+    }
+
+    /// Committed slots: those numbered `first` to `last`, where `last` is at most a tip's.
+    /// They are [`Error::Gone`] once collected.
+    pub async fn read(&self, first: u64, last: u64) -> Result<Vec<Arc<Slot<S::Entry>>>> {
+        let remembered = (first..=last).map(|number| self.slots.recall(number));
+        if let Some(slots) = remembered.collect() {
+            return Ok(slots);
+        }
+        let slots = try_join_all((first..=last).map(|number| self.slots.get(number))).await?;
+        match slots.into_iter().collect() {
+            Some(slots) if first >= self.floor().await? => Ok(slots),
+            _ => Err(self.absent(first).await),
+        }
+    }
+
+    /// Pieces of a slot's body, given in order, each checked against its digest.
+    pub async fn pieces(
+        &self,
+        slot: &Slot<S::Entry>,
+        pieces: &[Piece],
+    ) -> Result<Vec<bytes::Bytes>> {
+        match self.slots.pieces(slot, pieces).await? {
+            Some(pieces) => Ok(pieces),
+            None => Err(self.absent(slot.number).await),
+        }
+    }
+
+    /// The name for an object that is made after `slot`, and is collected with it.
+    pub fn attachment(&self, slot: &Slot<S::Entry>) -> Path {
+        self.slots.stripe(slot, "attachment")
+    }
+
+    /// The first slot that has not been collected.
+    pub async fn floor(&self) -> Result<u64> {
+        self.floor.read().await
+    }
+
+    /// The number of the first kept slot `among` these that is `wanted`.
+    pub async fn find(
+        &self,
+        among: RangeInclusive<u64>,
+        wanted: impl Fn(&Slot<S::Entry>) -> bool,
+    ) -> Result<Option<u64>> {
+        let (first, last) = among.into_inner();
+        for start in (first.max(self.floor().await?)..=last).step_by(READ_AHEAD as usize) {
+            let slots = self.read(start, last.min(start + READ_AHEAD - 1)).await?;
+            if let Some(slot) = slots.iter().find(|slot| wanted(slot)) {
+                return Ok(Some(slot.number));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Removes the slots before `keep_from`, but never the newest.
+    pub async fn collect(&self, keep_from: u64) -> Result<()> {
+        let tip = self.refresh().await?;
+        let keep_from = keep_from.min(tip.slot);
+        if keep_from > self.floor().await? {
+            checkpoint::save(&self.context.store, &self.checkpoints(), &tip).await?;
+            self.floor.raise(keep_from).await?;
+        }
+        self.slots.delete_before(self.floor().await?).await?;
+        self.delete_stray_stripes().await
+    }
+
+    /// Removes the stripes that the floor may never pass, and that are of no slot: those of a write
+    /// that lost the last slot, and those that a backup has of slots that it lacks.
+    async fn delete_stray_stripes(&self) -> Result<()> {
+        // Listed first, so that no writer of one was further on than the tip.
+        let mut stripes = self.slots.stripes().await?;
+        let tip = self.refresh().await?;
+        stripes.retain(|&(number, _)| number == tip.slot || number > tip.slot + 1);
+        if stripes.is_empty() || tip.slot == 0 {
+            return Ok(());
+        }
+        // A log that lacks a slot only seems to end there.
+        self.check_end().await?;
+        let last = self.read(tip.slot, tip.slot).await?.remove(0);
+        let own = self.slots.stripe(&last, "");
+        let paths = stripes.into_iter().map(|(_, path)| path);
+        let strays = paths.filter(|path| !path.as_ref().starts_with(own.as_ref()));
+        self.context.store.delete_all(strays.collect()).await
+    }
+
+    /// The error of a writer that has used up its [`ATTEMPTS`].
+    pub fn contended(&self) -> Error {
+        Error::Unavailable(format!("other nodes keep changing the log {}", self.folder))
+    }
+
+    /// The error of a reader that needs a slot that has been collected.
+    pub fn expired(&self, number: u64) -> Error {
+        Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
+    }
+
+    async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {
+        let mut known = self.tip.lock().as_ref().map(|(tip, _)| tip.clone());
+        for _ in 0..ATTEMPTS {
+            let resumed = known.is_some();
+            if !resumed {
+                Box::pin(self.forget_if_lost()).await?;
+            }
+            let era = self.context.sightings.era();
+            let start = match known.take() {
+                Some(tip) => tip,
+                None => self.load_checkpoint().await?,
+            };
+            // A node that is far behind gets there sooner from a checkpoint.
+            let limit = if resumed { 2 * self.context.tuning.checkpoint_slots } else { u64::MAX };
+            let Some((tip, slots)) = self.follow(start.clone(), limit).await? else { continue };
+            let rooted = async { Ok(tip.slot > start.slot || self.is_stored(&start).await?) };
+            let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), rooted)?;
+            if rooted && floor <= start.slot.max(1) {
+                if !resumed {
+                    self.context.store.check_identity().await?;
+                    self.tip.lock().take();
+                }
+                slots.into_iter().for_each(|slot| self.slots.remember(slot));
+                self.slots.forget_known_after(tip.slot);
+                return Ok(self.install(tip, era));
+            }
+        }
+        self.check_no_unfinished_graft().await?;
+        Err(stored::damaged(&self.folder, "has no usable checkpoint, or its chain is broken"))
+    }
+
+    /// Applies the slots after `tip` up to the first that is missing, and returns the last few.
+    /// It gives up if they are not `tip`'s descendants, or number more than `limit`.
+    async fn follow(&self, mut tip: Arc<Tip<S>>, limit: u64) -> Result<Option<Followed<S>>> {
+        let (start, mut window) = (tip.slot, 1);
+        let mut last = Vec::new();
+        while tip.slot - start <= limit {
+            let numbers = (1..=window).map(|ahead| self.slots.get(tip.slot + ahead));
+            for slot in try_join_all(numbers).await? {
+                let Some(slot) = slot else { return Ok(Some((tip, last))) };
+                if slot.parent != tip.digest {
+                    return Ok(None);
+                }
+                Arc::make_mut(&mut tip).advance(&slot);
+                last.push(slot);
+            }
+            last.drain(..last.len().saturating_sub(READ_AHEAD as usize));
+            window = (tip.slot - start).min(READ_AHEAD);
+        }
+        Ok(None)
+    }
+
+    /// Whether the store still has the slot that `tip` ends with.
+    async fn is_stored(&self, tip: &Tip<S>) -> Result<bool> {
+        match tip.slot {
+            0 => self.context.store.check_identity().await.map(|()| true),
+            slot => self.slots.has(slot, tip.digest).await,
+        }
+    }
+
+    fn install(&self, tip: Arc<Tip<S>>, mut era: Era) -> Arc<Tip<S>> {
+        let mut seen = self.tip.lock();
+        if seen.as_ref().is_none_or(|(seen, _)| seen.slot <= tip.slot) {
+            tip.state.name_history(&mut era, &self.context);
+            let earlier = seen.replace((tip.clone(), era)).map(|(earlier, _)| earlier);
+            if earlier.as_ref().is_none_or(|earlier| earlier.slot < tip.slot) {
+                if earlier.is_none_or(|earlier| tip.state.is_news_after(&earlier.state)) {
+                    self.news.notify_waiters();
+                }
+                self.advanced.notify_waiters();
+            }
+        }
+        tip
+    }
+
+    /// Why a slot that a tip covers can't be read.
+    async fn absent(&self, number: u64) -> Error {
+        match self.floor().await {
+            Ok(floor) if number < floor => self.expired(number),
+            Ok(_) => stored::damaged(&self.folder, &format!("lacks slot {number}, or a later one")),
+            Err(error) => error,
+        }
+    }
+}
+
+type Followed<S> = (Arc<Tip<S>>, Vec<Arc<Slot<<S as State>::Entry>>>);

@@ -1,0 +1,68 @@
+//! What the store's errors really say: that an object is missing, or that a request may be sent again.
+
+use std::error::Error as _;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::{Error, Result};
+
+/// Tells a missing object from the 404 of a bucket that is away, or of a gateway that has lost its route.
+#[derive(Debug, Default)]
+pub(super) struct Absences {
+    /// Whether the store has been seen to give S3's code for a missing object. A proxy may strip that.
+    has_codes: AtomicBool,
+}
+
+impl Absences {
+    pub fn has_codes(&self) -> bool {
+        self.has_codes.load(Relaxed)
+    }
+
+    /// A call's value, or none if its object is missing. The answer to a `HEAD` can't show that.
+    pub fn found<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(Error::NotFound { source, .. }) if self.is_believed(&source.to_string()) => {
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// The S3 client gives the status and the code only as text.
+    fn is_believed(&self, answer: &str) -> bool {
+        if answer.contains("NoSuchKey") {
+            self.has_codes.store(true, Relaxed);
+            return true;
+        }
+        let lacks_its_code = self.has_codes() && answer.contains("404 Not Found");
+        !lacks_its_code && !answer.contains("NoSuchBucket")
+    }
+}
+
+/// Whether a request's connection broke. The S3 client then repeats every call but a create.
+pub(super) fn is_broken_connection(error: &Error) -> bool {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let http = causes.find_map(|cause| cause.downcast_ref::<HttpError>());
+    http.is_some_and(|http| {
+        matches!(http.kind(), HttpErrorKind::Interrupted | HttpErrorKind::Unknown)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_that_has_given_its_code_for_a_missing_object_must_always_give_it() {
+        let absences = Absences::default();
+        let is_missing = |body: &str| {
+            let source = format!("Server returned non-2xx status code: 404 Not Found: {body}");
+            let outcome = Err::<(), _>(Error::NotFound { path: "a".into(), source: source.into() });
+            absences.found(outcome).is_ok()
+        };
+        let [key, bucket] = ["<Code>NoSuchKey</Code>", "<Code>NoSuchBucket</Code>"];
+        assert_eq!(["", bucket, key].map(is_missing), [true, false, true]);
+        assert_eq!(["", "no such route", bucket, key].map(is_missing), [false, false, false, true]);
+    }
+}

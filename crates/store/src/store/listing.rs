@@ -1,0 +1,97 @@
+//! Listings, without what consoles and file managers leave in a store.
+
+use cellsync_host::litter::{is_litter, is_system_folder};
+use cellsync_protocol::Digest;
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectMeta;
+use object_store::path::Path;
+
+use super::Store;
+use crate::Result;
+
+/// The objects that S3 lists in one call.
+pub(super) const LIST_PAGE: usize = 1000;
+
+impl Store {
+    /// The objects under a folder, sorted by name.
+    pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        self.list_where(folder, |_| true).await
+    }
+
+    /// The objects under a folder that are named by a digest. Any other is not a node's to remove.
+    pub async fn list_digests(&self, folder: &Path) -> Result<Vec<Path>> {
+        let is_own =
+            |path: &Path| path.filename().is_some_and(|name| name.parse::<Digest>().is_ok());
+        Ok(self.list_where(folder, is_own).await?.into_iter().map(|own| own.location).collect())
+    }
+
+    /// The objects under a folder that are `wanted`, sorted by name. The others take no memory.
+    pub async fn list_where(
+        &self,
+        folder: &Path,
+        wanted: impl Fn(&Path) -> bool,
+    ) -> Result<Vec<ObjectMeta>> {
+        let start = || async {
+            let mut listing = self.objects.list(Some(folder)).fuse();
+            let page: Vec<_> = listing.by_ref().take(LIST_PAGE).try_collect().await?;
+            Ok((page, listing))
+        };
+        let (mut page, mut listing) = self.call("list", 0, start).await?;
+        let mut objects = Vec::new();
+        loop {
+            for object in page {
+                if wanted(&object.location) && !self.is_stray(folder, &object).await? {
+                    objects.push(object);
+                }
+            }
+            if listing.is_done() {
+                objects.sort_by(|a, b| a.location.cmp(&b.location));
+                return Ok(objects);
+            }
+            page = self.timed("list", listing.by_ref().take(LIST_PAGE).try_collect()).await?;
+        }
+    }
+
+    /// The names of the folders directly in a folder.
+    pub async fn list_folders(&self, folder: &Path) -> Result<Vec<String>> {
+        let listed =
+            self.call("list", 0, || self.objects.list_with_delimiter(Some(folder))).await?;
+        let names = listed.common_prefixes.iter().filter_map(Path::filename);
+        Ok(names.filter(|name| !is_foreign(name)).map(String::from).collect())
+    }
+
+    /// Whether a folder has no object.
+    pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
+        let mut listing = self.objects.list(Some(folder));
+        while let Some(object) = self.timed("list", listing.try_next()).await? {
+            if !self.is_stray(folder, &object).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The numbers that [numbered](super::numbered) objects under a folder have, rising.
+    pub async fn list_numbers(&self, folder: &Path) -> Result<Vec<u64>> {
+        let objects = self.list(folder).await?;
+        let number = |path: &Path| path.filename().filter(|name| name.len() == 16)?.parse().ok();
+        Ok(objects.iter().filter_map(|object| number(&object.location)).collect())
+    }
+
+    /// Whether an entry in the listing of `folder` is litter, or only marks a folder.
+    async fn is_stray(&self, folder: &Path, object: &ObjectMeta) -> Result<bool> {
+        let path = &object.location;
+        let is_litter =
+            path.filename().is_some_and(is_litter) || path.as_ref().split('/').any(is_foreign);
+        if is_litter || path == folder {
+            return Ok(true);
+        }
+        // A marker's name ends in a slash, which the S3 library drops. What is left names no object.
+        Ok(object.size == 0 && Box::pin(self.head(path)).await?.is_none())
+    }
+}
+
+/// Whether no node would give a file or a folder this name. Even a region's can't start with a dot.
+pub fn is_foreign(name: &str) -> bool {
+    name.starts_with('.') || is_system_folder(name)
+}

@@ -1,0 +1,50 @@
+//! Telling a copy that `backup` has made from a store that is in use.
+//!
+//! A copy lacks the settings, assignments and deletes that came after it. So it takes no write and
+//! serves no device until it is restored, and its logs stay a prefix of the original's.
+
+use super::Store;
+use crate::{Error, Result};
+
+const MARK: &str = "unrestored-backup";
+/// Beside the mark, it says that the store may have taken writes. Release 0.2.0 let a copy take them.
+const WRITTEN: &str = "unrestored-writes";
+
+impl Error {
+    /// What the nodes of a copy answer to devices and to writes.
+    pub fn unrestored() -> Error {
+        Error::RestoreNeeded(
+            "the cloud's store is a backup, which takes no write and serves no tablet until an \
+             operator has run `cellsync restore --store THIS --lost-store OLD`, or `cellsync \
+             restore --accept-loss` if the old store is gone"
+                .into(),
+        )
+    }
+}
+
+impl Store {
+    pub async fn mark_unrestored(&self) -> Result<()> {
+        self.put_value(&MARK.into(), &()).await
+    }
+
+    /// Marks a snapshot that was put back in place, so that it awaits the end of its restore.
+    pub async fn mark_snapshot_unrestored(&self) -> Result<()> {
+        self.put_value(&WRITTEN.into(), &()).await?;
+        self.mark_unrestored().await
+    }
+
+    /// Whether this is a copy that awaits its restore.
+    pub async fn is_unrestored(&self) -> Result<bool> {
+        Ok(self.get(&MARK.into()).await?.is_some())
+    }
+
+    /// Whether this is a copy that has taken no write, other than from a restore.
+    pub async fn is_untouched_copy(&self) -> Result<bool> {
+        Ok(self.is_unrestored().await? && self.get(&WRITTEN.into()).await?.is_none())
+    }
+
+    pub async fn mark_restored(&self) -> Result<()> {
+        self.delete(&MARK.into()).await?;
+        self.delete(&WRITTEN.into()).await
+    }
+}

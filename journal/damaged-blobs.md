@@ -18,8 +18,23 @@ None of these was timed: they differ in what they can promise.
 
 Lost originals are not made from codes, as an export would then give vectors that nobody wrote.
 
+## One blob held both of a pair
+
+A small publish wrote all its trees into one blob. Once that was too old to draft again, its loss took originals and codes together, and timestamps and receipts too.
+
+| Option | Verdict |
+| --- | --- |
+| Go on with the records that can still be read | A lost run hides its deletes. Keeping the older entries revives records, and dropping them can empty a region for one small blob, on its tablets too. Putting the blob back would then mend nothing. |
+| Tell from the log which entries still hold | It needs the log's retention to outlast an erasure's period, and a second copy of the rules for timestamps and rollbacks. |
+| **Write each side of a pair into its own blob** | It takes one more request for each publish, beside the first, and five more bytes. The trees already stood in for each other. |
+
+Lost digests are dropped, and the snapshot is marked as a restore marks it, since that already means "compare cells, and read your receipts again".
+A loss that only a read meets needs a version too. The finder can't just publish one, as a writer with a warm cache would win each race. So it stores a note, which an empty version makes every publisher read.
+
 ## What failed
 
+- Skipping every logged import with a lost part. A fault test showed a copy without its last snapshots serving a version that lacked a confirmed import. Only a caller who still waits proves that it is unconfirmed.
+- A missing blob of the newest version was answered as "no longer kept". A search replica then asked for the same step again, with no pause. It is now an error of damage.
 - The first repair found its writer's first name by listing. That fails when two neighbouring blobs are missing, so a writer now counts its blobs from 0.
 - It also read back its own flushed runs from the store. A draft that came out differently then blamed sound blobs, and the repair never ended. It now compares
   each blob with the stored one, and holds those that differ in memory until the whole snapshot is proved.

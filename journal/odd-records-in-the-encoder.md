@@ -20,7 +20,8 @@ Recall of 50 hard queries, with every code scored, for odd records beside 9,000 
 | The same | 600 | 0.990 | 0.946 |
 | l2, shifted by 0.5 | 10 | 0.896 | 0.964 |
 
-On 30,000 real photos the codes took the same bytes under cosine and l2, and 0.2% more under dot. Encoding in bulk went from about 92 microseconds a record to between 82 and 117, on a busy machine.
+On 40,000 real texts a code took 329 to 330 bytes before and after, under each metric. On 30,000 real photos codes grew by 0.2% under dot, and not at all otherwise. In one run on a busy machine, encoding those texts in bulk under cosine went from 67 to 80
+microseconds a record, and adding one to its cell from 2.8 to 3.1 ms. The batch check, which cosine and dot now do without, took 6 to 300 microseconds a record.
 
 ## What failed
 

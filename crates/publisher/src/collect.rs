@@ -15,7 +15,7 @@ use super::Publication;
 use super::draft::Draft;
 use super::import::Parts;
 use super::snapshot::{Link, Snapshot};
-use super::storage::{BlobId, BlobWriter, decode};
+use super::storage::{BlobId, BlobWriter, decode, unless_damaged};
 
 /// The most that one collection commits to get past stray blobs. The next goes on from there.
 const MOST_EMPTY_SNAPSHOTS: u64 = 4096;
@@ -138,7 +138,10 @@ impl Publication {
         let mut needed: BTreeSet<BlobId> =
             oldest.centroids.iter().map(|extent| extent.blob).collect();
         for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
-            run.blobs(&self.blobs, &mut needed).await?;
+            if unless_damaged(run.blobs(&self.blobs, &mut needed).await)?.is_none() {
+                // An index that is put back may name any blob that was stored by its time.
+                needed.extend(blobs.iter().filter(|blob| !blob.is_later_than(run.index.blob)));
+            }
         }
         let (mut unneeded, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
         for blob in blobs.into_iter().filter(|blob| !needed.contains(blob)) {

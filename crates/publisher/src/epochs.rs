@@ -156,8 +156,9 @@ impl Publisher {
             let (publication, region) = (self.region(region), region.clone());
             async move {
                 let snapshot = publication.refresh().await?;
-                let (originals, records) =
-                    (snapshot.trees.originals.clone(), snapshot.manifest.count);
+                // A sample can do without lost originals.
+                let originals = snapshot.trees.originals.sound_runs(&publication.blobs).await?;
+                let records = snapshot.manifest.count;
                 Ok::<_, Error>(SampleSource {
                     region,
                     blobs: publication.blobs.clone(),

@@ -129,6 +129,16 @@ impl Parts {
             staged => Ok(staged),
         }
     }
+
+    /// Reads all of a logged import's `parts` from the store.
+    pub async fn read_logged(&self, snapshot: &Snapshot, parts: &[Digest]) -> Result<()> {
+        let staged = self.load_logged(snapshot, parts).await?.unwrap_or_default();
+        read_staged(&self.blobs.uncached(), &staged).map_ok(drop).try_collect().await
+    }
+
+    pub async fn are_damaged(&self, snapshot: &Snapshot, parts: &[Digest]) -> Result<bool> {
+        Ok(unless_damaged(self.read_logged(snapshot, parts).await)?.is_none())
+    }
 }
 
 impl Snapshot {
@@ -245,8 +255,7 @@ impl Publication {
         Ok(preview)
     }
 
-    /// Whether the store has each part's blob to its end. A logged import that lacked one would hold
-    /// up the region's later writes.
+    /// Whether the store has each part's blob to its end. A logged import that lacked one would be skipped.
     async fn are_stored(&self, staged: &[Staged]) -> Result<bool> {
         let indexes = Vec::from_iter(staged.iter().map(|part| part.run.index));
         Ok(unless_damaged(self.blobs.uncached().read(&indexes, false).await)?.is_some())

@@ -47,7 +47,7 @@ mod verify;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use cellsync_codec::Space;
 use cellsync_protocol::{Collection, Dtype};
@@ -112,6 +112,8 @@ pub struct Publication {
     repairing: tokio::sync::Mutex<()>,
     progress: progress::Progress,
     is_stopped: AtomicBool,
+    /// The version of the last import whose caller has waited for this node to publish it.
+    awaited_import: AtomicU64,
 }
 
 impl Publisher {
@@ -167,6 +169,7 @@ impl Publisher {
                 repairing: Default::default(),
                 progress: Default::default(),
                 is_stopped: AtomicBool::new(false),
+                awaited_import: AtomicU64::new(0),
             })
         };
         self.regions.lock().entry(name.into()).or_insert_with(open).clone()

@@ -15,6 +15,7 @@ use super::Publication;
 use super::draft::Draft;
 use super::metadata::RegionMetadata;
 use super::progress::Stage;
+use super::repair::{has_empty_version, needs_backup};
 use super::snapshot::{Link, Snapshot};
 use super::storage::decode;
 
@@ -115,6 +116,20 @@ impl Publication {
         outcome
     }
 
+    /// Publishes the import that was logged as `version`, for its caller. Only then is it skipped if a part
+    /// is damaged: any other import may have been confirmed, in a store that has lost its snapshot since.
+    pub async fn publish_import(
+        &self,
+        version: u64,
+        publish: impl Future<Output = Result<Published>>,
+    ) -> Result<()> {
+        self.awaited_import.store(version, Relaxed);
+        publish.await?;
+        let advice = "a staged part was damaged, so no record has changed: import again";
+        let is_skipped = self.skipped_rollbacks(version).await?.contains(&version);
+        if is_skipped { Err(Error::Damaged(advice.into())) } else { Ok(()) }
+    }
+
     /// Whether this node's last publish ended at damage.
     pub fn is_stopped(&self) -> bool {
         self.is_stopped.load(Relaxed)
@@ -138,10 +153,10 @@ impl Publication {
             };
             match self.newer_if_gone(&snapshot, error).await {
                 Ok(newer) => snapshot = newer,
-                Err(damage @ Error::Damaged(_)) if repairs < MOST_REPAIRS => {
+                Err(Error::Damaged(cause)) => {
                     self.progress.enter(Stage::Repairing);
-                    if !self.repair(history).await? {
-                        return Err(damage);
+                    if repairs == MOST_REPAIRS || !self.repair(history).await? {
+                        return Err(needs_backup(&cause));
                     }
                     (snapshot, repairs) = (self.refresh().await?, repairs + 1);
                 }
@@ -210,6 +225,9 @@ impl Publication {
         if commits.is_empty() {
             return Ok(None);
         }
+        if has_empty_version(&snapshot, &commits) {
+            Box::pin(self.examine_announced_losses(history)).await?;
+        }
 
         let mut rest = commits.as_slice();
         while !rest.is_empty() && !goal.is_met_by(&snapshot) {
@@ -242,7 +260,6 @@ impl Publication {
         commits: &[Commit],
     ) -> Result<Option<Latest>> {
         let last @ &Commit { slot, version, .. } = &commits[commits.len() - 1];
-        let is_rollback = matches!(last.to_whole_region(), Some(Change::Rollback(_)));
         let mut is_repeat = false;
         let cause = loop {
             let attempt = async {
@@ -251,19 +268,29 @@ impl Publication {
                 self.progress.enter(Stage::Storing);
                 self.commit(parent, draft).await
             };
-            match attempt.await {
-                Err(Error::Damaged(cause) | Error::Gone(cause)) if is_repeat => break cause,
-                // The store may only have denied an object for a moment.
-                Err(Error::Damaged(_) | Error::Gone(_)) if is_rollback => is_repeat = true,
+            let error = match attempt.await {
+                Err(error @ (Error::Damaged(_) | Error::Gone(_))) => error,
                 outcome => return outcome,
+            };
+            // The store may only have denied an object for a moment, so each is read twice.
+            match last.to_whole_region() {
+                Some(Change::Rollback(_)) if is_repeat => break error,
+                Some(Change::Rollback(_)) => is_repeat = true,
+                Some(Change::Import { parts, .. })
+                    if self.awaited_import.load(Relaxed) == version
+                        && self.parts.are_damaged(parent, parts).await? =>
+                {
+                    break error;
+                }
+                _ => return Err(error),
             }
         };
-        // Stopping at a rollback would stop the region for good. Its caller is refused.
-        tracing::error!(region = self.name, version, cause, "a rollback can't be made");
+        // Stopping here would stop the region for good. Neither call is confirmed before it is published.
+        tracing::error!(region = self.name, version, %cause, "a rollback or an import can't be made");
         let mut draft = Draft::new(self, parent, version).await?;
         draft.snapshot.slot = slot;
         draft.replace_losses().await?;
-        draft.skip_rollback();
+        draft.skip_version();
         self.commit(parent, draft).await
     }
 

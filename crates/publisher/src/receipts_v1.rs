@@ -17,10 +17,12 @@ use super::Publication;
 use super::publish::Latest;
 use super::receipts::{entries, entry};
 use super::snapshot::{IdHash, Trees};
-use super::storage::{Blobs, Edits, Tree, decode, encode};
+use super::storage::{BlobWriter, Blobs, Edits, Tree, decode, encode};
 
 /// The version under which an empty entry says that a device has logged writes.
 const KNOWN: u64 = 0;
+/// This device is known once entries have been lost. Any device may then have logged writes.
+const ANY_DEVICE: Key = Key(0);
 
 /// A device's receipts of the versions above `after`, up to `through`.
 pub async fn read(
@@ -114,6 +116,10 @@ fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
     )
 }
 
+fn is_among(known: &BTreeSet<Key>, device: Key) -> bool {
+    known.contains(&device) || known.contains(&ANY_DEVICE)
+}
+
 fn shared_id(change: &Change) -> Option<&str> {
     change.id().filter(|_| matches!(change, Change::Share(_) | Change::PackedShare(_)))
 }
@@ -193,7 +199,7 @@ impl NewReceipts {
     /// Notes that a rollback writes `id`. The devices must have been looked up.
     pub fn note_rewritten(&mut self, id: &str) {
         let device = split_capture_id(id).map(|(device, _)| Key::of(device));
-        if device.zip(self.known.as_ref()).is_some_and(|(it, known)| known.contains(&it)) {
+        if device.zip(self.known.as_ref()).is_some_and(|(it, known)| is_among(known, it)) {
             self.rewritten.insert(IdHash::of(id), id.into());
         }
     }
@@ -221,7 +227,7 @@ impl NewReceipts {
 
     fn tell_owner(&mut self, id: &str, key: Key, version: u64) {
         let Some(device) = split_capture_id(id).map(|(device, _)| Key::of(device)) else { return };
-        let is_unknown = self.known.as_ref().is_some_and(|known| !known.contains(&device));
+        let is_unknown = self.known.as_ref().is_some_and(|known| !is_among(known, device));
         if !is_unknown || self.writers.contains(&device) {
             self.receipts.entry((device, version)).or_default().push(Receipt::Touched(key));
         }
@@ -240,13 +246,17 @@ impl NewReceipts {
 
     /// Adds them to `edits`, but only for devices that have logged writes.
     pub async fn post(self, blobs: &Blobs, tree: &Tree, edits: &mut Edits) -> Result<()> {
-        let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];
+        let entries = |&(device, version)| {
+            [entry(ANY_DEVICE, KNOWN), entry(device, KNOWN), entry(device, version)]
+        };
         let keys: BTreeSet<u128> = self.receipts.keys().flat_map(entries).collect();
         let stored = tree.get_many(blobs, &Vec::from_iter(keys)).await?;
         let stored = BTreeMap::from_iter(stored);
         for ((device, version), later) in self.receipts {
             if !stored.contains_key(&entry(device, KNOWN)) {
-                if !self.writers.contains(&device) {
+                if !self.writers.contains(&device)
+                    && !stored.contains_key(&entry(ANY_DEVICE, KNOWN))
+                {
                     continue;
                 }
                 edits.insert(entry(device, KNOWN), Some(encode(&Vec::<Receipt>::new())));
@@ -259,6 +269,15 @@ impl NewReceipts {
         }
         Ok(())
     }
+}
+
+/// Writes `tree` anew without its lost part. Every device then counts as known.
+pub async fn salvage(tree: &mut Tree, writer: &mut BlobWriter) -> Result<()> {
+    *tree = tree.sound_blocks(writer).await?;
+    tree.rewrite(writer).await?;
+    let known = (entry(ANY_DEVICE, KNOWN), Some(encode(&Vec::<Receipt>::new())));
+    tree.append(writer, [known].into()).await?;
+    writer.upload_all().await
 }
 
 /// Removes the entries up to `through` that only say less than the entry after them. That delays

@@ -3,23 +3,31 @@
 //! A draft is a function of its parent snapshot and its commits. While the store has both, drafting
 //! again under the same names gives the same bytes. The snapshot's checksums prove that before a
 //! blob is replaced, so a repair makes no version and tablets see nothing of it.
+//!
+//! Doing without a blob that is lost takes a new version. The node that finds the loss stores a note of it
+//! and logs an empty version, which has whichever node publishes that read the note.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cellsync_region::history::{Commit, History};
-use cellsync_store::Result;
+use cellsync_protocol::v2::Timestamp;
+use cellsync_region::history::{Change, Commit, History, LoggedChange};
+use cellsync_store::{Error, Result};
+use object_store::path::Path;
 
-use super::draft::Draft;
+use super::draft::{Draft, Losses};
 use super::snapshot::Snapshot;
-use super::storage::{BlobId, Extent, unless_damaged};
+use super::storage::{BlobId, Extent, Unreadable, unless_damaged};
 use super::{Publication, Publisher};
 
 impl Publisher {
-    /// The regions in which this node has met damage that it hasn't examined yet.
+    /// The regions in which this node has met damage that it hasn't dealt with yet.
     pub fn regions_to_repair(&self) -> Vec<String> {
-        let regions = self.regions.lock();
-        let suspected = regions.values().filter(|it| !it.blobs.damage.suspects().is_empty());
-        suspected.map(|region| region.name.clone()).collect()
+        let is_due = |region: &&Arc<Publication>| {
+            !(region.blobs.damage.suspects().is_empty()
+                && region.blobs.damage.new_losses().is_empty())
+        };
+        self.regions.lock().values().filter(is_due).map(|region| region.name.clone()).collect()
     }
 }
 
@@ -51,6 +59,67 @@ impl Publication {
             }
         }
         Ok(true)
+    }
+
+    /// Runs `log_empty_version` if a new version could do without what this node has newly found lost.
+    pub async fn announce_losses(
+        &self,
+        log_empty_version: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let unreadable = self.blobs.damage.new_losses();
+        let losses = Losses::of(&*self.refresh().await?, &self.blobs).await?;
+        if !unreadable.is_empty() && losses != Losses::default() && !losses.include_a_pair() {
+            self.shared.context.store.put_value(&self.note_of_losses(), &unreadable).await?;
+            log_empty_version.await?;
+        }
+        self.blobs.damage.acknowledge(&unreadable);
+        Ok(())
+    }
+
+    /// Examines what any node has last announced as lost. This node's cache may hide that from its reads.
+    pub(super) async fn examine_announced_losses(&self, history: &dyn History) -> Result<()> {
+        let note = self.shared.context.store.get_value::<Vec<_>>(&self.note_of_losses()).await;
+        for Unreadable { extent, is_missing } in unless_damaged(note)?.flatten().unwrap_or_default()
+        {
+            self.blobs.damage.suspect(extent, is_missing);
+        }
+        self.repair(history).await?;
+        self.blobs.damage.acknowledge(&self.blobs.damage.new_losses());
+        Ok(())
+    }
+
+    fn note_of_losses(&self) -> Path {
+        self.folder.clone().join("lost")
+    }
+
+    /// Refuses the back office's `changes` if publishing them needs what this node knows to be gone for
+    /// good. Only then does it read anything.
+    pub async fn rehearse_changes<C: Iterator<Item = Change>>(
+        &self,
+        changes: impl FnOnce() -> Result<C>,
+        history: &dyn History,
+    ) -> Result<()> {
+        if self.blobs.damage.lost_blobs() == 0 {
+            return Ok(());
+        }
+        let newest = self.refresh().await?;
+        if !Losses::of(&newest, &self.blobs).await?.include_a_pair() {
+            return Ok(());
+        }
+        let (version, timestamp) = (newest.manifest.version + 1, Timestamp::of_cloud(u64::MAX));
+        let changes =
+            changes()?.map(|change| LoggedChange { version, timestamp, change }).collect();
+        let commits = [Commit { slot: newest.slot + 1, changes, version }];
+        let rehearsal = async {
+            let _turn = self.shared.context.jobs.small_publishes.acquire().await;
+            let mut draft = Draft::new(self, &newest, version).await?;
+            draft.apply(&commits, history).await?;
+            draft.finish().await.map(drop)
+        };
+        match rehearsal.await {
+            Err(Error::Damaged(cause) | Error::Gone(cause)) => Err(needs_backup(&cause)),
+            outcome => outcome,
+        }
     }
 
     /// Reading a snapshot that has been superseded may fail with nothing wrong.
@@ -103,6 +172,17 @@ impl Publication {
             _ => self.chain.read(number, number).await?[0].entry.clone(),
         })
     }
+}
+
+/// The error for damage that nothing in the store can mend.
+pub(super) fn needs_backup(cause: &str) -> Error {
+    Error::Damaged(format!("{cause}: put that object back from a backup"))
+}
+
+/// Whether one of the `commits` that follow `parent` makes a version and changes nothing.
+pub(super) fn has_empty_version(parent: &Snapshot, commits: &[Commit]) -> bool {
+    let before = [parent.manifest.version].into_iter().chain(commits.iter().map(|it| it.version));
+    commits.iter().zip(before).any(|(it, before)| it.version > before && it.changes.is_empty())
 }
 
 /// The commits after the slot `after`, up to `last`.

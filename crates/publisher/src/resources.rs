@@ -80,10 +80,15 @@ impl Publication {
                 read(snapshot, metadata).await
             };
             match attempt.await {
-                Err(gone @ Error::Gone(_)) => {
+                // A device that heard "gone" of the newest version would ask for it again at once.
+                Err(error) if version == newest.manifest.version => {
+                    newest = self.newer_if_gone(&newest, error).await?
+                }
+                // A later version may do without what is damaged.
+                Err(Error::Gone(cause) | Error::Damaged(cause)) => {
                     let tried = std::mem::replace(&mut newest, self.refresh().await?);
                     if newest.number == tried.number {
-                        return Err(gone);
+                        return Err(Error::Gone(cause));
                     }
                 }
                 done => return done,

@@ -12,12 +12,12 @@ use super::snapshot::{IdHash, Link, Original, Snapshot};
 use super::storage::{Blobs, Tree, decode};
 use super::verify::read_unseen;
 
-/// The tree of digests has an empty entry at this plus the version of each rollback that was skipped.
+/// The tree of digests has an empty entry at this plus the version of each rollback or import that was skipped.
 /// An earlier release keeps that as it publishes, where it would drop a field of the snapshot.
 pub(super) const SKIPPED: u128 = 1 << 64;
 
 impl Snapshot {
-    /// The versions of the rollbacks that have changed nothing, as what they read was damaged or gone.
+    /// The versions of the rollbacks and imports that have changed nothing, as what they read was damaged or gone.
     pub async fn skipped_rollbacks(&self, blobs: &Blobs) -> Result<Vec<u64>> {
         let entries = self.trees.digests.read(blobs, vec![SKIPPED..=u128::MAX]).await?;
         Ok(entries.iter().map(|(key, _)| (key - SKIPPED) as u64).collect())

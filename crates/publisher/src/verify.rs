@@ -8,11 +8,9 @@ use cellsync_protocol::{Pack, content_digest, open};
 use cellsync_region::history::{Change, History, LoggedChange};
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 
 use super::Publication;
-use super::import::read_staged;
 use super::metadata::{RegionMetadata, Router};
 use super::publish::Latest;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot, Trees};
@@ -79,7 +77,6 @@ impl Publication {
 
     /// Checks that the store has all that it takes to publish the log up to the slot `last`.
     pub async fn verify_unpublished(&self, history: &dyn History, last: u64) -> Result<()> {
-        let blobs = &self.blobs.uncached();
         let check = |snapshot: Latest| async move {
             let mut slot = snapshot.slot;
             if slot < last && slot + 1 < history.floor().await? {
@@ -98,11 +95,7 @@ impl Publication {
                         return Err(Error::Gone(format!("a rollback can't be made: {cause}")));
                     }
                     let Change::Import { parts, .. } = change else { continue };
-                    let staged = self.parts.load_logged(&snapshot, &parts).await?;
-                    read_staged(blobs, &staged.unwrap_or_default())
-                        .map_ok(drop)
-                        .try_collect::<()>()
-                        .await?;
+                    self.parts.read_logged(&snapshot, &parts).await?;
                 }
             }
             Ok(())

@@ -127,6 +127,10 @@ impl Batch {
         self.kept.clone().unwrap_or_else(|| Timestamps::new(&self.times, state))
     }
 
+    pub fn changes(&self) -> Result<impl Iterator<Item = Change> + use<>> {
+        Batch::decode(&self.bytes)
+    }
+
     /// The changes in a stored batch. Of two upserts of one id, the later wins.
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
         let Stored { upserts, deletes, patches } = from_postcard(bytes)

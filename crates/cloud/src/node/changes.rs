@@ -124,6 +124,7 @@ impl Cloud {
 impl Served {
     async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<Option<u64>> {
         self.check_publishable().await?;
+        Box::pin(self.publication.rehearse_changes(|| batch.changes(), &self.replay)).await?;
         let backlog = &self.backlog;
         let records = backlog.half.min(batch.count as u32);
         let turn = async {

@@ -76,7 +76,7 @@ impl Cloud {
         version: u64,
     ) -> Result<Imported> {
         let served = self.served(control, region)?;
-        served.publish(version).await?;
+        served.publication.publish_import(version, served.publish(version)).await?;
         // The log holds only the parts' names, so an import is confirmed by its publication.
         if !served.publication.accepts(parts).await? {
             return Err(Error::Unavailable("the import's parts expired meanwhile".into()));

@@ -1,6 +1,7 @@
 //! What a node does unasked. Each duty is safe on any node at any time, so none needs a lock:
 //! they go to a region's writer only so that they aren't done twice.
 
+mod damage;
 mod format;
 mod news;
 mod uploads;
@@ -81,17 +82,6 @@ impl Cloud {
             }
         })
         .await;
-        Ok(())
-    }
-
-    /// Makes again the blobs that this node's reads have found damaged, whoever writes their regions.
-    async fn repair_blobs(&self) -> Result<()> {
-        let Some(tip) = self.control.seen() else { return Ok(()) };
-        let Ok(vectors) = self.vectors(&tip.state) else { return Ok(()) };
-        for region in vectors.publisher.regions_to_repair() {
-            let served = self.served(&tip.state, &region)?;
-            self.unless_unrestored(served.publication.repair(&served.replay).map_ok(drop)).await?;
-        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use cellsync_region::history::{Change, Commit, History, LoggedChange, PackedReco
 use cellsync_store::Result;
 
 use super::Draft;
+use crate::repair::has_empty_version;
 use crate::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::storage::{Entry, decode, encode};
 
@@ -55,6 +56,9 @@ impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
         self.replace_losses().await?;
+        if has_empty_version(&self.snapshot, commits) {
+            self.salvage_originals().await?;
+        }
         let first_serial = self.snapshot.next_serial;
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
         let changes = self.winners_among(&changes).await?;

@@ -62,6 +62,7 @@ impl Draft<'_> {
             false => self.copy_differences(&staged, &rows, &mut captures).await?,
         };
         drop((staged, rows));
+        self.writer.close();
         if !patches.is_empty() {
             let put = |original| {
                 decode(original).map(|new: Original| (IdHash::of(new.id), NetChange::Put(new)))
@@ -79,6 +80,7 @@ impl Draft<'_> {
         }
         let arrivals = self.route_all(Some(run).into(), adopts.then_some(&mut captures)).await?;
         self.encode(arrivals).await?;
+        self.salvage_originals().await?;
         self.stamp_imported(captures).await
     }
 

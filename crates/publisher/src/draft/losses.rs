@@ -1,9 +1,10 @@
 //! Publishing on from a snapshot that has lost part of a tree.
 //!
-//! Codes are made anew from the originals, timestamps and receipts from each other, and packs are
-//! dropped. Lost originals can't be made again, so a draft does without the work that would only read them to save bytes or recall.
+//! Codes are made anew from the originals, timestamps and receipts from each other, and what only saves
+//! tablets a download is dropped. Lost originals can't be made again, so a draft does without the work that
+//! would only read them to save bytes or recall.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::Key;
 use cellsync_protocol::v2::Receipt;
@@ -11,14 +12,14 @@ use cellsync_store::Result;
 
 use super::Draft;
 use super::batch_check::RegionCheck;
-use crate::receipts;
-use crate::snapshot::{Snapshot, Trees};
-use crate::storage::{Blobs, Tree, decode_cbor};
+use crate::snapshot::{CatalogEntry, Snapshot, Trees};
+use crate::storage::{Blobs, RunWriter, Tree, decode, decode_cbor};
 use crate::timestamps::{CaptureKey, IdState};
+use crate::{receipts, receipts_v1};
 
 /// What a snapshot is known to have lost a part of.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Losses {
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Losses {
     pub originals: bool,
     /// Any tree that follows from the originals.
     pub codes: bool,
@@ -28,6 +29,8 @@ pub(super) struct Losses {
     links: bool,
     timestamps: bool,
     receipts: bool,
+    receipts_v1: bool,
+    digests: bool,
 }
 
 impl Losses {
@@ -51,14 +54,21 @@ impl Losses {
             links: any(vec![links]).await?,
             timestamps: any(vec![&snapshot.trees.timestamps]).await?,
             receipts: any(vec![&snapshot.trees.receipts]).await?,
+            receipts_v1: any(vec![&snapshot.trees.receipts_v1]).await?,
+            digests: any(vec![&snapshot.trees.digests]).await?,
         })
+    }
+
+    /// Whether a tree is lost together with the one that it could be made from.
+    pub fn include_a_pair(self) -> bool {
+        (self.originals && self.codes) || (self.timestamps && self.receipts)
     }
 }
 
 impl Draft<'_> {
     /// Replaces or drops what is lost, as far as a new version can. Devices compare cells to reach it.
     pub async fn replace_losses(&mut self) -> Result<()> {
-        let Losses { originals, codes, centroids, packs, links, timestamps, receipts } =
+        let Losses { originals, codes, centroids, packs, links, timestamps, receipts, .. } =
             self.losses;
         let parent = self.snapshot.manifest.version;
         if centroids && let Some(centroids) = self.shared.centroids(self.epoch).await? {
@@ -73,8 +83,15 @@ impl Draft<'_> {
         if links {
             self.snapshot.trees.links.trim(parent.into());
         }
+        if self.losses.receipts_v1 {
+            tracing::error!(region = self.region.name, "receipts for tablets of 0.2.0 are lost");
+            receipts_v1::salvage(&mut self.snapshot.trees.receipts_v1, &mut self.writer).await?;
+        }
         if self.version == parent {
             return Ok(());
+        }
+        if self.losses.digests {
+            self.salvage_digests().await?;
         }
         if codes && !originals {
             tracing::warn!(region = self.region.name, "encoding a region again, as codes are lost");
@@ -87,6 +104,47 @@ impl Draft<'_> {
             (false, true) => self.receipts_from_timestamps().await,
             _ => Ok(()),
         }
+    }
+
+    /// Nothing vouches for a version whose digest is lost. So devices compare their way here, as after a restore.
+    async fn salvage_digests(&mut self) -> Result<()> {
+        self.snapshot.restored_at = self.version;
+        let digests = &mut self.snapshot.trees.digests;
+        *digests = digests.sound_blocks(&mut self.writer).await?;
+        digests.rewrite(&mut self.writer).await?;
+        self.writer.upload_all().await
+    }
+
+    /// Writes the originals anew without their lost part, once every record in that has been deleted or
+    /// written again. It reads the whole catalog.
+    pub(super) async fn salvage_originals(&mut self) -> Result<()> {
+        if !self.losses.originals || self.losses.codes {
+            return Ok(());
+        }
+        self.flush().await?;
+        let (trees, bytes) = (&mut self.snapshot.trees, self.shared.tuning.blob_bytes);
+        let (mut scan, mut serials) = (trees.catalog.scan(0, bytes), BTreeSet::new());
+        while let Some(entries) = scan.next(&self.blobs).await? {
+            for (_, entry) in entries {
+                serials.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial));
+            }
+        }
+        let sound = trees.originals.sound_blocks(&mut self.writer).await?;
+        let (serials, mut run) = (Vec::from_iter(serials), RunWriter::default());
+        let batches = sound.batches(&self.blobs, &serials).await?;
+        for serials in &batches {
+            if sound.get_many(&self.blobs, serials).await?.len() < serials.len() {
+                return Ok(());
+            }
+        }
+        for serials in batches {
+            for (serial, original) in sound.get_many(&self.blobs, serials).await? {
+                run.push(&mut self.writer, serial, Some(&original));
+            }
+            self.writer.upload_full().await?;
+        }
+        (trees.originals, self.losses.originals) = (run.finish(&mut self.writer).into(), false);
+        self.writer.upload_all().await
     }
 
     /// Receipts don't keep every delete, so an id's highest winner stands in for its tombstone. That

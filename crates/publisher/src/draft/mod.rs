@@ -27,7 +27,7 @@ use cellsync_protocol::{CellState, Manifest, content_digest};
 use cellsync_store::Result;
 
 use self::ground_truth::GroundTruth;
-use self::losses::Losses;
+pub use self::losses::Losses;
 use self::pack::PackDraft;
 use super::metadata::{RegionMetadata, malformed};
 use super::receipts::NewReceipts;
@@ -61,7 +61,7 @@ pub struct Draft<'a> {
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
-    is_skipped_rollback: bool,
+    is_skipped: bool,
     losses: Losses,
     /// The manifest that its snapshot has, if it is drafted again for a repair.
     first_made: Option<Manifest>,
@@ -117,7 +117,7 @@ impl<'a> Draft<'a> {
             receipts_v1: Default::default(),
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
-            is_skipped_rollback: false,
+            is_skipped: false,
             losses,
             first_made: None,
         })
@@ -217,10 +217,13 @@ impl<'a> Draft<'a> {
 
     /// Writes out the edits so far, which frees their memory and lets the trees be read.
     async fn flush(&mut self) -> Result<()> {
-        for (tree, edits) in self.snapshot.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
-            if !edits.is_empty() {
-                tree.append(&mut self.writer, take(edits)).await?;
+        for family in families(&mut self.snapshot.trees, take(&mut self.edits)) {
+            for (tree, edits) in family {
+                if !edits.is_empty() {
+                    tree.append(&mut self.writer, edits).await?;
+                }
             }
+            self.writer.close();
         }
         self.edit_bytes = 0;
         self.writer.upload_all().await
@@ -259,13 +262,15 @@ impl<'a> Draft<'a> {
             self.drop_unused_anchors().await?;
             self.add_version()?;
         }
-        if self.is_skipped_rollback {
-            // A merge could meet the very damage that the rollback was skipped for.
+        if self.is_skipped {
+            // A merge could meet the very damage that the version was skipped for.
             self.flush().await?;
         } else {
-            let trees = self.snapshot.trees.each_mut();
-            for (tree, edits) in trees.into_iter().zip(self.edits.each_mut()) {
-                tree.update(&mut self.writer, take(edits)).await?;
+            for family in families(&mut self.snapshot.trees, self.edits) {
+                for (tree, edits) in family {
+                    tree.update(&mut self.writer, edits).await?;
+                }
+                self.writer.close();
             }
         }
         self.writer.flush().await?;
@@ -346,4 +351,17 @@ impl<'a> Draft<'a> {
         edits.links.insert(from.into(), Some(encode(&link)));
         Ok(())
     }
+}
+
+/// Each tree with its edits, in two families that share no blob. Codes can be made from originals, and
+/// timestamps and receipts from each other, so no one blob may hold both of a pair.
+fn families(trees: &mut Trees, mut edits: Trees<Edits>) -> [Vec<(&mut Tree, Edits)>; 2] {
+    let is_source = Trees { originals: true, timestamps: true, digests: true, ..Trees::default() };
+    let mut families = [Vec::new(), Vec::new()];
+    for ((tree, edits), &is_source) in
+        trees.each_mut().into_iter().zip(edits.each_mut()).zip(is_source.each())
+    {
+        families[usize::from(is_source)].push((tree, take(edits)));
+    }
+    families
 }

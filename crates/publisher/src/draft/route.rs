@@ -60,7 +60,11 @@ impl Draft<'_> {
         arrivals.add(&shared, routed).await
     }
 
+    /// Any cell will do for a record, so without centroids all go to the first until the next epoch.
     pub(super) async fn router(&self) -> Result<Router> {
+        if self.snapshot.centroids.is_some_and(|extent| self.blobs.damage.is_lost(&extent)) {
+            return Ok(Router(None));
+        }
         Router::load(&self.shared.space, &self.blobs, &self.snapshot).await
     }
 

@@ -3,14 +3,15 @@
 //! A failed read makes its blob a *suspect*. The publisher examines suspects, and those that it can't
 //! make again are *lost*. Drafts and merges keep away from what is lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellsync_store::{Error, Result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{BlobId, Blobs, Extent, SortedRun, Tree};
+use super::{BlobId, BlobWriter, Blobs, Extent, SortedRun, Tree, encode};
 
 /// After so long a lost blob is tried again, since an operator may have put it back.
 const REMEMBERED: Duration = Duration::from_secs(3600);
@@ -22,24 +23,40 @@ pub struct Damage(Mutex<BTreeMap<BlobId, DamagedBlob>>);
 struct DamagedBlob {
     /// The last extent that couldn't be read.
     extent: Extent,
-    /// Those of all such extents.
-    checksums: BTreeSet<u64>,
+    /// All such extents, by checksum.
+    extents: BTreeMap<u64, Extent>,
     is_missing: bool,
     /// There is none while it is a suspect.
     lost_since: Option<Instant>,
+    /// Whether it is lost, and this node has yet to see to a version that does without it.
+    is_new_loss: bool,
+}
+
+/// An extent that couldn't be read, as one node tells the others.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub extent: Extent,
+    /// Whether its whole blob is missing.
+    pub is_missing: bool,
 }
 
 impl Damage {
     /// Notes that `extent` fails its checksum, or that its whole blob `is_missing`.
-    pub(super) fn suspect(&self, extent: Extent, is_missing: bool) {
+    pub fn suspect(&self, extent: Extent, is_missing: bool) {
         let mut blobs = self.0.lock();
-        let new = DamagedBlob { extent, checksums: BTreeSet::new(), is_missing, lost_since: None };
+        let new = DamagedBlob {
+            extent,
+            extents: BTreeMap::new(),
+            is_missing,
+            lost_since: None,
+            is_new_loss: false,
+        };
         let blob = blobs.entry(extent.blob).or_insert(new);
         let is_known = blob.covers(&extent);
         if !is_known || is_missing != blob.is_missing {
             (blob.extent, blob.is_missing, blob.lost_since) = (extent, is_missing, None);
         }
-        blob.checksums.insert(extent.checksum);
+        blob.extents.insert(extent.checksum, extent);
     }
 
     /// The unreadable extent of each suspect, oldest blob first.
@@ -56,7 +73,27 @@ impl Damage {
 
     /// Notes that the suspect `blob` can't be made again.
     pub fn give_up(&self, blob: BlobId) {
-        self.0.lock().entry(blob).and_modify(|blob| blob.lost_since = Some(Instant::now()));
+        self.0
+            .lock()
+            .entry(blob)
+            .and_modify(|blob| (blob.lost_since, blob.is_new_loss) = (Some(Instant::now()), true));
+    }
+
+    /// What has been given up since it was last [acknowledged](Damage::acknowledge).
+    pub fn new_losses(&self) -> Vec<Unreadable> {
+        let mut losses = Vec::new();
+        for blob @ &DamagedBlob { is_missing, .. } in
+            self.0.lock().values().filter(|it| it.is_new_loss)
+        {
+            losses.extend(blob.extents.values().map(|&extent| Unreadable { extent, is_missing }));
+        }
+        losses
+    }
+
+    pub fn acknowledge(&self, losses: &[Unreadable]) {
+        for loss in losses {
+            self.0.lock().entry(loss.extent.blob).and_modify(|blob| blob.is_new_loss = false);
+        }
     }
 
     pub fn lost_blobs(&self) -> usize {
@@ -73,7 +110,7 @@ impl Damage {
 
 impl DamagedBlob {
     fn covers(&self, extent: &Extent) -> bool {
-        self.is_missing || self.checksums.contains(&extent.checksum)
+        self.is_missing || self.extents.contains_key(&extent.checksum)
     }
 }
 
@@ -97,6 +134,31 @@ impl Tree {
             }
         }
         Ok(false)
+    }
+
+    /// Its runs that have lost nothing. Entries that the others replaced or removed show again.
+    pub async fn sound_runs(&self, blobs: &Blobs) -> Result<Tree> {
+        let mut runs = Vec::new();
+        for &run in self.runs() {
+            runs.extend((!run.has_lost_part(blobs).await?).then_some(run));
+        }
+        Ok(self.with_runs(runs))
+    }
+
+    /// Its blocks that are not lost. Entries that the others replaced or removed show again, and its runs
+    /// count too many entries until it is rewritten.
+    pub async fn sound_blocks(&self, writer: &mut BlobWriter) -> Result<Tree> {
+        let (blobs, mut runs) = (writer.blobs().clone(), Vec::new());
+        for run in self.runs() {
+            if blobs.damage.is_lost(&run.index) {
+                continue;
+            }
+            let mut blocks = run.blocks(&blobs).await?.to_vec();
+            blocks.retain(|block| !blobs.damage.is_lost(&block.extent));
+            runs.push(SortedRun { index: writer.add(&encode(&blocks)), ..*run });
+        }
+        writer.upload_all().await?;
+        Ok(self.with_runs(runs))
     }
 }
 

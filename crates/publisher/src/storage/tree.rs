@@ -118,6 +118,10 @@ impl Tree {
         &self.runs
     }
 
+    pub(super) fn with_runs(&self, runs: Vec<SortedRun>) -> Tree {
+        Tree { runs, floor: self.floor }
+    }
+
     /// Gives up the keys below `floor`.
     pub fn trim(&mut self, floor: u128) {
         self.floor = self.floor.max(floor);
@@ -201,13 +205,14 @@ impl Tree {
         Ok(())
     }
 
-    /// Writes all live entries anew, so that it refers to no older blob.
+    /// Writes all live entries anew, into blobs that no other tree shares.
     pub async fn rewrite(&mut self, writer: &mut BlobWriter) -> Result<()> {
         self.runs = Vec::from_iter(self.merge(writer, 0, Edits::new()).await?);
+        writer.close();
         Ok(())
     }
 
-    /// The same, given the rewritten `copy` of an `earlier` state. Only the runs that came since
+    /// [`Tree::rewrite`], given the rewritten `copy` of an `earlier` state. Only the runs that came since
     /// are written: they hold every later edit, and all that was merged with one.
     pub async fn rewrite_since(
         &mut self,
@@ -218,6 +223,7 @@ impl Tree {
         let kept = self.runs.iter().zip(&earlier.runs).take_while(|(a, b)| a == b).count();
         let since = self.merge(writer, kept, Edits::new()).await?;
         self.runs = copy.runs.iter().copied().filter(|_| kept > 0).chain(since).collect();
+        writer.close();
         Ok(())
     }
 

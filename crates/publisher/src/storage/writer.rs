@@ -89,7 +89,8 @@ impl BlobWriter {
         extent
     }
 
-    fn close(&mut self) {
+    /// Ends the open blob, so that what follows can't be lost with it.
+    pub fn close(&mut self) {
         if self.open.len() > HEADER.len() {
             self.closed.push((self.id, std::mem::replace(&mut self.open, HEADER.to_vec()).into()));
             self.id = self.id.next();

@@ -10,7 +10,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use super::super::snapshot::{Snapshot, Trees};
-use super::super::storage::Extent;
+use super::super::storage::{Extent, Tree};
 use super::*;
 
 /// A region with an import, an epoch and small changes, and a tablet that has taken none of those.
@@ -24,11 +24,17 @@ async fn written_region() -> (World, Tablet) {
     for round in 0..4 {
         let capture = world.record(format!("ada/{round}"));
         world.log([Change::Share(capture), logged("ada", 0, round.into(), true)]);
+        stamp_last_write(&world, round.into());
         let upserts = world.records(140 + 5 * round..150 + 5 * round);
         world.log(upserts.into_iter().map(Change::Upsert));
         world.publish(&node).await;
     }
     (world, tablet)
+}
+
+fn stamp_last_write(world: &World, time: u64) {
+    let timestamp = Timestamp::of_device(time + 1, StreamId([0; 12]));
+    world.model.lock().commits.last_mut().unwrap().changes[0].timestamp = timestamp;
 }
 
 async fn blobs(world: &World) -> BTreeMap<Path, Bytes> {
@@ -138,9 +144,7 @@ async fn codes_packs_and_centroids_that_are_lost_for_good_are_replaced() {
 #[tokio::test(start_paused = true)]
 async fn a_region_that_has_lost_originals_goes_on_with_few_runs_and_reports_them() {
     let (mut world, tablet) = written_region().await;
-    for path in blobs(&world).await.into_keys().filter(|path| path.as_ref().ends_with("-part")) {
-        world.objects.delete(&path).await.unwrap();
-    }
+    remove_parts(&world).await;
     let node = world.node();
     let again = world.records(30..60);
     world.import(&node, again).await;
@@ -150,6 +154,206 @@ async fn a_region_that_has_lost_originals_goes_on_with_few_runs_and_reports_them
     assert!(region.refresh().await.unwrap().trees.originals.runs().len() < 10);
     assert!(matches!(region.first_absent(&["19".into()]).await, Err(Error::Damaged(_))));
     assert!(!region.verify().await.unwrap().is_empty());
+}
+
+/// A log that has collected its slots up to this one, so that no snapshot of them can be drafted again.
+struct CollectedUpTo<'a>(&'a ModelLog, u64);
+
+#[async_trait::async_trait]
+impl History for CollectedUpTo<'_> {
+    async fn floor(&self) -> Result<u64> {
+        Ok(self.1 + 1)
+    }
+
+    async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
+        if slot < self.1 { Err(Error::Gone("collected".into())) } else { self.0.after(slot).await }
+    }
+}
+
+/// Has `region` meet all damage to its newest snapshot, and give up on it.
+async fn find_losses(region: &Publication) {
+    let (newest, collected) = (region.refresh().await.unwrap(), ModelLog::default());
+    for run in newest.every_tree().into_values().flat_map(|tree| tree.runs()) {
+        for block in run.blocks(&region.blobs).await.unwrap_or_default().iter() {
+            _ = region.blobs.read_one(block.extent).await;
+        }
+    }
+    region.repair(&collected).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_blob_that_is_lost_for_good_stops_its_region() {
+    let count = blobs(&written_region().await.0).await.len();
+    for (place, harm) in (0..count).flat_map(|at| ["removed", "cut", "flipped"].map(|it| (at, it)))
+    {
+        let ((mut world, mut ada), mut bo) = (written_region().await, Tablet::new("bo"));
+        let sound = world.node();
+        std::mem::swap(&mut bo.replica, &mut ada.replica);
+        ada.sync(&world, &sound).await;
+        let (path, bytes) = blobs(&world).await.into_iter().nth(place).unwrap();
+        println!("{path} is {harm}");
+        let (middle, mut bytes) = (bytes.len() / 2, bytes.to_vec());
+        bytes[middle] ^= 1;
+        bytes.truncate(if harm == "cut" { middle } else { usize::MAX });
+        match harm {
+            "removed" => world.objects.delete(&path).await.unwrap(),
+            _ => drop(world.objects.put(&path, bytes.into()).await.unwrap()),
+        }
+
+        let (node, published) = (world.node(), world.model.lock().commits.len() as u64);
+        let region = node.region(REGION);
+        for round in 0..4 {
+            world.log([Change::DeviceDelete(format!("ada/{round}"))]);
+            stamp_last_write(&world, 9);
+            let upserts = world.records(40 * round..40 * round + 5);
+            let delete = Change::Delete((40 * round + 10).to_string());
+            world.log(upserts.into_iter().map(Change::Upsert).chain([delete]));
+            // Writes meet the damage by themselves at first. Reads then find what no write needs.
+            if round == 3 {
+                find_losses(&region).await;
+                world.retrain(&node).await;
+            }
+            let log = CollectedUpTo(&world.model, published);
+            region.publish(&log, Goal::Version(world.head())).await.unwrap();
+        }
+        // Its receipts of format 1 have a test of their own.
+        (ada.name, ada.receipts) = ("cy".into(), Vec::new());
+        for mut tablet in [ada, bo, Tablet::new("di")] {
+            tablet.sync(&world, &node).await;
+        }
+    }
+}
+
+async fn remove_parts(world: &World) {
+    for path in blobs(world).await.into_keys().filter(|path| path.as_ref().ends_with("-part")) {
+        world.objects.delete(&path).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn importing_the_records_of_lost_originals_again_makes_a_region_whole() {
+    let (mut world, mut tablet) = written_region().await;
+    remove_parts(&world).await;
+    let (node, again) = (world.node(), world.records(0..140));
+    world.import(&node, again).await;
+    world.publish(&node).await;
+    tablet.sync(&world, &node).await;
+    let exported: Vec<_> = world.node().region(REGION).export().try_concat().await.unwrap();
+    assert_eq!(exported.len(), world.model.lock().records.len());
+    assert!(exported.iter().all(|record| world.model.lock().records[&record.id] == *record));
+}
+
+/// A region whose last write is an import that has lost its parts.
+async fn with_lost_import() -> World {
+    let mut world = World::new(1, PublishTuning::tiny());
+    let (node, records) = (world.node(), world.records(0..50));
+    world.import(&node, records).await;
+    remove_parts(&world).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_logged_import_whose_part_is_lost_is_refused_and_stops_no_region() {
+    let mut world = with_lost_import().await;
+    let (region, import) = (world.node().region(REGION), world.head());
+    let publish = region.publish(&world.model, Goal::Version(import));
+    let refusal = region.publish_import(import, publish).await.unwrap_err();
+    assert!(refusal.to_string().ends_with("import again"), "{refusal}");
+    let (node, record) = (world.node(), world.record("a".into()));
+    world.log([Change::Upsert(record)]);
+    assert_eq!(world.publish(&node).await.count, 1);
+}
+
+/// A known bug: only its caller shows that an import was never confirmed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "put that object back from a backup")]
+async fn a_logged_import_that_has_lost_a_part_and_its_caller_stops_no_region() {
+    let mut world = with_lost_import().await;
+    let node = world.node();
+    world.publish(&node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseded_blobs_are_collected_though_an_index_of_originals_is_lost() {
+    let (mut world, tablet) = written_region().await;
+    let node = node_without(&mut world, |trees| [&trees.originals]).await;
+    check_goes_on(&mut world, &node, tablet).await;
+    let before = blobs(&world).await;
+    tokio::time::sleep(world.tuning.version_retention).await;
+    node.region(REGION).collect().await.unwrap();
+    let after = blobs(&world).await;
+    let collected = Vec::from_iter(before.keys().filter(|path| !after.contains_key(path)));
+    assert!(!collected.is_empty() && !collected.iter().any(|it| it.as_ref().ends_with("-part")));
+}
+
+/// A known bug: an erasure copies every original, and leaving the lost ones out would keep a backup from mending them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is no longer kept")]
+async fn a_region_that_has_lost_originals_is_erased() {
+    let (mut world, _) = written_region().await;
+    remove_parts(&world).await;
+    let region = world.node().region(REGION);
+    tokio::time::sleep(world.tuning.erase_every).await;
+    find_losses(&region).await;
+    region.collect().await.unwrap();
+}
+
+/// A node that knows the oldest index of each of some `trees` to be lost.
+async fn node_without<const N: usize>(
+    world: &mut World,
+    trees: fn(&Trees) -> [&Tree; N],
+) -> Publisher {
+    let region = world.node().region(REGION);
+    for tree in trees(&region.refresh().await.unwrap().trees) {
+        lose(world, &region, tree.runs()[0].index).await;
+    }
+    let node = world.node();
+    find_losses(&node.region(REGION)).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_changes_that_need_what_is_gone_for_good_are_refused() {
+    let (mut world, _) = written_region().await;
+    let node = node_without(&mut world, |trees| [&trees.timestamps, &trees.receipts]).await;
+    let region = node.region(REGION);
+    let delete = |id: &'static str| move || Ok([Change::Delete(id.into())].into_iter());
+    let refusal = region.rehearse_changes(delete("ada/0"), &world.model).await.unwrap_err();
+    assert!(refusal.to_string().ends_with("from a backup"), "{refusal}");
+    region.rehearse_changes(delete("10"), &world.model).await.unwrap();
+    world.log([Change::Delete("10".into())]);
+    let count = world.publish(&node).await.count;
+    assert_eq!(count as usize, world.model.lock().records.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_goes_on_getting_receipts_of_format_1_after_those_that_it_has_are_lost() {
+    let (mut world, mut tablet) = written_region().await;
+    let sound = world.node();
+    tablet.sync(&world, &sound).await;
+    let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
+    world.log([Change::Delete("ada/0".into())]);
+    check_goes_on(&mut world, &node, tablet).await;
+}
+
+/// A known bug: no other tree has what those receipts say.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "ada at version")]
+async fn a_tablet_gets_the_receipts_of_format_1_that_were_lost_before_it_fetched_them() {
+    let (mut world, tablet) = written_region().await;
+    let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
+    check_goes_on(&mut world, &node, tablet).await;
+}
+
+/// A known bug: a patch reads its original before it is confirmed, and again to be published.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "put that object back from a backup")]
+async fn a_patch_is_published_though_its_original_is_lost_just_after_it_was_confirmed() {
+    let (mut world, _) = written_region().await;
+    world.log([Change::Patch { id: "0".into(), payload: "1".into() }]);
+    remove_parts(&world).await;
+    let node = world.node();
+    world.publish(&node).await;
 }
 
 /// A log whose first read never returns.

@@ -66,12 +66,12 @@ impl World {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_node_publishes_one_record_with_two_small_objects() {
+async fn a_cold_node_publishes_one_record_with_three_small_objects() {
     let (mut world, _, _) = started(small(), 5000).await;
     let (objects, bytes, cold) =
         (world.stored().await.len(), world.stored_bytes().await, world.node());
     world.churn(&cold, 0, 5000).await;
-    assert_eq!(world.stored().await.len(), objects + 2);
+    assert_eq!(world.stored().await.len(), objects + 3);
     assert!(world.stored_bytes().await - bytes < bytes / 100);
 }
 

@@ -244,7 +244,7 @@ async fn a_store_at_500_bytes_a_second_moves_no_region_if_no_call_times_out() {
 
 /// A known bug: format 4's objects are larger than format 3's, and some now outlast the timeout.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another node commits")]
+#[should_panic(expected = "gave no answer in 30s")]
 async fn a_store_at_500_bytes_a_second_moves_no_region_on_default_settings() {
     assert_no_region_moves(Tuning::default(), (0, 0, 1000)).await;
 }

@@ -56,10 +56,10 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Notes that its version is that of a rollback which changes nothing.
-    pub fn skip_rollback(&mut self) {
+    /// Notes that its version is that of a rollback or an import which changes nothing.
+    pub fn skip_version(&mut self) {
         self.edits.digests.insert(SKIPPED + u128::from(self.version), Some(Bytes::new()));
-        self.is_skipped_rollback = true;
+        self.is_skipped = true;
     }
 
     pub(super) async fn roll_back(&mut self, undo: Undo, history: &dyn History) -> Result<()> {
@@ -69,7 +69,7 @@ impl Draft<'_> {
         let Some((base, since)) = self.read_since(undo, history).await? else {
             // Stopping here would stop the region for good. The caller is not told of success.
             tracing::error!(version = self.version, undo.to, "a rollback was logged too late");
-            self.skip_rollback();
+            self.skip_version();
             return Ok(());
         };
         self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;

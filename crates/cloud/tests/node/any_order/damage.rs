@@ -1,0 +1,82 @@
+//! Regions that have lost published blobs which are too old to be drafted again.
+
+use cellsync_protocol::Next;
+use object_store::ObjectStoreExt;
+
+use super::*;
+use crate::rig::vector;
+
+const BLOBS: &str = "published/north/blobs";
+const CHANGE: &str = "POST /v1/regions/north/changes";
+
+/// A stopped cloud whose region has three captures and three other records, and keeps only its last snapshot.
+async fn with_old_blobs() -> (Cluster, Device) {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    node.ok("PUT /v1/regions/north", json!({"captures": "share"})).await;
+    let device = Device::enroll(&node, "north").await;
+    device.upload(&node, &[numbered(1, 1..=3)]).await;
+    node.upsert("north", &["a", "b", "c"]).await;
+    wait(400).await;
+    cluster.kill(&node);
+    (cluster, device)
+}
+
+async fn without(cluster: &Cluster, blobs: impl IntoIterator<Item = &String>) -> Cluster {
+    let copy = cluster.backup();
+    for blob in blobs {
+        copy.objects.delete(&blob.as_str().into()).await.unwrap();
+    }
+    copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_reach_a_tablet_and_keep_their_order_whichever_blob_is_lost() {
+    let (sound, device) = with_old_blobs().await;
+    let poll = device.poll_after_step(&sound.backup().start().await).await;
+    for blob in sound.stored(BLOBS).await.keys() {
+        let node = without(&sound, [blob]).await.start().await;
+        // The second delete is older than its capture.
+        device.upload(&node, &[home((2, 1), &[delete("1", 9), delete("3", 2)])]).await;
+        node.ok(CHANGE, json!({"delete": ["a"]})).await;
+        device.send_poll(&node, &poll).await;
+        wait(10).await;
+        let next = device.poll(&node, &poll).await.next;
+        assert!(matches!(&next, Next::Step(step) if step.target.count == 4), "{blob}: {next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_codes_are_replaced_with_no_write_though_another_node_has_them_in_its_cache() {
+    let (sound, _) = with_old_blobs().await;
+    let search = async |node: &Member| {
+        node.ask("POST /v1/regions/north/search", json!({"vector": vector("a"), "k": 9})).await
+    };
+    let mut failed = 0;
+    for blob in sound.stored(BLOBS).await.keys() {
+        let cluster = sound.backup();
+        let warm = cluster.start().await;
+        search(&warm).await;
+        cluster.objects.delete(&blob.as_str().into()).await.unwrap();
+        let cold = cluster.start().await;
+        failed += usize::from(search(&cold).await.0 != 200);
+        for _ in 0..100 {
+            warm.region("north").await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        let (_, answer) = search(&cold).await;
+        assert_eq!(answer["hits"].as_array().map(Vec::len), Some(6), "{blob}: {answer}");
+    }
+    assert!(failed > 0);
+}
+
+/// A known bug: with both its code and its original lost, nothing says what a record's cell holds without it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "put that object back from a backup")]
+async fn a_tablets_delete_is_published_though_two_blobs_that_stand_in_for_each_other_are_lost() {
+    let (sound, device) = with_old_blobs().await;
+    let node = without(&sound, sound.stored(BLOBS).await.keys()).await.start().await;
+    device.upload(&node, &[home((2, 1), &[delete("1", 9)])]).await;
+    wait(10).await;
+    node.region("north").await;
+}

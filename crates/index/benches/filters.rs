@@ -5,16 +5,15 @@
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark times real threads")]
 
+mod common;
+
 use std::f64::consts::TAU;
-use std::fs;
 use std::hint::black_box;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use cellsync_codec::{Anchors, Metric, Record, Space, encode_group};
-use cellsync_host::Host;
-use cellsync_index::{Filter, Index, Snapshot};
+use cellsync_index::{Filter, Snapshot};
 use clap::Parser;
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
@@ -22,7 +21,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-const DIM: usize = 8;
+use common::{index_of, spread};
+
 const ASSETS: u32 = 500_000;
 const DAYS: u32 = 3 * 12 * 28;
 const FLUSHED_BYTES: usize = 96 << 20;
@@ -50,19 +50,8 @@ struct Options {
 
 fn main() -> Result<()> {
     let Options { dir, records, repeats, .. } = Options::parse();
-    let space = Space::new(DIM, Metric::L2, 1)?;
-    let mut index = Index::open(Host::real().disk, &dir, space.clone())?;
-    let started = Instant::now();
-    if index.snapshot().count() == 0 {
-        fill(&mut index, space, records)?;
-    }
-    while index.is_busy() {
-        index.maintain()?;
-    }
-    let (seconds, megabytes) =
-        (started.elapsed().as_secs_f64(), field_index_bytes(&dir)? / 1_000_000);
-    println!("filled in {seconds:.1} s; the field index takes {megabytes} MB");
-    time_filters(&index.snapshot(), repeats);
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    time_filters(&index_of(&dir, (0..records).map(|_| payload(rng)))?, repeats);
     Ok(())
 }
 
@@ -100,30 +89,6 @@ fn payload(rng: &mut ChaCha8Rng) -> Value {
         "tags": tags,
         "time": format!("{}T{hour:02}:{minute:02}:{second:02}Z", day(rng.random_range(0..DAYS))),
     })
-}
-
-fn fill(index: &mut Index, space: Space, records: usize) -> Result<()> {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let points: Vec<f32> = (0..4096 * space.width()).map(|_| rng.random()).collect();
-    let pool = encode_group(&Anchors::new(space), 0, &[], &points);
-    let mut change = index.begin();
-    pool.anchors.iter().try_for_each(|(id, anchor)| change.add_anchor(*id, anchor))?;
-    for (row, code) in (0..records).zip(pool.codes.iter().cycle()) {
-        let (id, payload) = (row.to_string(), payload(rng).to_string());
-        change.insert(0, Record { id: &id, payload: &payload, code })?;
-    }
-    Ok(change.commit(b"").map(drop)?)
-}
-
-fn field_index_bytes(dir: &Path) -> Result<u64> {
-    let mut bytes = 0;
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "filters") {
-            bytes += path.metadata()?.len();
-        }
-    }
-    Ok(bytes)
 }
 
 fn time_filters(snapshot: &Snapshot, repeats: usize) {
@@ -179,10 +144,7 @@ fn time_filters(snapshot: &Snapshot, repeats: usize) {
                 });
                 started.elapsed()
             };
-            let mut times: Vec<_> = (0..repeats).map(time).collect();
-            times.sort_unstable();
-            let [p50, p99] = [50, 99].map(|p| times[(repeats - 1) * p / 100].as_secs_f64() * 1e3);
-            format!("{p50:.2} / {p99:.2} ms")
+            spread((0..repeats).map(time).collect())
         });
         println!("| {name} | {finding} | {listing} |");
     }

@@ -51,7 +51,7 @@ struct Options {
 fn main() -> Result<()> {
     let Options { dir, records, repeats, .. } = Options::parse();
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    time_filters(&index_of(&dir, (0..records).map(|_| payload(rng)))?, repeats);
+    time_filters(&index_of(&dir, (0..records).map(|_| payload(rng).to_string()))?, repeats);
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cellsync_index::{Filter, Ranker, Snapshot, TextQuery, WordCounts};
+use cellsync_index::{Filter, Plan, SearchRequest, Snapshot};
 use clap::Parser;
 use itertools::Itertools;
 use serde_json::json;
@@ -34,7 +34,8 @@ type Query = (String, usize);
 fn main() -> Result<()> {
     let Options { dir, .. } = Options::parse();
     let payloads = BufReader::new(File::open(dir.join("payloads.jsonl"))?).lines();
-    let snapshot = payloads.process_results(|payloads| index_of(&dir.join("index"), payloads))??;
+    let snapshot =
+        payloads.process_results(|payloads| index_of(&dir.join("index"), payloads))??;
     let kinds: Vec<(String, Vec<Query>)> =
         serde_json::from_slice(&fs::read(dir.join("queries.json"))?)?;
     println!("| Query | As text, p50 / p99 | Found | As a match on the note, p50 / p99 |");
@@ -52,9 +53,10 @@ fn main() -> Result<()> {
 }
 
 fn top_ten(snapshot: &Snapshot, text: &str) -> Vec<String> {
-    let query = TextQuery::parse(text).expect("it is short");
-    let ranker = Ranker::new(&query, &[snapshot], WordCounts::default());
-    ranker.best_records(0, None, 10).into_iter().map(|(record, _)| record.id).collect()
+    let request = SearchRequest { text: Some(text.into()), ..SearchRequest::default() };
+    let plan = Plan::new(request, snapshot.anchors().space(), None).expect("it has words");
+    let page = plan.search(&[(&"region".into(), snapshot)], |_| {});
+    page.hits.into_iter().map(|(_, hit)| hit.id).collect()
 }
 
 /// Each query's median time in three passes, which leaves out most of a busy machine's pauses.

@@ -4,6 +4,7 @@
 //! an [`Isa`]. The scalar version is the reference that tests hold the others to.
 #![allow(unsafe_code)]
 
+pub mod bitmaps;
 mod cache;
 pub mod dense;
 pub mod groups;

@@ -6,6 +6,7 @@
 mod all_words;
 mod fold;
 mod nearness;
+mod part;
 mod query;
 mod rank;
 mod split;

@@ -5,19 +5,19 @@
 
 use std::cmp::Reverse;
 
+use super::part::Part;
 use super::query::{Role, TextQuery, WordCounts};
 use super::term::{BREVITY_BITS, Term};
 use super::top::Top;
 use crate::Snapshot;
 use crate::filter::Selection;
-use crate::records::field_index::{Bitmap, Shard};
-use crate::records::word_index::{Lookup, Postings};
-use crate::records::{Records, Row};
+use crate::records::Row;
 
 /// A weight counts in these parts of a nat.
 const WEIGHT_PER_NAT: f64 = 4.0;
-/// Of a longer query's clues, the commonest are left out.
-const MOST_CLUES: usize = 32;
+/// Of a longer query's words and rare codes, the commonest are left out.
+const MOST_WORDS: usize = 12;
+const MOST_RARE_CODES: usize = 100;
 
 /// A code is rare if at most this many records have it, or one in that many.
 const RARE_RECORDS: usize = 64;
@@ -56,21 +56,31 @@ pub struct Ranker<'a> {
 impl<'a> Ranker<'a> {
     /// Weighs the words among the records of `parts` and the `unindexed` ones.
     pub fn new(query: &'a TextQuery, parts: &[&'a Snapshot], unindexed: WordCounts) -> Ranker<'a> {
-        let mut parts = Vec::from_iter(parts.iter().map(|part| Part::new(&part.records, query)));
-        let mut counts = unindexed;
-        for (clue, suspect) in (query.terms.len()..).zip(&query.suspects) {
-            let mut exact = suspect.exact.iter().map(|term| query.clue_of(term));
-            if !exact.any(|it| counts.holders(it) > 0 || parts.iter().any(|part| part.has(it))) {
-                parts.iter_mut().for_each(|part| part.lookup.find(suspect.corrections(), |_| clue));
+        let mut parts = Vec::from_iter(parts.iter().map(|part| Part::new(&part.records)));
+        let damaged =
+            |parts: &[Part<'_>]| parts.iter().flat_map(|it| it.lookup.damaged_shards()).count();
+        let counts = loop {
+            let (before, counts) = (damaged(&parts), count(query, &mut parts, unindexed.clone()));
+            if damaged(&parts) == before {
+                break counts;
             }
+            // The next count takes the damaged shards' rows from their payloads.
+            parts.iter_mut().for_each(|part| part.lookup.forget_postings());
+        };
+        let brevity = Vec::from_iter((0..BREVITY_BITS).map(Term::of_brevity));
+        for part in &mut parts {
+            part.lookup.drop_shards_without_postings();
+            part.lookup.find(&brevity, |bit| query.clues() + bit);
         }
-        parts.iter().for_each(|part| part.count(query, &mut counts));
 
-        let mut clues = Vec::from_iter((0..query.clues()).filter_map(|clue| {
-            Some((Reverse(bonus(query, &counts, clue)?), counts.holders(clue), clue))
-        }));
+        let clues = (0..query.clues())
+            .filter(|&it| counts.holders(it) > 0 && is_needed(query, &counts, it));
+        let mut clues = Vec::from_iter(
+            clues.map(|it| (Reverse(bonus(query, &counts, it)), counts.holders(it), it)),
+        );
         clues.sort_unstable();
-        clues.truncate(MOST_CLUES);
+        let codes = clues.partition_point(|&(Reverse(bonus), ..)| bonus > 0);
+        clues.truncate(codes.min(MOST_RARE_CODES) + MOST_WORDS);
         let weight = |holders| weight(holders, counts.records) << BREVITY_BITS;
         let all_holders = clues.iter().map(|&(_, holders, _)| holders);
         let unit = all_holders.clone().map(weight).sum::<u32>() + (1 << BREVITY_BITS);
@@ -101,18 +111,6 @@ impl<'a> Ranker<'a> {
         (score / self.unit) as f32 + (words + nearness) / 2.25
     }
 
-    /// The `wanted` best matches among a part's records that pass `filter`, the best first.
-    pub fn best_records(
-        &self,
-        part: usize,
-        filter: Option<&crate::Filter>,
-        wanted: usize,
-    ) -> Vec<(crate::StoredRecord<'a>, WordScore)> {
-        let records = self.parts[part].records;
-        let best = self.best(part, filter.map(|filter| filter.select(records)).as_ref(), wanted);
-        best.into_iter().filter_map(|(row, score)| Some((records.checked(row)?, score))).collect()
-    }
-
     /// The `wanted` best matches among a part's live or selected rows, the best first.
     pub(crate) fn best(
         &self,
@@ -122,20 +120,7 @@ impl<'a> Ranker<'a> {
     ) -> Vec<(Row, WordScore)> {
         let (part, mut top) = (&self.parts[part], Top::new(wanted));
         let allowed = selection.map_or(part.records.live_words(), Selection::bits);
-        let mut weighted = Vec::<(u32, Bitmap)>::new();
-        for (shard, postings) in part.lookup.sound_shards() {
-            let clues = by_clue(postings).map(|(clue, postings)| (self.weights[clue], postings));
-            let clues = clues.filter(|&(weight, _)| weight > 0);
-            if clues.clone().map(|(weight, _)| weight).sum::<u32>() <= top.threshold() {
-                continue;
-            }
-            weighted.resize(clues.clone().count(), (0, [0; _]));
-            for ((weight, postings), slot) in clues.zip(&mut weighted) {
-                slot.0 = weight;
-                unite(postings, &mut slot.1);
-            }
-            top.offer_shard(shard.rows().start, shard.bits_in(allowed), &weighted);
-        }
+        part.offer_indexed(&self.weights, allowed, &mut top);
         let rows = part.unindexed_rows().filter(|&row| selection.is_none_or(|it| it.contains(row)));
         part.records.visit(rows, |row, record| {
             let score = self.score(record.payload);
@@ -147,90 +132,52 @@ impl<'a> Ranker<'a> {
     }
 }
 
+/// Looks up and counts the clues that can matter. A code that is found costs just one term.
+fn count(query: &TextQuery, parts: &mut [Part<'_>], mut counts: WordCounts) -> WordCounts {
+    parts.iter().for_each(|part| part.count_records(query, &mut counts));
+    let mut look_up = |terms: Vec<_>, counts: &mut WordCounts| {
+        parts.iter_mut().for_each(|part| part.count_clues(&terms, counts));
+    };
+    let terms = query.terms.iter().copied().zip(0..);
+    let (mut pieces, wholes): (Vec<_>, _) =
+        terms.partition(|&(_, clue)| matches!(query.roles[clue], Role::PartOf(_)));
+    look_up(wholes, &mut counts);
+    pieces.retain(|&(_, clue)| is_needed(query, &counts, clue));
+    look_up(pieces, &mut counts);
+    for (clue, suspect) in (query.terms.len()..).zip(&query.suspects) {
+        if is_needed(query, &counts, clue) {
+            look_up(suspect.corrections().iter().map(|&term| (term, clue)).collect(), &mut counts);
+        }
+    }
+    counts
+}
+
 /// BM25's inverse document frequency.
 fn weight(holders: usize, records: usize) -> u32 {
     let nats = libm::log((records as f64 + 1.0) / (holders as f64 + 0.5));
     1 + (nats * WEIGHT_PER_NAT) as u32
 }
 
-/// A clue's bonus, or none if the clue doesn't count at all.
-fn bonus(query: &TextQuery, counts: &WordCounts, clue: usize) -> Option<u32> {
-    let rare = RARE_RECORDS.max(counts.records / RARE_ONE_IN);
-    let holders = Some(counts.holders(clue)).filter(|&holders| holders > 0)?;
-    let if_within = |most, bonus| Some(if holders <= most { bonus } else { 0 });
+/// False for a clue that only stands in for a code which has been found. Once `ARR-7613` has,
+/// records with just `ARR` or with `ARR-7614` are beside the point.
+fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
     match query.roles.get(clue) {
-        Some(Role::Word) => Some(0),
-        Some(Role::Code) => if_within(rare, CODE_BONUS),
-        Some(Role::InnerCode) => if_within(rare, INNER_CODE_BONUS),
-        // Once `ARR-7613` is found, other records with `ARR` are beside the point.
-        Some(Role::PartOf(word)) => {
-            (bonus(query, counts, query.clue_of(word)) != Some(CODE_BONUS)).then_some(0)
-        }
+        Some(Role::PartOf(word)) => bonus(query, counts, query.clue_of(word)) != CODE_BONUS,
+        Some(_) => true,
         None => {
             let mut exact = query.suspects[clue - query.terms.len()].exact.iter();
-            let is_typo = exact.all(|term| counts.holders(query.clue_of(term)) == 0);
-            if_within(CORRECTIONS_PER_TYPO * rare, TYPO_BONUS).filter(|_| is_typo)
+            exact.all(|term| counts.holders(query.clue_of(term)) == 0)
         }
     }
 }
 
-/// One index, and its postings of a query's clues and of brevity.
-struct Part<'a> {
-    records: &'a Records,
-    lookup: Lookup<'a>,
-}
-
-impl<'a> Part<'a> {
-    fn new(records: &'a Records, query: &TextQuery) -> Part<'a> {
-        let mut lookup = Lookup::new(records, records.shards());
-        let brevity = (0..BREVITY_BITS).map(Term::of_brevity);
-        let terms = Vec::from_iter(query.terms.iter().copied().chain(brevity));
-        lookup
-            .find(&terms, |at| if at < query.terms.len() { at } else { at + query.suspects.len() });
-        Part { records, lookup }
-    }
-
-    /// The live rows whose payloads must be read.
-    fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
-        let damaged = self.lookup.damaged_shards().flat_map(Shard::rows);
-        damaged.filter(|&row| self.records.is_live(row)).chain(self.records.unindexed_rows())
-    }
-
-    /// Whether the word index has a live row with the clue.
-    fn has(&self, wanted: usize) -> bool {
-        self.lookup.sound_shards().any(|(shard, postings)| {
-            by_clue(postings).any(|(clue, it)| clue == wanted && self.holders(shard, it) > 0)
-        })
-    }
-
-    fn count(&self, query: &TextQuery, counts: &mut WordCounts) {
-        let records = counts.records + self.records.count();
-        for (shard, postings) in self.lookup.sound_shards() {
-            for (clue, postings) in by_clue(postings).filter(|&(clue, _)| clue < query.clues()) {
-                counts.add(clue, self.holders(shard, postings));
-            }
-        }
-        let rows = self.unindexed_rows();
-        self.records.visit(rows, |_, record| counts.add_payload(query, record.payload));
-        counts.records = records;
-    }
-
-    /// How many live rows are in any of a shard's `postings`.
-    fn holders(&self, shard: &Shard, postings: &[Postings<'_>]) -> usize {
-        let mut rows = [0; _];
-        unite(postings, &mut rows);
-        let live = shard.bits_in(self.records.live_words());
-        rows.iter().zip(live).map(|(rows, live)| (rows & live).count_ones() as usize).sum()
-    }
-}
-
-fn by_clue<'p, 'a>(
-    postings: &'p [Postings<'a>],
-) -> impl Iterator<Item = (usize, &'p [Postings<'a>])> + Clone {
-    postings.chunk_by(|a, b| a.term == b.term).map(|postings| (postings[0].term, postings))
-}
-
-fn unite(postings: &[Postings<'_>], rows: &mut Bitmap) {
-    rows.fill(0);
-    postings.iter().for_each(|one| one.rows.mark(rows));
+fn bonus(query: &TextQuery, counts: &WordCounts, clue: usize) -> u32 {
+    let rare = RARE_RECORDS.max(counts.records / RARE_ONE_IN);
+    let (most_holders, bonus) = match query.roles.get(clue) {
+        Some(Role::Word | Role::PartOf(_)) => return 0,
+        Some(Role::Code) => (rare, CODE_BONUS),
+        Some(Role::InnerCode) => (rare, INNER_CODE_BONUS),
+        None => (CORRECTIONS_PER_TYPO * rare, TYPO_BONUS),
+    };
+    if (1..=most_holders).contains(&counts.holders(clue)) { bonus } else { 0 }
 }

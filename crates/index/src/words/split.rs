@@ -114,7 +114,7 @@ impl<'a> Span<'a> {
     #[inline]
     pub fn term(self) -> Term {
         match self.onward.first_chunk() {
-            Some(bytes) if self.len <= TERM_BYTES => Term::first(bytes, self.len),
+            Some(bytes) if self.len <= TERM_BYTES => Term::of_first(bytes, self.len),
             _ => Term::of(&self.onward[..self.len]),
         }
     }

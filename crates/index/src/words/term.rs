@@ -32,12 +32,22 @@ impl Term {
         }
         let mut bytes = [0; TERM_BYTES];
         bytes[..text.len()].copy_from_slice(text);
-        Term::first(&bytes, TERM_BYTES)
+        Term::of_first(&bytes, TERM_BYTES)
     }
 
-    /// The term of the first `len` of `bytes`. It takes no branch on the length.
+    /// [`Term::of`] the first `len` of `bytes`. It takes no branch on the length.
     #[inline]
-    pub fn first(bytes: &[u8; TERM_BYTES], len: usize) -> Term {
+    pub fn of_first(bytes: &[u8; TERM_BYTES], len: usize) -> Term {
+        let mut term = Term::first(bytes, len);
+        // A code starts with a capital, and so sorts apart from the words. A typo's corrections
+        // then fall in far fewer of the index's nodes.
+        let is_capital = bytes[0].is_ascii_lowercase() & !term.is_plain_word();
+        term.0[0] ^= u64::from(u8::from(is_capital) * (b'a' ^ b'A')) << 56;
+        term
+    }
+
+    #[inline]
+    fn first(bytes: &[u8; TERM_BYTES], len: usize) -> Term {
         const MASKS: [[u8; TERM_BYTES]; 2] = [[0xff; _], [0; _]];
         let mask = &MASKS.as_flattened()[TERM_BYTES.saturating_sub(len)..][..TERM_BYTES];
         let part = |bytes: &[u8], at: usize| u64::from_be_bytes(bytes.as_chunks().0[at]);
@@ -59,11 +69,18 @@ impl Term {
         Term([u64::from(mark) << 56 | hash >> 8, hash << 56, 0])
     }
 
-    /// The term that has its first `shared` bytes and then `ending`, unless that is too long.
-    #[inline]
-    pub fn with_ending(self, shared: usize, ending: &[u8]) -> Option<Term> {
+    /// Its first `shared` bytes, and then the first `own` of `ending`, unless that is too long.
+    #[inline(always)]
+    pub fn with_ending(self, shared: usize, ending: &[u8], own: usize) -> Option<Term> {
+        // Most terms are short, and need no loop.
+        if let Some(&ending) = ending.first_chunk().filter(|_| shared + own < 16) {
+            let first = |bytes: u128, count: usize| bytes & !(u128::MAX >> (8 * count));
+            let kept = first(u128::from(self.0[0]) << 64 | u128::from(self.0[1]), shared);
+            let term = kept | first(u128::from_be_bytes(ending), own) >> (8 * shared);
+            return Some(Term([(term >> 64) as u64, term as u64, 0]));
+        }
         let mut term = Term::first(&self.to_bytes(), shared);
-        for (at, &byte) in (shared..).zip(ending) {
+        for (at, &byte) in (shared..).zip(ending.get(..own)?) {
             *term.0.get_mut(at / 8)? |= u64::from(byte) << (56 - at % 8 * 8);
         }
         Some(term)

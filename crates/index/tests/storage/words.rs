@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Record};
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Filter, FilterError, Index, Ranker, Snapshot, TextQuery, WordCounts};
+use cellsync_index::{Filter, FilterError, Index, Plan, Ranker, Snapshot, TextQuery, WordCounts};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::model::{POOL, faults, open, rng, settle};
+use crate::model::{POOL, faults, open, rng, settle, space};
 
 /// Adds records whose ids are their numbers.
 fn insert(index: &mut Index, payloads: impl IntoIterator<Item = (usize, impl ToString)>) {
@@ -45,15 +45,14 @@ fn notes(notes: &[&str]) -> Index {
 
 /// The hits' numbers and scores.
 fn search(parts: &[&Snapshot], text: &str, filter: Value, k: usize) -> Vec<(usize, f32)> {
-    let (query, filter) = (TextQuery::parse(text).unwrap(), Filter::try_from(filter).unwrap());
-    let ranker = Ranker::new(&query, parts, WordCounts::default());
-    let best = (0..parts.len()).flat_map(|part| ranker.best_records(part, Some(&filter), k));
-    let mut hits = Vec::from_iter(
-        best.map(|(it, score)| (it.id.parse().unwrap(), ranker.relevance(score, None))),
-    );
-    hits.sort_by(|a, b| b.1.total_cmp(&a.1));
-    hits.truncate(k);
-    hits
+    run(parts, json!({"text": text, "filter": filter, "k": k}))
+}
+
+fn run(parts: &[&Snapshot], request: Value) -> Vec<(usize, f32)> {
+    let plan = Plan::new(serde_json::from_value(request).unwrap(), &space(), None).unwrap();
+    let regions = Vec::from_iter((0..parts.len()).map(|part| Arc::from(part.to_string())));
+    let page = plan.search(&Vec::from_iter(regions.iter().zip(parts.iter().copied())), |_| {});
+    page.hits.into_iter().map(|(score, hit)| (hit.id.parse().unwrap(), score)).collect()
 }
 
 fn found(index: &Index, text: &str) -> Vec<usize> {
@@ -185,6 +184,52 @@ fn a_code_is_no_typo_while_a_live_record_of_any_index_has_it_exactly() {
     assert_eq!(numbers(&exact), [1]);
     remove(&mut exact, [1]);
     assert_eq!(numbers(&exact), [0]);
+}
+
+/// A record for each of the pool's codes. One in ten is about an oil leak.
+fn inspections() -> Index {
+    let mut index = open(&MemoryDisk::new(0));
+    let payload = |number: usize| {
+        let note = if number % 10 == 3 { "an oil leak" } else { "no defect" };
+        json!({"asset": format!("ARR-{}", 100_000 + 367 * number), "note": note})
+    };
+    insert(&mut index, (0..POOL.codes.len()).map(|number| (number, payload(number))));
+    index
+}
+
+fn random_vector(rng: &mut ChaCha8Rng) -> Vec<f32> {
+    (0..space().dim())
+        .map(|axis| rng.random::<f32>() + if axis == 0 { 20.0 } else { 0.0 })
+        .collect()
+}
+
+#[test]
+fn a_rare_code_comes_first_beside_an_unrelated_vector_and_the_nearest_records_follow() {
+    let (snapshot, rng) = (inspections().snapshot(), &mut rng(3));
+    for _ in 0..20 {
+        let vector = random_vector(rng);
+        let nearest = run(&[&snapshot], json!({"vector": vector, "k": 1000}));
+        let far = nearest[999].0;
+        let text = format!("arr{}", 100_000 + 367 * far);
+        let hits = run(&[&snapshot], json!({"vector": vector, "text": text}));
+        let expected = [far].into_iter().chain(nearest[..9].iter().map(|hit| hit.0));
+        assert!(hits.iter().map(|hit| hit.0).eq(expected), "{text}");
+    }
+}
+
+#[test]
+fn common_words_lift_the_near_records_that_have_them_but_do_not_drown_the_nearest() {
+    let (snapshot, rng) = (inspections().snapshot(), &mut rng(4));
+    for _ in 0..20 {
+        let numbers = |request| Vec::from_iter(run(&[&snapshot], request).iter().map(|hit| hit.0));
+        let vector = random_vector(rng);
+        let nearest = numbers(json!({"vector": vector, "k": 1000}));
+        let hits = numbers(json!({"vector": vector, "text": "oil leak"}));
+        let leaks =
+            |numbers: &[usize]| Vec::from_iter(numbers.iter().copied().filter(|it| it % 10 == 3));
+        assert!(hits.contains(&nearest[0]));
+        assert!(leaks(&hits).len() >= 5 && leaks(&nearest).starts_with(&leaks(&hits)), "{hits:?}");
+    }
 }
 
 /// Some words are in most records and others in one, so that every form of postings is met.

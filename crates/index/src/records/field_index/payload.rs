@@ -3,7 +3,10 @@
 //! A *path* is the name of a top-level field, or the names that lead to a nested one, joined by
 //! dots. An *item* is the JSON that a field holds, or each entry if that is a list.
 
-use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 
 use crate::raw_json::{RawJson, Text};
 
@@ -11,15 +14,42 @@ use crate::raw_json::{RawJson, Text};
 const MAX_PATH_NAMES: usize = 16;
 const MAX_PATH_BYTES: usize = 256;
 
-/// One object's fields. Of two with one name, the last counts.
+/// One object's fields, in order of name. Of two with one name, the last counts.
 #[derive(Default)]
-pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, RawJson<'a>>);
+pub(crate) struct Payload<'a>(Vec<(Text<'a>, RawJson<'a>)>);
+
+/// A `BTreeMap` would do the same, but indexing parses every payload, and this is quicker.
+impl<'a> Deserialize<'a> for Payload<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Payload(Vec::with_capacity(16)))
+    }
+}
+
+impl<'a> Visitor<'a> for Payload<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some(field) = map.next_entry()? {
+            self.0.push(field);
+        }
+        if !self.0.is_sorted_by(|a, b| a.0 < b.0) {
+            self.0.reverse();
+            self.0.sort_by(|a, b| a.0.cmp(&b.0));
+            self.0.dedup_by(|a, b| a.0 == b.0);
+        }
+        Ok(self)
+    }
+}
 
 impl<'a> Payload<'a> {
     /// Anything but an object has no fields.
     pub fn parse(json: &'a str) -> Payload<'a> {
         let fields = (!json.is_empty()).then(|| serde_json::from_str(json).ok());
-        Payload(fields.flatten().unwrap_or_default())
+        fields.flatten().unwrap_or_default()
     }
 
     fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
@@ -64,7 +94,8 @@ impl<Visit: FnMut(Option<&str>, &str)> Walk<'_, Visit> {
     }
 
     fn item(&mut self, path: &str, names: usize, json: &str) {
-        let is_shadowed = names > 1 && self.top.0.contains_key(&Text(path.into()));
+        let is_shadowed =
+            names > 1 && self.top.0.binary_search_by_key(&path, |(Text(name), _)| name).is_ok();
         if !json.starts_with('{') {
             return (self.visit)((!is_shadowed && !json.starts_with('[')).then_some(path), json);
         }

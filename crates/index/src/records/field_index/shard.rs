@@ -11,6 +11,7 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::Record;
 use cellsync_host::fetch;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,7 +24,7 @@ use crate::records::word_index::WordWriter;
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
 /// their form changes, or the values or terms that a payload gives.
-const LAYOUT: u64 = 5;
+const LAYOUT: u64 = 6;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
@@ -137,7 +138,7 @@ impl Shard {
 /// A shard in the making.
 #[derive(Default)]
 pub(super) struct ShardWriter {
-    fields: BTreeMap<String, FieldWriter>,
+    fields: FxHashMap<String, FieldWriter>,
     words: WordWriter,
     records: u32,
     heap_bytes: usize,

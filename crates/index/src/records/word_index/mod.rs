@@ -6,6 +6,7 @@
 
 mod node;
 mod rows;
+mod vocabulary;
 mod writer;
 
 use std::cell::Cell;
@@ -21,9 +22,8 @@ use node::{Entries, Link, Node};
 use rows::Rows;
 pub(super) use writer::WordWriter;
 
-/// So much of a node is loaded ahead. The processor follows a longer one by itself.
-const PREFETCHED_BYTES: usize = 512;
-const NODES_AHEAD: usize = 4;
+/// A node starts to load this long before it is read.
+const NODES_AHEAD: usize = 3;
 
 /// The rows of a shard that have one term in one field.
 pub(crate) struct Postings<'a> {
@@ -67,7 +67,7 @@ impl<'a> Lookup<'a> {
             Visit { shard: at, blob, node: node::root(blob), terms: 0..terms.len() }
         }));
         let mut paging = PAGING.take();
-        while !level.is_empty() {
+        while !level.is_empty() && !terms.is_empty() {
             let visits = std::mem::take(&mut level);
             paging.watch(visits.len(), |is_paging| {
                 if is_paging {
@@ -75,7 +75,7 @@ impl<'a> Lookup<'a> {
                 }
                 for (at, visit) in visits.iter().enumerate() {
                     if let Some(Visit { node, .. }) = visits.get(at + NODES_AHEAD) {
-                        prefetch(&node[..node.len().min(PREFETCHED_BYTES)]);
+                        prefetch(node);
                     }
                     let read = |found: &mut _| visit.read(terms, &number, &mut level, found);
                     if shards[visit.shard]
@@ -92,6 +92,15 @@ impl<'a> Lookup<'a> {
         for postings in shards.iter_mut().filter_map(|(_, postings)| postings.as_mut()) {
             postings.sort_unstable_by_key(|one| one.term);
         }
+    }
+
+    /// Keeps only what it knows of damage.
+    pub fn forget_postings(&mut self) {
+        self.shards.iter_mut().filter_map(|(_, postings)| postings.as_mut()).for_each(Vec::clear);
+    }
+
+    pub fn drop_shards_without_postings(&mut self) {
+        self.shards.retain(|(_, postings)| !postings.as_ref().is_some_and(Vec::is_empty));
     }
 
     /// The shards in which all that was read is intact, with their postings in order of term.
@@ -132,7 +141,7 @@ impl<'a> Visit<'a> {
         let mut left = self.terms.clone();
         let take_below = |left: &mut Range<usize>, limit: Term| {
             let start = left.start;
-            left.start += terms[left.clone()].iter().take_while(|&&term| term < limit).count();
+            left.start += terms[left.clone()].partition_point(|&term| term < limit);
             start..left.start
         };
         match Node::checked(self.node)? {
@@ -141,6 +150,9 @@ impl<'a> Visit<'a> {
                 let mut entries = Entries::new(bytes);
                 while !left.is_empty() && !entries.is_empty() {
                     let (term, link) = entries.take()?;
+                    if term < terms[left.start] {
+                        continue;
+                    }
                     take_below(&mut left, term);
                     if terms[left.clone()].first() == Some(&term) {
                         follow(link, left.start..left.start + 1)?;
@@ -154,7 +166,10 @@ impl<'a> Visit<'a> {
                 let (_, mut child) = entries.take()?;
                 while !left.is_empty() && !entries.is_empty() {
                     let (first, later) = entries.take()?;
-                    follow(std::mem::replace(&mut child, later), take_below(&mut left, first))?;
+                    if terms[left.start] < first {
+                        follow(child, take_below(&mut left, first))?;
+                    }
+                    child = later;
                 }
                 follow(child, left)
             }

@@ -90,11 +90,12 @@ impl<'a> Entries<'a> {
         self.bytes.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self) -> Option<(Term, Link<'a>)> {
         let lengths = usize::from(u16::from_le_bytes(*self.bytes.split_off(..2)?.first_chunk()?));
         let (shared, own, postings) = (lengths & 31, lengths >> 5 & 31, lengths >> 10);
-        self.last = self.last.with_ending(shared, self.bytes.split_off(..own)?)?;
+        self.last = self.last.with_ending(shared, self.bytes, own)?;
+        self.bytes.split_off(..own)?;
         let link = match postings {
             0 => Link::take_place(&mut self.bytes)?,
             _ => Link::Postings(self.bytes.split_off(..postings)?),

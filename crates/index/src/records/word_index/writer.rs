@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::node::TreeWriter;
 use super::rows::Rows;
+use super::vocabulary::{FieldTerm, Vocabulary};
 use crate::words::{BREVITY_BITS, Term, brevity, for_each_string, for_each_term};
 
 /// The number of the field that holds brevity, and the strings which no path reaches.
@@ -13,16 +14,18 @@ const KEY_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct WordWriter {
-    /// Each term in each field. They are numbered as they are first met.
-    keys: indexmap::IndexSet<(Term, u32), rustc_hash::FxBuildHasher>,
-    /// The numbers of each record's keys.
+    vocabulary: Vocabulary,
+    /// The numbers of each record's terms.
     occurrences: Vec<u32>,
     /// Each record's row, and where its occurrences end.
     records: Vec<(u16, u32)>,
     /// By [`Term::of_field`].
     fields: FxHashMap<Term, Field>,
-    /// How many terms the record that is being added has so far.
-    terms: usize,
+    /// The terms of the record that is being added, and how many of them only stand for a field.
+    pending: Vec<FieldTerm>,
+    field_terms: usize,
+    /// The rows that have each bit of brevity.
+    brevity: [Vec<u16>; BREVITY_BITS],
 }
 
 struct Field {
@@ -36,19 +39,18 @@ impl WordWriter {
     pub fn push_item(&mut self, row: u16, path: Option<&str>, item: &str) {
         for_each_string(path, item, |string| {
             let field = path.map_or(NO_FIELD, |path| self.note_string(row, path));
-            let before = self.occurrences.len();
-            for_each_term(string, |term| self.push_term(term, field));
-            self.terms += self.occurrences.len() - before;
+            for_each_term(string, |term| self.pending.push(FieldTerm::new(term, field)));
         });
     }
 
     /// Follows the last item of a payload.
     pub fn end_record(&mut self, row: u16) {
-        if let terms @ 1.. = std::mem::take(&mut self.terms) {
-            for bit in (0..BREVITY_BITS).filter(|bit| brevity(terms) >> bit & 1 == 1) {
-                self.push_term(Term::of_brevity(bit), NO_FIELD);
-            }
+        if let terms @ 1.. = self.pending.len() - std::mem::take(&mut self.field_terms) {
+            let bits = (0..BREVITY_BITS).filter(|bit| brevity(terms) >> bit & 1 == 1);
+            bits.for_each(|bit| self.brevity[bit].push(row));
         }
+        self.vocabulary.number(&self.pending, &mut self.occurrences);
+        self.pending.clear();
         self.records.push((row, self.occurrences.len() as u32));
     }
 
@@ -56,28 +58,24 @@ impl WordWriter {
     fn note_string(&mut self, row: u16, path: &str) -> u32 {
         let (term, number) = (Term::of_field(path), self.fields.len() as u32 + 1);
         let field = self.fields.entry(term).or_insert_with(|| {
-            self.keys.insert((term, number));
+            self.vocabulary.number(&[FieldTerm::new(term, number)], &mut Vec::new());
             Field { number, last_row: None }
         });
         let number = field.number;
         if field.last_row.replace(row) == Some(row) {
-            self.push_term(term, number);
+            self.pending.push(FieldTerm::new(term, number));
+            self.field_terms += 1;
         }
         number
     }
 
-    #[inline]
-    fn push_term(&mut self, term: Term, field: u32) {
-        self.occurrences.push(self.keys.insert_full((term, field)).0 as u32);
-    }
-
     pub fn heap_bytes(&self) -> usize {
-        KEY_BYTES * self.keys.len() + size_of_val(&self.occurrences[..])
+        KEY_BYTES * self.vocabulary.terms.len() + size_of_val(&self.occurrences[..])
     }
 
     pub fn finish(self) -> Vec<u8> {
-        let numbered = self.keys.into_iter().zip(0u32..);
-        let mut keys = Vec::from_iter(numbered.map(|((term, field), key)| (term, field, key)));
+        let numbered = self.vocabulary.terms.into_iter().zip(0u32..);
+        let mut keys = Vec::from_iter(numbered.map(|(it, key)| (it.term, it.field, key)));
         let (mut rows, starts) = invert(self.occurrences, &self.records, keys.len());
         keys.sort_unstable_by_key(|&(term, ..)| term);
         let (mut tree, mut postings) = (TreeWriter::default(), Vec::new());
@@ -88,6 +86,11 @@ impl WordWriter {
                 Rows::write(field as usize, distinct(&mut rows[start..end]), &mut postings);
             }
             tree.push(fields[0].0, &postings);
+        }
+        for (bit, rows) in self.brevity.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            postings.clear();
+            Rows::write(NO_FIELD as usize, rows, &mut postings);
+            tree.push(Term::of_brevity(bit), &postings);
         }
         tree.finish()
     }

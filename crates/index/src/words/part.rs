@@ -1,0 +1,86 @@
+//! One index, as one search for words reads it.
+
+use std::cell::Cell;
+
+use cellsync_kernels::{Isa, bitmaps};
+
+use super::query::{TextQuery, WordCounts};
+use super::term::Term;
+use super::top::Top;
+use crate::records::field_index::{Bitmap, Shard};
+use crate::records::word_index::{Lookup, Postings};
+use crate::records::{Records, Row};
+
+/// An index, and its postings of the clues that have been looked up.
+pub(super) struct Part<'a> {
+    pub records: &'a Records,
+    pub lookup: Lookup<'a>,
+}
+
+impl<'a> Part<'a> {
+    pub fn new(records: &'a Records) -> Part<'a> {
+        Part { records, lookup: Lookup::new(records, records.shards()) }
+    }
+
+    /// The live rows whose payloads must be read.
+    pub fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
+        let damaged = self.lookup.damaged_shards().flat_map(Shard::rows);
+        damaged.filter(|&row| self.records.is_live(row)).chain(self.records.unindexed_rows())
+    }
+
+    /// Counts all of its records, and the clues in the payloads that must be read.
+    pub fn count_records(&self, query: &TextQuery, counts: &mut WordCounts) {
+        let records = counts.records + self.records.count();
+        let rows = self.unindexed_rows();
+        self.records.visit(rows, |_, record| counts.add_payload(query, record.payload));
+        counts.records = records;
+    }
+
+    /// Looks up rising terms, each for a clue that is new, and counts the live rows that have them.
+    pub fn count_clues(&mut self, terms: &[(Term, usize)], counts: &mut WordCounts) {
+        let (terms, mut clues): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
+        self.lookup.find(&terms, |at| clues[at]);
+        clues.sort_unstable();
+        let rows = &mut [0; _];
+        for (shard, postings) in self.lookup.sound_shards() {
+            let live = shard.bits_in(self.records.live_words());
+            for (clue, postings) in
+                by_clue(postings).filter(|it| clues.binary_search(&it.0).is_ok())
+            {
+                unite(postings, rows);
+                counts.add(clue, bitmaps::count_common(Isa::best(), rows, live));
+            }
+        }
+    }
+
+    /// Offers the `allowed` rows of its sound shards, with the sums of their clues' `weights`.
+    pub fn offer_indexed(&self, weights: &[u32], allowed: &[u64], top: &mut Top) {
+        thread_local!(static SPARE: Cell<Vec<(u32, Bitmap)>> = Cell::default());
+        let mut weighted = SPARE.take();
+        for (shard, postings) in self.lookup.sound_shards() {
+            let clues = by_clue(postings).map(|(clue, postings)| (weights[clue], postings));
+            let clues = Vec::from_iter(clues.filter(|&(weight, _)| weight > 0));
+            if clues.iter().map(|(weight, _)| weight).sum::<u32>() <= top.threshold() {
+                continue;
+            }
+            weighted.resize_with(weighted.len().max(clues.len()), || (0, [0; _]));
+            for (&(weight, postings), slot) in clues.iter().zip(&mut weighted) {
+                slot.0 = weight;
+                unite(postings, &mut slot.1);
+            }
+            top.offer_shard(shard.rows().start, shard.bits_in(allowed), &weighted[..clues.len()]);
+        }
+        SPARE.set(weighted);
+    }
+}
+
+fn by_clue<'p, 'a>(
+    postings: &'p [Postings<'a>],
+) -> impl Iterator<Item = (usize, &'p [Postings<'a>])> {
+    postings.chunk_by(|a, b| a.term == b.term).map(|postings| (postings[0].term, postings))
+}
+
+fn unite(postings: &[Postings<'_>], rows: &mut Bitmap) {
+    rows.fill(0);
+    postings.iter().for_each(|one| one.rows.mark(rows));
+}

@@ -14,6 +14,7 @@ mod payload;
 mod run;
 mod sim;
 mod tablet;
+mod words;
 mod world;
 
 use std::cell::RefCell;

@@ -13,6 +13,7 @@ use super::{Admin, Reply, escape};
 use crate::model::Tag;
 use crate::pages::Pages;
 use crate::payload::{Payload, tags_of};
+use crate::words::WordSearch;
 use crate::world::EVERYTHING;
 
 #[derive(Deserialize)]
@@ -59,12 +60,18 @@ impl Admin {
         Ok(reply)
     }
 
-    /// Goes through the pages of a search, for as long as the region stays at one version.
+    /// Checks a search by words and the pages of another, for as long as the region stays at one version.
     pub async fn check_pages(&self, region: &str) -> Result<()> {
         let (query, path) = (self.0.query(), format!("regions/{region}/search"));
         let search = async |body| self.call::<Found>("POST", &path, body).await.required();
         let all = search(json!({"vector": query, "k": EVERYTHING})).await?;
-        let mut pages = Pages::new(&query, None, self.0.sim.range(0..1000) as usize);
+        let choice = self.0.sim.range(0..1000) as usize;
+        let words = WordSearch::new(&all.hits, &query, choice);
+        let found = search(words.request.clone()).await?;
+        if found.versions == all.versions {
+            words.check(&found.hits)?;
+        }
+        let mut pages = Pages::new(&query, None, choice);
         loop {
             let page = search(pages.request.clone()).await?;
             if page.versions != all.versions || pages.check(page, &all.hits)? {

@@ -2,7 +2,7 @@
 //!
 //! The checks draw nothing from the run's random numbers, so that a change to them replays old seeds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use cellsync::{CountRequest, Engine, Found, Hit, SearchRequest};
@@ -11,6 +11,7 @@ use serde_json::json;
 use super::Tablet;
 use crate::pages::{FIELDS, Pages, values_at};
 use crate::payload::tag_in;
+use crate::words::{WordSearch, records};
 use crate::world::EVERYTHING;
 
 impl Tablet {
@@ -21,7 +22,7 @@ impl Tablet {
         let Found { hits: all, complete: true, .. } = plain()? else { return Ok(()) };
         let outcome = (self.turn_page(engine, &query, &all, choice))
             .and_then(|()| check_count(engine, &all, choice))
-            .and_then(|()| check_text(engine, &all, choice))
+            .and_then(|()| check_words(engine, WordSearch::new(&all, &query, choice)))
             .and_then(|()| self.check_like(engine, &all, choice));
         // A call may have come upon damage, and from then on the tablet has fewer records.
         if outcome.is_err() && (self.is_dead() || self.has_met_damage(engine)) {
@@ -59,15 +60,9 @@ impl Tablet {
     }
 }
 
-/// A search for a day's text must give all the records of that day first.
-fn check_text(engine: &Engine, all: &[Hit], choice: usize) -> Result<()> {
-    let day = format!("03-{}", 10 + choice % 10);
-    let is_of_day = |hit: &&Hit| values_at(hit, "day").contains(&json!(day).to_string());
-    let found = engine.search(SearchRequest::default().text(&day).k(EVERYTHING))?.hits;
-    let is_right =
-        records(found.iter().take_while(is_of_day)) == records(all.iter().filter(is_of_day));
-    ensure!(is_right && records(&found).is_subset(&records(all)), "the text {day} finds {found:?}");
-    Ok(())
+fn check_words(engine: &Engine, search: WordSearch<'_>) -> Result<()> {
+    let request: SearchRequest = serde_json::from_value(search.request.clone())?;
+    search.check(&engine.search(request)?.hits)
 }
 
 fn check_count(engine: &Engine, all: &[Hit], choice: usize) -> Result<()> {
@@ -82,10 +77,4 @@ fn check_count(engine: &Engine, all: &[Hit], choice: usize) -> Result<()> {
     let given = BTreeMap::from_iter(counted.groups.iter().map(|it| (it.value.clone(), it.count)));
     ensure!((counted.count, given) == (count, groups), "a count by {field} is {counted:?}");
     Ok(())
-}
-
-fn records<'a>(
-    hits: impl IntoIterator<Item = &'a Hit>,
-) -> BTreeSet<(&'a str, &'a str, Option<&'a str>)> {
-    hits.into_iter().map(|hit| (&*hit.region, &*hit.id, hit.payload.as_deref())).collect()
 }

@@ -16,7 +16,7 @@ impl Model {
 
     /// A retry has saved anew a capture that couldn't be read, which now counts among the newest held.
     pub fn saved_again(&mut self, tablet: &str, id: &str) {
-        if let Some(&[(batch, _)]) = self.writes.get(id).map(Vec::as_slice) {
+        if let Some(&[.., (batch, _)]) = self.writes.get(id).map(Vec::as_slice) {
             self.outcomes[batch.0].retried_before = Some(self.outcomes.len());
             self.release_held(tablet, self.keep_captures);
         }

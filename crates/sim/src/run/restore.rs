@@ -33,8 +33,6 @@ struct Fork {
     backup_time: Duration,
     /// Tablets had had all their writes confirmed by then.
     time: Duration,
-    /// Whether the backup was used before it was restored, and so may have taken writes.
-    has_served: bool,
     /// Every write after the fork has a higher tag.
     last_tag: Tag,
     /// The writes that the backup has replaced, less those that a rollback which was carried over
@@ -69,8 +67,7 @@ impl Run {
         let mut fork = Fork { backup_time, time, last_tag, ..Fork::default() };
         world.is_unrestored.store(true, Relaxed);
         self.cluster.heal().await?;
-        fork.has_served = sim.chance(0.6);
-        if fork.has_served {
+        if sim.chance(0.6) {
             self.meet_old_store(fork.time).await?;
         }
         let versions = self.tablets.iter().flat_map(|tablet| tablet.acknowledged.values());
@@ -191,34 +188,25 @@ impl Run {
     }
 
     /// Holds each region to all of the lost history's removals, except those that the restore says
-    /// it couldn't carry over. Each of those needs one of the causes that the manual gives.
+    /// it couldn't carry over. Only a backup that has outlived the logs' retention excuses those.
     fn note_carried(&self, fork: &mut Fork, backup: &StoreBackup, carried: &Carried) -> Result<()> {
-        let (world, mut faults) = (&self.world, carried.faults.clone());
+        let (world, faults) = (&self.world, &carried.faults);
         let has_expired = world.has_expired(backup.taken_at, world.sim.elapsed());
-        let is_too_old = |fault: &str| has_expired && fault.ends_with("the logs' retention");
-        // Otherwise the lost logs are grafted whole, with their rollbacks and deletions.
-        let have_logs_parted = fork.has_served || has_expired;
+        let was_deleted = world.sim.has_injected(Fault::RegionDeleted);
+        let is_too_old = |fault: &String| {
+            let is_deletion = was_deleted && fault.ends_with("deleted in the time that is gone");
+            has_expired && (is_deletion || fault.ends_with("the logs' retention"))
+        };
+        ensure!(faults.iter().all(is_too_old), "a restore lost {faults:?}");
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let model = world.model(region);
-            let rollbacks = format!("the rollbacks of {region} ");
-            let is_rollbacks = |fault: &mut String| {
-                have_logs_parted
-                    && fault.starts_with(&rollbacks)
-                    && model.has_rollbacks_after(backup)
-            };
-            let lacks_rollback = faults.extract_if(.., is_rollbacks).count() > 0;
             fork.ended.extend(model.still_replaced(backup));
             if !faults.iter().any(|fault| fault.contains(&format!(" {region} can't"))) {
-                let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
+                let deleted = model.deleted().into_iter().chain(model.removed_by_rollbacks());
                 fork.whole.insert(region);
-                fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
+                fork.deleted.insert(region, deleted.collect());
             }
         }
-        // If the snapshot has taken writes, a deletion of the region is listed and not repeated.
-        let deletion = format!("{} can't all be carried over: the region was deleted", REGIONS[1]);
-        let was_deleted = have_logs_parted && world.sim.has_injected(Fault::RegionDeleted);
-        faults.retain(|fault| !(is_too_old(fault) || (was_deleted && fault.contains(&deletion))));
-        ensure!(faults.is_empty(), "a restore lost {faults:?}");
         Ok(())
     }
 

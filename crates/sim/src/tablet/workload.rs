@@ -151,12 +151,16 @@ impl Tablet {
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
         let mut is_saved = self.attempt(|| engine.add(&captures))?;
-        if sim.chance(0.2) {
+        let is_retried = sim.chance(0.2);
+        if is_retried {
             is_saved |= self.attempt(|| engine.add(&captures))?;
         }
         let writes: Vec<_> =
             records.iter().map(|(id, tag, ..)| (id.as_str(), Some(*tag))).collect();
         self.wrote(home, &writes, is_saved);
+        if is_retried {
+            records.iter().for_each(|(id, tag, ..)| self.retried(home, id, *tag));
+        }
         Ok(())
     }
 
@@ -192,8 +196,8 @@ impl Tablet {
             }
             outcome => outcome.map(drop),
         })?;
-        if new_tag == tag && self.missed_captures().contains(&tag) {
-            REGIONS.iter().for_each(|region| world.model(region).saved_again(&self.name, id));
+        if new_tag == tag {
+            REGIONS.iter().for_each(|region| self.retried(region, id, tag));
         }
         let is_right = !has_returned || is_refused == (new_tag != tag);
         ensure!(
@@ -203,6 +207,13 @@ impl Tablet {
         let (before, after) = (before.pending, engine.status().pending);
         ensure!(after == before, "adding {id} again left {after} writes pending, not {before}");
         Ok(())
+    }
+
+    /// A retry saves its capture anew if the disk doesn't give the original.
+    fn retried(&self, region: &str, id: &str, tag: Tag) {
+        if self.missed_captures().contains(&tag) {
+            self.world.model(region).saved_again(&self.name, id);
+        }
     }
 
     pub(super) fn delete(&self, engine: &Engine) -> Result<()> {

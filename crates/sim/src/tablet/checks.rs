@@ -77,7 +77,7 @@ impl Tablet {
     /// A filter, a scope, `list` and `get` must each show their part of what a plain search does.
     pub(super) fn cross_check(&self, engine: &Engine) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
-        let ((contents, _), query) = (self.contents(engine)?, world.query());
+        let ((contents, before), query) = (self.contents(engine)?, world.query());
         let RandomFilter { json, accepts } = RandomFilter::new(sim);
         let filter: Filter = serde_json::from_value(json.clone())?;
         let scope = if sim.chance(0.3) { Scope::Captures } else { Scope::All };
@@ -136,7 +136,9 @@ impl Tablet {
             return Ok(());
         };
         let tag = tag_in(record.payload.as_deref())?;
-        let is_searched = contents[&*record.region].get(&id) == Some(&tag);
+        let shows = |contents: &Contents| contents[&*record.region].get(&id) == Some(&tag);
+        // A list may have read a capture that an outage had kept from the first search.
+        let is_searched = shows(&contents) || (!before.complete && shows(&self.contents(engine)?.0));
         let is_as_given = record.vector.as_ref().is_none_or(|vector| *vector == world.vector(tag));
         let may_be_missed =
             !contents[&*record.region].contains_key(&id) && self.has_met_damage(engine);

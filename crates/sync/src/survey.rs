@@ -124,6 +124,7 @@ impl<T: Tablet> Syncer<T> {
     /// Sees one request of a survey through.
     pub(crate) async fn survey(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
         uploads.drop_follower();
+        uploads.survey.take_if(|survey| survey.statuses.is_empty());
         let survey = uploads.survey.get_or_insert_with(|| {
             let streams = self.tablet.streams();
             let questions = streams.iter().map(|it| question(it.id, &it.home)).collect();
@@ -147,6 +148,11 @@ impl<T: Tablet> Syncer<T> {
         survey.statuses.extend(statuses);
         if survey.statuses.len() < survey.questions.len() {
             uploads.survey = Some(survey);
+            return Ok(());
+        }
+        // A copy of the folder may have sent the writes of a newer stream, which then mustn't be lifted.
+        let asked = BTreeSet::from_iter(survey.statuses.iter().map(|(id, _)| *id));
+        if self.tablet.streams().iter().any(|stream| !asked.contains(&stream.id)) {
             return Ok(());
         }
         self.take_survey(uploads, standing, survey.statuses).await?;

@@ -148,3 +148,22 @@ async fn a_devices_first_capture_outlasts_an_older_record_when_another_copy_shar
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([100, 101])), "the older record is shown");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_that_began_before_an_add_does_not_lift_it_over_another_copys_delete() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.engine.delete(&["t/99"]).unwrap();
+        tablet.link.intercept(|_| Delivery::RequestCut(0));
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        tablet.add([100]);
+        tablet.link.heal();
+
+        let copy = tablet.copy(1);
+        copy.engine.delete(&["t/100"]).unwrap();
+        copy.sync().await;
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set(0..50), "in a region that is set to {mode}");
+    }
+}

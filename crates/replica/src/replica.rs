@@ -118,6 +118,9 @@ impl Replica {
         let has_regained = self.index.is_worth_opening_again();
         if has_regained {
             *self = Replica::open(self.disk.clone(), &self.dir, space.clone())?;
+        } else if self.note.manifest.is_some() && self.view().complete {
+            // The refused files had no record. If the disk fails now, a later call gives them up.
+            _ = self.accept_loss();
         }
         Ok(has_regained)
     }

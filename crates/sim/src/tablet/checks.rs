@@ -138,7 +138,8 @@ impl Tablet {
         let tag = tag_in(record.payload.as_deref())?;
         let shows = |contents: &Contents| contents[&*record.region].get(&id) == Some(&tag);
         // A list may have read a capture that an outage had kept from the first search.
-        let is_searched = shows(&contents) || (!before.complete && shows(&self.contents(engine)?.0));
+        let is_searched =
+            shows(&contents) || (!before.complete && shows(&self.contents(engine)?.0));
         let is_as_given = record.vector.as_ref().is_none_or(|vector| *vector == world.vector(tag));
         let may_be_missed =
             !contents[&*record.region].contains_key(&id) && self.has_met_damage(engine);

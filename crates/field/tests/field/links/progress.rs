@@ -190,6 +190,30 @@ async fn no_damage_to_a_replica_keeps_a_tablet_from_opening_or_from_its_next_ver
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bad_sector_that_costs_a_replica_no_record_is_given_up_without_a_new_version() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    // A large commit puts the list of the ids' owners, which an open reads, in a file of filters.
+    site.upsert("r", [("other/50".into(), 50)]).await;
+    site.insert_large(100..300).await;
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let tablet = tablet.restart(|disk, _| {
+        let mut filters = disk.files();
+        filters.retain(|(path, _)| path.extension() == Some("filters".as_ref()));
+        assert!(!filters.is_empty());
+        for (path, size) in filters {
+            (0..size).step_by(512).for_each(|offset| disk.break_sector(&path, offset).unwrap());
+        }
+    });
+    assert!(tablet.sync().await.complete);
+    let host = cellsync_host::Host::simulated(tablet.disk.clone(), 0);
+    tablet.restart(|_, _| {
+        assert_eq!(cellsync::Engine::verify(&host, "/tablet".as_ref()).unwrap(), [""; 0]);
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_comparison_of_scattered_records_gains_ground_between_cuts() {
     let site = Site::new("hold").await;
     for first in (0..3).map(|third| 10_000 * third) {

@@ -6,7 +6,7 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx releases arm android python kotlin swift demo
+CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios python kotlin swift demo
 SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
@@ -32,6 +32,7 @@ packages:
 	apt-get -qq update
 	apt-get -qq install -y bubblewrap chromium curl debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
 	    libjna-java nginx qemu-user
+	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.
 lint:
@@ -84,9 +85,24 @@ releases: debug-build earlier-build
 	CELLSYNC_EARLIER=$(target)/releases/target/debug/cellsync \
 	    cargo test --locked --workspace --test commands -- --ignored releases
 
+# These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
+windows: packages
+	$(begin)
+	nice tools/test-windows.sh
+
 android: packages
 	$(begin)
-	nice bindings/mobile/check-android.sh
+	nice tools/test-android.sh
+
+ios:
+	$(begin)
+	nice tools/check-ios.sh
+
+# The Atoms and Celerons of many Windows tablets have no AVX2 and no fused multiply-add.
+no-fma: debug-build packages
+	$(begin)
+	CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER="qemu-x86_64 -cpu Westmere" \
+	    nice cargo test --locked --workspace --test codec format::
 
 arm: packages
 	$(begin)

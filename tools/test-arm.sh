@@ -8,7 +8,7 @@ triple=aarch64-unknown-linux-gnu
 
 # This is also the oldest Rust that the device supports.
 rust=$target/arm-rust
-[ -d "$rust" ] || micromamba create -q -y -p "$rust" -c conda-forge rust=1.94.0 rust-std-$triple=1.94.0
+tools/emulated/install-rust.sh "$rust" 1.94.0 rust-std-$triple
 
 export RUSTC="$rust/bin/rustc" RUSTDOC="$rust/bin/rustdoc" CARGO_TARGET_DIR="$target/arm"
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc

@@ -8,13 +8,10 @@ mod audit;
 mod cloud;
 mod cluster;
 mod connect;
-mod console;
-mod device;
 mod download;
 mod eval;
 mod import;
 mod input;
-mod process;
 mod records;
 mod recovery;
 mod search;
@@ -24,6 +21,7 @@ mod status;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use cellsync_device_cli::{console, device, process};
 use clap::Parser;
 
 use process::{run, run_alone};
@@ -131,14 +129,5 @@ impl Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let logs = console::start_logging();
-    let outcome = command.run();
-    drop(logs);
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            console::note(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
-    }
+    process::run_main(|| command.run())
 }

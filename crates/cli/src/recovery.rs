@@ -2,13 +2,12 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
-use cellsync::Device;
+use anyhow::Result;
 use cellsync_cloud::{StoreAt, api};
-use tokio::task::spawn_blocking;
 
 use crate::connect::Connection;
-use crate::console::{Progress, note, print, table, waiting};
+use crate::console::{Progress, note, print, table, verifying, waiting};
+use crate::device;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct StoreAccess {
@@ -43,18 +42,14 @@ pub struct Verify {
 
 impl Verify {
     pub async fn run(self) -> Result<()> {
-        let (faults, checked) = waiting("verifying", self.check()).await?;
-        faults.iter().try_for_each(print)?;
-        ensure!(faults.is_empty(), "faults were found: {}", faults.len());
-        print(format_args!("sound: {checked}"))
+        verifying(self.check()).await
     }
 
     /// The faults, and what was checked.
     async fn check(self) -> Result<(Vec<String>, String)> {
         let found = match (self.place, self.store) {
             (Some(dir), _) if !is_store(&dir) => {
-                let faults = spawn_blocking(|| Device::verify(dir)).await??;
-                return Ok((faults, "the tablet's captures and index".into()));
+                return device::verify(dir.into()).await;
             }
             (Some(store), _) | (_, Some(store)) => self.access.at(&store).verify().await?,
             (None, None) => self.cloud.client()?.verify().await?,

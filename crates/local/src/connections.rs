@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -61,7 +60,7 @@ impl Connections {
     /// else the one that has been quiet for longest, but none that awaits an answer.
     pub async fn make_room(&mut self) {
         // The other half is for the device's files and its link to the cloud.
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files = cellsync_host::open_file_limit().unwrap_or(u64::MAX);
         let most = (files / 2).clamp(1, MOST_CONNECTIONS) as usize;
         while self.0.len() >= most {
             self.close_silent_strangers();

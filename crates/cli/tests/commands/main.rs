@@ -14,6 +14,7 @@ mod journey;
 mod memory;
 mod nginx;
 mod openapi;
+mod other_systems;
 mod proxy;
 mod queries;
 mod releases;

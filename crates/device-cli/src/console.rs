@@ -9,12 +9,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
+/// The variable that selects what is logged.
 pub const LOG_FILTER: &str = "CELLSYNC_LOG";
 
 const REDRAW_EVERY: Duration = Duration::from_millis(250);
@@ -114,6 +115,7 @@ impl Progress {
         Progress { done, stop, ticker: Some(ticker) }
     }
 
+    /// Counts more work as done.
     pub fn advance(&self, units: u64) {
         self.done.fetch_add(units, Relaxed);
     }
@@ -130,6 +132,14 @@ impl Drop for Progress {
 pub async fn waiting<T>(task: &'static str, work: impl Future<Output = T>) -> T {
     let _progress = Progress::waiting(task);
     work.await
+}
+
+/// Awaits a check that gives its faults and what it covered, and prints them. Any fault fails it.
+pub async fn verifying(check: impl Future<Output = Result<(Vec<String>, String)>>) -> Result<()> {
+    let (faults, checked) = waiting("verifying", check).await?;
+    faults.iter().try_for_each(print)?;
+    ensure!(faults.is_empty(), "faults were found: {}", faults.len());
+    print(format_args!("sound: {checked}"))
 }
 
 /// Lays out rows under a header, in aligned columns. Devices report some of this text, so control

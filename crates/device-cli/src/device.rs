@@ -1,4 +1,4 @@
-//! `cellsync device`: one tablet, behind its local API.
+//! `cellsync device` and `cellsync-device`: one tablet, behind its local API.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use crate::console::{Progress, note, parse_word, print, waiting};
 use crate::process::{given_or_saved_key, read_file, secret, termination};
 
+/// The options of a tablet and of its local API.
 #[derive(clap::Args)]
 #[command(after_help = "The device prints its URL once it answers. Its token is CELLSYNC_TOKEN; \
     with --dim and no token it is a plain embedded index. The local API's key is \
@@ -57,6 +58,7 @@ pub struct Args {
 }
 
 impl Args {
+    /// Opens the tablet, and serves it until the process is asked to end.
     pub async fn run(self) -> Result<()> {
         let options = Options {
             cloud: self.cloud.iter().map(|url| url.trim().into()).collect(),
@@ -105,7 +107,13 @@ fn show_opening() -> Watcher {
     })
 }
 
-/// `cellsync export --device`: a closed tablet's captures, as JSON Lines.
+/// The faults in a closed tablet's folder, and what was checked.
+pub async fn verify(dir: PathBuf) -> Result<(Vec<String>, String)> {
+    let faults = spawn_blocking(|| Device::verify(dir)).await??;
+    Ok((faults, "the tablet's captures and index".into()))
+}
+
+/// Writes a closed tablet's captures, as JSON Lines.
 pub async fn export(dir: &Path, out: &Path) -> Result<()> {
     let paths = (dir.to_owned(), out.to_owned());
     let exported =

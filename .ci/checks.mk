@@ -88,11 +88,11 @@ releases: debug-build earlier-build
 # These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
 windows: packages
 	$(begin)
-	nice tools/test-windows.sh
+	tools/test-windows.sh
 
 android: packages
 	$(begin)
-	nice tools/test-android.sh
+	tools/test-android.sh
 
 ios:
 	$(begin)

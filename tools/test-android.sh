@@ -24,6 +24,8 @@ wraps=$($gnu-nm "$out/shim/bionic.o" | sed -n 's/.* T __wrap_/,--wrap=/p' | tr -
 export CC_aarch64_linux_android=$gnu-gcc AR_aarch64_linux_android=$gnu-ar CFLAGS_aarch64_linux_android=-D_GNU_SOURCE
 export CARGO_TARGET_AARCH64_LINUX_ANDROID_LINKER=$gnu-gcc CARGO_TARGET_AARCH64_LINUX_ANDROID_RUNNER="$qemu"
 export CARGO_TARGET_AARCH64_LINUX_ANDROID_RUSTFLAGS="-L$out/shim -Clink-arg=$out/shim/bionic.o -Clink-arg=-Wl$wraps"
+# The default on Android is /data/local/tmp.
+export TMPDIR="${TMPDIR:-/tmp}"
 
 # Every call names the same packages, so that their dependencies are built once.
 android_cargo() {

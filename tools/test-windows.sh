@@ -21,9 +21,8 @@ done
 windows_cargo() {
     action=$1
     shift
-    PATH=$rust/bin:$PATH RUSTC_BOOTSTRAP=1 CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER=wine \
-        cargo "$action" --locked -Zbuild-std --target $triple --target-dir "$out" \
-        --config tools/emulated/profile.toml --profile emulated \
+    PATH=$rust/bin:$PATH RUSTC_BOOTSTRAP=1 cargo "$action" --locked --target $triple --target-dir "$out" \
+        --config tools/emulated/profile.toml --config tools/emulated/std.toml --profile emulated \
         -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync -p cellsync-device-cli "$@"
 }
 windows_cargo build --bins --tests
@@ -31,13 +30,13 @@ windows_cargo build --bins --tests
 x86_64-w64-mingw32-gcc -shared tools/emulated/process_prng.c -o "$out/bcryptprimitives.dll"
 # The overrides keep Wine from fetching Mono and Gecko, and from starting a debugger at a crash.
 export WINEPREFIX="$out/wine" WINEPATH="Z:$out" WINEDEBUG=-all WINEDLLOVERRIDES=mscoree,mshtml,winedbg.exe=
+export CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER="$PWD/tools/emulated/wine-tests.sh"
 # One server for this prefix lasts through all the tests, or each start would boot Wine again.
 wineserver --persistent
 trap 'wineserver --kill' EXIT
 wine wineboot --init
 
 # The codec's sweeps of recall are slow, and its other tests show that it gives the same bits.
-windows_cargo test --tests -- --skip encoding:: --skip crowds::
-windows_cargo test --test windows -- --ignored
+windows_cargo test --tests --no-fail-fast -- --skip encoding:: --skip crowds::
 CELLSYNC_OTHER_DEVICE="wine $out/$triple/emulated/cellsync-device.exe" \
     cargo test --locked --workspace --test commands -- --ignored other_systems

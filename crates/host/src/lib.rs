@@ -17,7 +17,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
-pub use memory::{Counters, Fault, MemoryDisk};
+pub use memory::{Counters, Fault, MemoryDisk, unix_path};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};

@@ -57,6 +57,7 @@ fn a_forked_worker_neither_frees_nor_keeps_its_parents_lock() {
 }
 
 /// Installs a handler that passes `SIGBUS` on as Python's `faulthandler` does.
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
 fn install_crash_reporter() {
     static PREVIOUS: OnceLock<libc::sigaction> = OnceLock::new();
     extern "C" fn report(signal: c_int) {

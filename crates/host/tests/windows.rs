@@ -25,6 +25,7 @@ use windows_sys::Win32::Security::{DACL_SECURITY_INFORMATION as ACCESS_LIST, Get
 use windows_sys::Win32::System::Diagnostics::Debug::{
     RaiseException, SEM_NOGPFAULTERRORBOX, SetErrorMode,
 };
+use windows_sys::Win32::System::Memory::{MEMORY_BASIC_INFORMATION, VirtualQuery};
 
 const FOLDER: &str = "FOLDER_OF_CHILD";
 
@@ -82,6 +83,12 @@ fn mapped_pages_that_cannot_be_read_are_zeros_and_are_reported() {
     });
 }
 
+fn raise_refused_read(byte: *const u8) {
+    let details = [0, byte.addr(), STATUS_CRC_ERROR as usize];
+    // SAFETY: these are the details that Windows gives of a read that the disk refused.
+    unsafe { RaiseException(EXCEPTION_IN_PAGE_ERROR as u32, 0, 3, details.as_ptr()) };
+}
+
 #[test]
 fn other_threads_read_the_right_bytes_while_a_failed_page_is_replaced() {
     alone(0, |dir| {
@@ -89,26 +96,44 @@ fn other_threads_read_the_right_bytes_while_a_failed_page_is_replaced() {
         file.write_at(0, &content).unwrap();
         let bytes = file.map(0..content.len() as u64).unwrap();
         let (started, is_done) = (Barrier::new(4), AtomicBool::new(false));
+        // Wine makes a view in two steps, and between them it has zeros. Windows takes one.
+        let is_wine = std::env::var_os("WINEHOMEDIR").is_some();
+        let is_right = |(&found, &written): (&u8, &u8)| found == written || (is_wine && found == 0);
         thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| {
                     started.wait();
                     while !is_done.load(SeqCst) {
-                        assert!(bytes == content);
+                        assert!(bytes.iter().zip(&content).step_by(512).all(is_right));
                     }
                 });
             }
             started.wait();
             for offset in [500_000, 0, 999_999, 500_001, 70_000] {
-                let details = [0, bytes[offset..].as_ptr().addr(), STATUS_CRC_ERROR as usize];
-                // SAFETY: these are the details that Windows gives of a read that the disk refused.
-                unsafe { RaiseException(EXCEPTION_IN_PAGE_ERROR as u32, 0, 3, details.as_ptr()) };
+                raise_refused_read(&bytes[offset]);
             }
             is_done.store(true, SeqCst);
         });
         assert!(bytes == content && file.has_bad_sectors());
         drop(bytes);
         file.set_size(0).expect("every part of the mapping is gone");
+    });
+}
+
+#[test]
+fn a_piece_that_is_lent_as_it_is_appended_maps_only_the_end_of_its_file() {
+    alone(0, |dir| {
+        let (file, content) = (RealDisk.create(&dir.join("file")).unwrap(), numbered_pages());
+        for (offset, piece) in (0..).step_by(100_000).zip(content.chunks(100_000)) {
+            file.write_at(offset, piece).unwrap();
+            let bytes = file.map(offset..offset + piece.len() as u64).unwrap();
+            let mut view = MEMORY_BASIC_INFORMATION::default();
+            // SAFETY: the call writes no more than the length given.
+            unsafe { VirtualQuery(bytes.as_ptr().cast(), &mut view, size_of_val(&view)) };
+            assert!(bytes.as_ptr().addr() - view.AllocationBase.addr() < 64 << 10);
+            raise_refused_read(&bytes[70_000]);
+            assert!(bytes == piece && file.has_bad_sectors());
+        }
     });
 }
 

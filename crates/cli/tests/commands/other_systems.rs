@@ -72,8 +72,12 @@ fn a_tablet_that_is_killed_while_it_syncs_loses_nothing_and_scores_as_on_linux()
         let url = tablet.url.clone();
         let sync = thread::spawn(move || sync_patiently(&url));
         thread::sleep(whole_sync.mul_f64(rng.random::<f64>() * round as f64 / KILLS as f64));
+        // Wine may leave the socket of a killed process open, so nobody waits for a cut sync's end.
+        match sync.is_finished() {
+            true => assert_eq!(sync.join().unwrap().unwrap()["pending"], 0),
+            false => interrupted += 1,
+        }
         drop(tablet);
-        interrupted += usize::from(sync.join().unwrap().is_err());
     }
     assert!(interrupted > 0);
 
@@ -130,7 +134,7 @@ fn unsent_captures_are_kept_when_a_folder_moves_between_systems() {
 
 #[test]
 #[ignore = "it needs CELLSYNC_OTHER_DEVICE"]
-fn folders_that_earlier_releases_wrote_on_linux_open_whole() {
+fn frozen_folders_from_linux_open_whole() {
     let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("../frozen");
     for release in ["0.1.0", "0.2.0"] {
         let site = Site::offline();

@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use cellsync::{Engine, Options, Result};
-use cellsync_host::{Advice, Disk, File, Host, Lock, MemoryDisk};
+use cellsync_host::{Advice, Disk, File, Host, Lock, MemoryDisk, unix_path};
 
 use crate::fixture::{FOLDER, Offline};
 
@@ -46,6 +46,12 @@ impl<T: ?Sized> fmt::Debug for Hooked<T> {
     }
 }
 
+impl<T: ?Sized> Hooked<T> {
+    fn ask(&self, call: Call, path: &Path) -> io::Result<()> {
+        (self.hook)(call, unix_path(path).to_str().unwrap())
+    }
+}
+
 impl Hooked<MemoryDisk> {
     fn file(&self, path: &Path, inner: Arc<dyn File>) -> Arc<dyn File> {
         Arc::new(Hooked { inner, path: path.into(), hook: self.hook.clone() })
@@ -55,7 +61,7 @@ impl Hooked<MemoryDisk> {
 impl Disk for Hooked<MemoryDisk> {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let file = self.inner.open(path)?;
-        (self.hook)(Call::Open, path.to_str().unwrap()).map(|()| self.file(path, file))
+        self.ask(Call::Open, path).map(|()| self.file(path, file))
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -67,17 +73,17 @@ impl Disk for Hooked<MemoryDisk> {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        (self.hook)(Call::List, dir.to_str().unwrap())?;
+        self.ask(Call::List, dir)?;
         self.inner.list(dir)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        (self.hook)(Call::Remove, to.to_str().unwrap())?;
+        self.ask(Call::Remove, to)?;
         self.inner.rename(from, to)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        (self.hook)(Call::Remove, path.to_str().unwrap())?;
+        self.ask(Call::Remove, path)?;
         self.inner.remove_file(path)
     }
 
@@ -108,7 +114,7 @@ impl File for Hooked<dyn File> {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        (self.hook)(Call::Write, self.path.to_str().unwrap())?;
+        self.ask(Call::Write, &self.path)?;
         self.inner.write_at(offset, bytes)
     }
 

@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{Disk, File, Lock};
 use file::MemoryFile;
+pub use tree::unix_path;
 use tree::{SharedInode, Tree};
 
 /// What [`MemoryDisk::inject`] does to a call that changes the disk.
@@ -311,6 +312,7 @@ impl Disk for MemoryDisk {
     fn lock(&self, dir: &Path) -> io::Result<Lock> {
         let mut state = self.running()?;
         state.tree.check_folder(dir)?;
+        let dir = &*unix_path(dir);
         if !state.locks.insert(dir.to_owned()) {
             return Err(io::ErrorKind::WouldBlock.into());
         }

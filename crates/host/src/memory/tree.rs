@@ -1,5 +1,6 @@
 //! The names on a simulated disk: those that a process sees, and those that survive a power loss.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -44,18 +45,28 @@ fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
+/// A path as Unix spells it, with no drive, so that a test names its files alike on every system.
+pub fn unix_path(path: &Path) -> Cow<'_, Path> {
+    if !cfg!(windows) {
+        return path.into();
+    }
+    let text = path.to_string_lossy().replace('\\', "/");
+    PathBuf::from(text.split_once(':').map_or(&*text, |(_drive, rest)| rest)).into()
+}
+
 impl Tree {
     pub fn file(&self, path: &Path) -> io::Result<SharedInode> {
-        self.files.get(path).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
+        self.files.get(&*unix_path(path)).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     pub fn check_folder(&self, dir: &Path) -> io::Result<()> {
-        let exists = dir.parent().is_none() || self.folders.contains(dir);
+        let exists = dir.parent().is_none() || self.folders.contains(&*unix_path(dir));
         if exists { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
     pub fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
         self.check_folder(dir)?;
+        let dir = &*unix_path(dir);
         let inside = self.files.keys().chain(&self.folders).filter(|p| p.parent() == Some(dir));
         let mut names: Vec<_> =
             inside.filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect();
@@ -73,15 +84,16 @@ impl Tree {
 
     fn change(&mut self, dir: &Path, removed: Option<&Path>, added: Option<(&Path, SharedInode)>) {
         let change = Change {
-            folder: dir.to_owned(),
-            removed: removed.map(Path::to_owned),
-            added: added.map(|(path, inode)| (path.to_owned(), inode)),
+            folder: unix_path(dir).into(),
+            removed: removed.map(|path| unix_path(path).into()),
+            added: added.map(|(path, inode)| (unix_path(path).into(), inode)),
         };
         change.apply(&mut self.files);
         self.unsynced.push(change);
     }
 
     pub fn create(&mut self, path: &Path) -> io::Result<SharedInode> {
+        let path = &*unix_path(path);
         self.check_folder(parent(path))?;
         if self.files.contains_key(path) || self.folders.contains(path) {
             return Err(io::ErrorKind::AlreadyExists.into());
@@ -105,7 +117,7 @@ impl Tree {
     }
 
     pub fn create_folders(&mut self, dir: &Path) {
-        for folder in dir.ancestors() {
+        for folder in unix_path(dir).ancestors() {
             if self.folders.insert(folder.to_owned()) {
                 self.sync(parent(folder));
             }
@@ -113,6 +125,7 @@ impl Tree {
     }
 
     pub fn remove_folder(&mut self, dir: &Path) {
+        let dir = &*unix_path(dir);
         for change in self.unsynced.iter_mut().filter(|change| change.folder.starts_with(dir)) {
             change.folder = parent(dir).to_owned();
         }
@@ -122,6 +135,7 @@ impl Tree {
     }
 
     pub fn sync(&mut self, dir: &Path) {
+        let dir = &*unix_path(dir);
         for change in self.unsynced.extract_if(.., |change| change.folder == dir) {
             change.apply(&mut self.durable);
         }

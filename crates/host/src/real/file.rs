@@ -16,6 +16,8 @@ use crate::{Advice, File, fetch, is_unreadable, unreadable};
 
 /// Warming reads a range afresh if its uncached parts would take more requests than this.
 const MOST_WARMING_REQUESTS: usize = 8;
+/// Windows starts a mapping only at a multiple of this.
+const MAPPING_ALIGNMENT: u64 = 64 << 10;
 
 pub(super) struct RealFile {
     path: PathBuf,
@@ -28,7 +30,7 @@ pub(super) struct RealFile {
 
 #[derive(Default)]
 struct View {
-    /// The newest mapping. Older ones last as long as the bytes cut from them.
+    /// The newest mapping from the file's start. Older ones last as long as the bytes cut from them.
     newest: Bytes,
     all: Vec<Weak<Mapping>>,
     /// The least length of a mapping.
@@ -111,6 +113,15 @@ impl RealFile {
             Some(file) => Ok(insist(|| file.metadata())?.len()),
             None => Ok(view.known_size.min(view.newest.len() as u64)),
         }
+    }
+
+    fn add_mapping(&self, view: &mut View, range: Range<u64>) -> io::Result<Bytes> {
+        let len = usize::try_from(range.end - range.start).map_err(io::Error::other);
+        let file = if_found(self.reader())?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let mapping = Arc::new(Mapping::new(&file, range.start, len?)?);
+        view.all.retain(|mapping| mapping.strong_count() > 0);
+        view.all.push(Arc::downgrade(&mapping));
+        Ok(Bytes::from_owner(SharedMapping(mapping)))
     }
 
     fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
@@ -200,12 +211,16 @@ impl File for RealFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         if range.end > view.newest.len() as u64 {
-            let len = usize::try_from(view.known_size.max(view.capacity)).map_err(io::Error::other);
-            let file = if_found(self.reader())?.ok_or(io::ErrorKind::UnexpectedEof)?;
-            let mapping = Arc::new(Mapping::new(&file, len?)?);
-            view.all.retain(|mapping| mapping.strong_count() > 0);
-            view.all.push(Arc::downgrade(&mapping));
-            view.newest = Bytes::from_owner(SharedMapping(mapping));
+            let start = range.start / MAPPING_ALIGNMENT * MAPPING_ALIGNMENT;
+            let is_appended = range.start >= view.lent_end && range.end == view.known_size;
+            // Each piece that is lent as it is appended would otherwise map the whole file once more.
+            if Mapping::IS_BOUND_TO_FILE_SIZE && is_appended && start > 0 {
+                let tail = self.add_mapping(&mut view, start..range.end)?;
+                view.lent_end = range.end;
+                return Ok(tail.slice((range.start - start) as usize..));
+            }
+            let whole = 0..view.known_size.max(view.capacity);
+            view.newest = self.add_mapping(&mut view, whole)?;
         }
         view.lent_end = view.lent_end.max(range.end);
         // A slice allocates nothing. A small allocation for each blob would pin pages of the heap.

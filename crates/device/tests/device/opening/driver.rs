@@ -1,6 +1,5 @@
 //! A real `Device`: its bundle, its threads and its tuning.
 
-use std::fs;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
@@ -141,6 +140,7 @@ async fn the_daily_check_keeps_its_pace_however_seldom_the_device_polls() {
 #[test]
 #[cfg(target_os = "linux")]
 fn the_thread_that_writes_to_sockets_takes_no_sigpipe() {
+    use std::fs;
     const SIGPIPE: u32 = 13;
     let (device, _folder, _listener) = unanswered(tiny());
     device.sync(MOMENT).unwrap_err();

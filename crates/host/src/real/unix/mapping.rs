@@ -20,7 +20,7 @@ use memmap2::{Mmap, MmapOptions};
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
-/// A read-only mapping of a file from its start.
+/// A read-only mapping of part of a file.
 pub struct Mapping {
     memory: Mmap,
     slot: &'static Slot,
@@ -30,11 +30,11 @@ impl Mapping {
     /// A mapping may reach past its file's end, and the file may be cut while the mapping lasts.
     pub const IS_BOUND_TO_FILE_SIZE: bool = false;
 
-    pub fn new(file: &fs::File, len: usize) -> io::Result<Mapping> {
+    pub fn new(file: &fs::File, offset: u64, len: usize) -> io::Result<Mapping> {
         HANDLER.get_or_init(install_handler);
         // SAFETY: a file's handle refuses to change the bytes that it has lent, and the folder's
         // lock keeps other writers away. A read past the file's end is caught by the handler.
-        let memory = unsafe { MmapOptions::new().len(len).map(file)? };
+        let memory = unsafe { MmapOptions::new().offset(offset).len(len).map(file)? };
         // Under memory pressure, a fault should read the one page that it needs.
         memory.advise(memmap2::Advice::Random)?;
         Ok(Mapping { slot: Slot::claim(&memory), memory })

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::windows::io::{AsRawHandle, HandleOrNull, OwnedHandle, RawHandle};
 use std::ptr::{null, null_mut, with_exposed_provenance_mut};
-use std::sync::Once;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 use std::{fs, io, slice};
 
 use parking_lot::Mutex;
@@ -44,7 +44,7 @@ pub fn unreadable_pages() -> usize {
     UNREADABLE_PAGES.load(SeqCst)
 }
 
-/// A read-only mapping of a file from its start.
+/// A read-only mapping of part of a file.
 pub struct Mapping {
     addresses: Range<usize>,
 }
@@ -53,16 +53,17 @@ impl Mapping {
     /// A mapping ends where its file does, and the file can't be cut while the mapping lasts.
     pub const IS_BOUND_TO_FILE_SIZE: bool = true;
 
-    pub fn new(file: &fs::File, len: usize) -> io::Result<Mapping> {
+    /// `offset` must be where a granule starts.
+    pub fn new(file: &Arc<fs::File>, offset: u64, len: usize) -> io::Result<Mapping> {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
-        let file = file.try_clone()?;
-        let section = Section::new(file.as_raw_handle(), PAGE_READONLY, len)?;
+        let (file, offset) = (file.clone(), usize::try_from(offset).map_err(io::Error::other)?);
+        let section = Section::new(file.as_raw_handle(), PAGE_READONLY, offset + len)?;
         // The lock keeps this view out of addresses that a split has just freed.
         let mut mappings = MAPPINGS.lock();
-        let view = section.map(0..len, FILE_MAP_READ, None)?;
+        let view = section.map(offset..offset + len, FILE_MAP_READ, None)?;
         let addresses = view.0.clone();
-        let views = Views { of_file: vec![view], copies: Vec::new(), section, file };
+        let views = Views { of_file: vec![view], copies: Vec::new(), offset, section, file };
         mappings.insert(addresses.start, views);
         Ok(Mapping { addresses })
     }
@@ -136,9 +137,11 @@ impl Drop for View {
 struct Views {
     of_file: Vec<View>,
     copies: Vec<View>,
+    /// Where in the file the mapping starts.
+    offset: usize,
     section: Section,
     /// A removed file lasts until its last handle is closed.
-    file: fs::File,
+    file: Arc<fs::File>,
 }
 
 impl Views {
@@ -151,7 +154,9 @@ impl Views {
         let whole = self.of_file[at].0.clone();
         let first = address / GRANULE_BYTES * GRANULE_BYTES;
         let granule = first..whole.end.min(first + GRANULE_BYTES);
-        let Ok(copy) = self.salvage(granule.start - start..granule.end - start) else {
+        let offset = self.offset;
+        let in_file = |part: &Range<usize>| part.start - start + offset..part.end - start + offset;
+        let Ok(copy) = self.salvage(in_file(&granule)) else {
             return false;
         };
         // Nothing may be allocated while the addresses are free. A thread that reads them meanwhile
@@ -166,8 +171,7 @@ impl Views {
         };
         for part in [whole.start..granule.start, granule.end..whole.end] {
             if !part.is_empty() {
-                let in_file = part.start - start..part.end - start;
-                self.of_file.push(map(&self.section, in_file, part.start));
+                self.of_file.push(map(&self.section, in_file(&part), part.start));
             }
         }
         self.copies.push(map(&copy, 0..granule.len(), granule.start));

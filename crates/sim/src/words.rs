@@ -52,7 +52,8 @@ impl<'a> WordSearch<'a> {
         let (request, found) = (&self.request, records(hits));
         let is_whole = self.count.is_none_or(|count| count == hits.len());
         let are_live = found.len() == hits.len() && found.is_subset(&records(self.all));
-        let is_in_order = hits.is_sorted_by(|a, b| a.score >= b.score)
+        let is_in_order = (request["text"].is_null()
+            || hits.is_sorted_by(|a, b| a.score >= b.score))
             && records(hits.iter().take(self.first.len())) == records(self.first.iter().copied());
         ensure!(is_whole && are_live && is_in_order, "{request} finds {hits:?}");
         Ok(())

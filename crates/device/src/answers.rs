@@ -140,11 +140,15 @@ pub struct Status {
 }
 
 /// A write that the cloud will never take.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode,
+)]
 pub struct Refused {
     /// Its id.
+    #[n(0)]
     pub id: String,
     /// The cloud's reason.
+    #[n(1)]
     pub reason: String,
 }
 

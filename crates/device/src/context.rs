@@ -19,7 +19,7 @@ use crate::journal::Journal;
 use crate::pools::{WidePool, run_on};
 use crate::region_folders::RegionFolders;
 use crate::reserve::DiskReserve;
-use crate::table::{Entry, Table};
+use crate::table::Table;
 use crate::view::ViewHandle;
 use crate::{Result, Tuning};
 
@@ -51,10 +51,9 @@ pub struct Context {
 }
 
 impl Context {
-    /// Makes the table durable, together with `further` entries. On a full disk it borrows from
-    /// `lender`, a replica's reserve.
-    pub fn save_journal(&self, lender: &ReserveHandle, further: &[Entry]) -> Result<()> {
-        self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, further))
+    /// Makes the table durable. On a full disk it borrows from `lender`, a replica's reserve.
+    pub fn save_journal(&self, lender: &ReserveHandle) -> Result<()> {
+        self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, &[]))
     }
 
     /// Holds the reserve's space again once a call is done with it. Left to upkeep, another app may

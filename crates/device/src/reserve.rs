@@ -9,7 +9,8 @@ use cellsync_host::{Disk, ReserveFile};
 use cellsync_index::ReserveHandle;
 use parking_lot::RwLock;
 
-use crate::{Error, Result, spare_names};
+use crate::disk::spare_names;
+use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.
 const STEP_BYTES: u64 = 1 << 20;
@@ -73,7 +74,7 @@ impl DiskReserve {
                 break;
             }
             let _spending = self.spending.read_recursive();
-            self.release_for(self.free_bytes()?.saturating_add(bytes))?;
+            self.file.release_for(self.free_bytes()?.saturating_add(bytes))?;
             outcome = work();
             if self.file.size() == 0 {
                 break;
@@ -109,13 +110,8 @@ impl DiskReserve {
     /// Runs `work` with `bytes` free, as far as the reserve goes.
     pub fn lend<T>(&self, bytes: u64, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let _spending = self.spending.read_recursive();
-        self.release_for(bytes)?;
+        self.file.release_for(bytes)?;
         work()
-    }
-
-    /// Gives up as much of the reserve as it takes to have `bytes` free.
-    fn release_for(&self, bytes: u64) -> Result<()> {
-        Ok(self.file.release_for(bytes)?)
     }
 
     /// Takes back what was given up and is still free, before another app does.

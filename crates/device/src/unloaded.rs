@@ -1,6 +1,8 @@
 //! Live captures that neither the index nor the memtable has room for. Searches read them from the
 //! log, which is slow but leaves none out.
 
+use std::collections::BTreeMap;
+
 use cellsync_codec::{Key, Space};
 use cellsync_index::Original;
 use cellsync_protocol::capture_id;
@@ -14,12 +16,12 @@ use crate::{Error, Result};
 pub struct Unloaded {
     pub log: Log,
     pub space: Space,
-    pub segments: Vec<(Segment, Vec<(Key, Place)>)>,
+    pub segments: BTreeMap<Segment, Vec<(Key, Place)>>,
 }
 
 impl Unloaded {
     pub fn count(&self) -> usize {
-        self.segments.iter().map(|(_, captures)| captures.len()).sum()
+        self.segments.values().map(Vec::len).sum()
     }
 
     /// [`Unloaded::visit`] for an answer that has no way to say that it is incomplete.

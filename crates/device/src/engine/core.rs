@@ -22,7 +22,6 @@ use crate::identity::Identity;
 use crate::log::Stream;
 use crate::region::Region;
 use crate::saved_state::{Access, StateFile};
-use crate::stopwatch::Stopwatch;
 
 #[derive(Debug)]
 pub struct Core {
@@ -48,8 +47,6 @@ pub struct Core {
     pub wipe_error: Mutex<Option<String>>,
     /// Held during a wipe. Says whether one has finished since the open.
     pub has_wiped: Mutex<bool>,
-    /// Counts the time towards the daily check.
-    pub stopwatch: Mutex<Stopwatch>,
     /// Last, so that the folder is released after all its files.
     pub _lock: Lock,
 }
@@ -76,7 +73,7 @@ impl Core {
 
     /// Makes the table durable, if it has changed.
     pub fn save_journal(&self) -> crate::Result<()> {
-        self.context.save_journal(&self.replica_reserve(), &[])
+        self.context.save_journal(&self.replica_reserve())
     }
 
     /// Shows searches what has changed in the table.

@@ -16,17 +16,15 @@ use super::recall::{Recalled, recall};
 use super::upkeep::TableUpkeep;
 use super::{Core, wipe};
 use crate::context::{Context, Folder};
+use crate::disk::DeviceDisk;
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
-use crate::index_folders::ReplacingDisk;
 use crate::journal::Journal;
 use crate::log::Stream;
-use crate::postponed::PostponingDisk;
 use crate::region::{Region, log_of};
 use crate::reserve::DiskReserve;
 use crate::saved_state::StateFile;
-use crate::stopwatch::Stopwatch;
 use crate::{Error, Options, Result, upgrade};
 
 pub const IDENTITY: &str = "identity";
@@ -118,10 +116,10 @@ pub fn open(
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
     }
-    let disk = Arc::new(ReplacingDisk::new(host.disk.clone(), folder.all_indexes()));
+    let disk = Arc::new(DeviceDisk::new(host.disk.clone(), folder.all_indexes()));
     let context = Arc::new(Context {
         can_flush,
-        host: Host { disk: Arc::new(PostponingDisk::new(disk)), ..host },
+        host: Host { disk, ..host },
         folder,
         tuning: options.tuning.clone(),
         collection: identity.collection.clone(),
@@ -144,7 +142,6 @@ pub fn open(
     };
     let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
     let core = Core {
-        stopwatch: Mutex::new(Stopwatch::start(&context.host)),
         table_upkeep: Mutex::new(TableUpkeep::new(&context.host)),
         context,
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),

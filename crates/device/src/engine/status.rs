@@ -4,14 +4,13 @@ use cellsync_sync::Progress;
 
 use super::Core;
 use crate::saved_state::Access;
-use crate::table::Refusal;
-use crate::{Error, Refused, Status};
+use crate::{Error, Status};
 
 /// The status, apart from what only the sync knows.
 pub fn status(core: &Core) -> Status {
     let (context, regions) = (&core.context, core.regions.load());
     let table = context.table.lock();
-    let refused = Vec::from_iter(table.refusals().map(Refused::from));
+    let refused = Vec::from_iter(table.refusals().cloned());
     let (pending, damage) = (table.pending(), table.damage());
     let overruled_writes = table.heard.overruled_writes;
     let clock_ahead_ms = table.clock.ahead_ms(context.host.clock.unix_ms());
@@ -48,12 +47,6 @@ pub fn status(core: &Core) -> Status {
         wiped,
         can_flush: context.can_flush,
         ..Status::default()
-    }
-}
-
-impl From<&Refusal> for Refused {
-    fn from(Refusal { id, reason }: &Refusal) -> Refused {
-        Refused { id: id.clone(), reason: reason.clone() }
     }
 }
 

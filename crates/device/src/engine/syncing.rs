@@ -4,7 +4,7 @@ use cellsync_sync::{SyncOptions, Syncer};
 
 use super::{Core, Engine};
 use crate::table::Retry;
-use crate::{Error, Refused, Result};
+use crate::{Error, Result};
 
 /// Syncs, also the adds that can be read again. It fails if a write stays behind.
 pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, options: SyncOptions) -> Result<()> {
@@ -26,7 +26,7 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, options: SyncOptions) 
     outcome?;
 
     if let Some(refusal) = table.lock().refusals().next() {
-        return Err(Refused::from(refusal).into());
+        return Err(refusal.clone().into());
     }
     // A bad sector may never mend, so only one sync fails for it.
     let awaited = table.lock().awaited();

@@ -38,14 +38,15 @@ impl TableUpkeep {
     }
 
     /// Lets time pass and writes expire. Returns whether the journal should be saved now.
-    fn step(&mut self, Core { context, .. }: &Core) -> bool {
+    fn step(&mut self, Core { context, saved, .. }: &Core) -> bool {
         let (passed, retention) = (self.stopwatch.lap(&context.host), context.tuning.retention);
+        saved.lock().unchecked_ms += passed.as_millis() as u64;
         let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
         let mut table = context.table.lock();
         table.age(calendar_ms, passed, retention);
         // An expiry reads the whole table, so it waits until it may free something.
         let pressure = is_short.then(|| (table.clock.time, table.pending()));
-        let now = Some((table.expiry_period(retention), pressure));
+        let now = Some((table.confirmation_moment(retention), pressure));
         let has_changed = std::mem::replace(&mut self.expired_at, now) != now;
         if has_changed || table.has_garbage((!is_short).then_some(context.tuning.segment_bytes)) {
             table
@@ -104,12 +105,8 @@ pub fn maintain(core: &Core) -> Result<bool> {
 /// Takes a step of the daily check, if that is due.
 pub fn scrub_if_due(core: &Core) -> Result<()> {
     let since_ms = core.context.host.clock.unix_ms().abs_diff(core.identity.lock().1.scrubbed_ms);
-    let passed = core.stopwatch.lock().lap(&core.context.host);
-    let mut saved = core.saved.lock();
-    saved.unchecked_ms += passed.as_millis() as u64;
     // A clock that starts afresh at each boot never gets a day from the last check.
-    let since_ms = since_ms.max(saved.unchecked_ms);
-    drop(saved);
+    let since_ms = since_ms.max(core.saved.lock().unchecked_ms);
     if Duration::from_millis(since_ms) >= core.context.tuning.scrub_interval {
         scrub(core, SCRUB_STEP_BYTES)?;
     }

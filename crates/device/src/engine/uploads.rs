@@ -10,9 +10,9 @@ use cellsync_protocol::{MAX_FRAME_WRITES, PackedVectors, StreamId, capture_id};
 use cellsync_sync::Statuses;
 
 use super::Core;
-use crate::Result;
 use crate::log::Fault;
-use crate::table::{LogName, Refusal, Slot, Table};
+use crate::table::{LogName, Slot, Table};
+use crate::{Refused, Result};
 
 /// A loose contact fails some reads and not others. So an add is left for later only once this many
 /// have failed in a row.
@@ -33,7 +33,7 @@ fn save_lifts(core: &Core) -> Result<()> {
     let (lifts, is_saved) = (table.lifts, table.lifts == table.saved_lifts);
     drop(table);
     if !is_saved {
-        core.context.save_journal(&core.replica_reserve(), &[])?;
+        core.save_journal()?;
         core.context.table.lock().saved_lifts = lifts;
     }
     Ok(())
@@ -120,7 +120,7 @@ pub fn take_confirmations(
     if let Some(v2::Refusal { write, reason }) = refused {
         let frame = read_frame(core, write.stream, write.seq..write.seq.saturating_add(1), 0)?;
         let id = frame.map(|frame| capture_id(&core.context.device, &frame.writes[0].key));
-        refusal = id.map(|id| (write, Refusal { id, reason }));
+        refusal = id.map(|id| (write, Refused { id, reason }));
     }
     confirm(core, |table| {
         table.confirm(statuses, core.context.tuning.retention);
@@ -136,6 +136,6 @@ fn confirm(core: &Core, change: impl FnOnce(&mut Table)) {
     let _turn = core.confirming.lock();
     change(&mut context.table.lock());
     core.show_news();
-    _ = context.save_journal(&lender, &[]);
+    _ = context.save_journal(&lender);
     context.table.lock().show_confirmed();
 }

@@ -3,7 +3,7 @@
 use super::Core;
 use crate::Result;
 use crate::context::Context;
-use crate::index_folders::remove_discarded;
+use crate::disk::remove_discarded;
 use crate::region_folders::region_in;
 use crate::saved_state::Access;
 use crate::table::Urgency;

@@ -1,14 +1,13 @@
 //! Checking adds and deletes as the cloud will, and making them durable: adds in a log, and
 //! deletes in the journal.
 
-use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 
 use super::Core;
-use crate::region::{Content, KeyMatch, NewAdd};
+use crate::region::{KeyMatch, NewAdd};
 use crate::{Capture, Error, Result};
 
 /// The most that one add's vectors and payloads may take. It keeps a segment under 32 GiB.
@@ -39,48 +38,44 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
             .and_then(|()| check_payload(payload))
             .map_err(|cause| Error::Record { index, cause })?;
         let (hash, key) = key_of(core, index, id)?;
-        batch.push(NewAdd { index, hash, key, content: Content { payload, vector } });
+        batch.push(NewAdd { index, hash, key, payload, vector });
         bytes += (size_of_val(*vector) + payload.len() + ENTRY_BYTES) as u64;
     }
     if bytes > MAX_ADD_BYTES {
         return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
-    save(core, &distinct(core, batch)?)?;
+    save(core, distinct(core, batch)?)?;
     Ok(ids)
 }
 
 /// Logs the adds that aren't retries, and returns once searches find them all.
-fn save(core: &Core, adds: &[NewAdd<'_>]) -> Result<()> {
+fn save(core: &Core, adds: Vec<NewAdd<'_>>) -> Result<()> {
     let writing = core.writing.read();
     let regions = core.regions.load_full();
     let (first, others) = regions.all.split_first().expect("a device has a region");
     // Its retry must not go to this region while a failed add may turn up in another.
     others.iter().try_for_each(|region| region.cut_off_failed_adds())?;
 
-    let (mut fresh, mut holders) = (Vec::with_capacity(adds.len()), Vec::new());
-    'adds: for add in adds {
-        // A retry may come after the device has been given another region.
-        for (position, region) in others.iter().enumerate() {
-            match region.match_key(add)? {
-                KeyMatch::Nothing => continue,
+    // A retry may come after the device has been given another region.
+    let (mut fresh, mut holders) = (adds, Vec::new());
+    for region in others {
+        let mut retries = Vec::new();
+        for add in std::mem::take(&mut fresh) {
+            match region.match_key(&add)? {
+                KeyMatch::Nothing => fresh.push(add),
                 KeyMatch::Other => return Err(add.conflict(&core.context.device)),
-                KeyMatch::Same | KeyMatch::Unread(_) => holders.push((position, *add)),
+                KeyMatch::Same | KeyMatch::Unread(_) => retries.push(add),
             }
-            continue 'adds;
         }
-        fresh.push(*add);
+        holders.extend((!retries.is_empty()).then_some((region, retries)));
     }
     first.add(&fresh, true)?;
-    holders.sort_by_key(|(position, _)| *position);
-    let holders = Vec::from_iter(holders.chunk_by(|a, b| a.0 == b.0));
-    for retries in &holders {
-        others[retries[0].0].add(&Vec::from_iter(retries.iter().map(|(_, add)| *add)), false)?;
-    }
+    holders.iter().try_for_each(|(region, retries)| region.add(retries, false))?;
     // An add ends any earlier one of its key, in whichever region.
     others.iter().for_each(|region| drop(region.shown_state()));
     drop(writing);
-    let holders = holders.iter().map(|retries| &others[retries[0].0]);
+    let holders = holders.iter().map(|(region, _)| *region);
     holders.chain([first]).try_for_each(|region| region.make_adds_searchable())
 }
 
@@ -156,15 +151,13 @@ fn key_of<'a>(core: &Core, index: usize, id: &'a str) -> Result<(Key, &'a str)> 
 /// Drops repeats within one call.
 fn distinct<'a>(core: &Core, batch: Vec<NewAdd<'a>>) -> Result<Vec<NewAdd<'a>>> {
     let mut first_with = HashMap::with_capacity(batch.len());
-    let mut distinct: Vec<NewAdd<'a>> = Vec::with_capacity(batch.len());
-    for write in batch {
-        match first_with.entry(write.hash) {
-            Entry::Vacant(entry) => {
-                entry.insert(distinct.len());
-                distinct.push(write);
-            }
-            Entry::Occupied(first) if distinct[*first.get()].content == write.content => {}
-            Entry::Occupied(_) => return Err(write.conflict(&core.context.device)),
+    let mut distinct = Vec::with_capacity(batch.len());
+    for add in &batch {
+        let first = *first_with.entry(add.hash).or_insert(add);
+        if first.index == add.index {
+            distinct.push(*add);
+        } else if !add.has_content(first.payload, first.vector) {
+            return Err(add.conflict(&core.context.device));
         }
     }
     Ok(distinct)

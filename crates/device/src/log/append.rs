@@ -39,29 +39,15 @@ pub struct End {
     number: u64,
 }
 
-/// A newest segment that ends cleanly.
-pub struct Tail {
-    file: Arc<dyn File>,
-    size: u64,
-}
-
-impl Log {
-    /// Opens the newest segment, to go on appending there.
-    pub fn resume(&self, newest: Segment) -> Result<Option<Tail>> {
-        let Some(file) = self.open(newest)? else { return Ok(None) };
-        let size = file.size()?;
-        // Only the region that the device writes to needs its file open.
-        file.close_descriptor();
-        Ok(Some(Tail { file, size }))
-    }
-}
-
 impl Appender {
-    /// Starts `stream`, in the newest segment if it can be.
-    pub fn new(stream: Stream, tail: Option<Tail>) -> Appender {
-        let end = End { offset: tail.as_ref().map_or(0, |tail| tail.size), number: stream.base };
-        let file = tail.map(|tail| tail.file);
-        Appender { stream, file, is_in_doubt: false, written: end, synced: end }
+    /// Starts `stream`, in the `newest` segment if that ends cleanly.
+    pub fn new(log: &Log, stream: Stream, newest: Option<Segment>) -> Result<Appender> {
+        let file = newest.map(|newest| log.open(newest)).transpose()?.flatten();
+        let offset = file.as_ref().map_or(Ok(0), |file| file.size())?;
+        // Only the region that the device writes to needs its file open.
+        file.iter().for_each(|file| file.close_descriptor());
+        let end = End { offset, number: stream.base };
+        Ok(Appender { stream, file, is_in_doubt: false, written: end, synced: end })
     }
 
     /// Whether the next call can go in the newest segment.

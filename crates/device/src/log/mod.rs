@@ -24,7 +24,7 @@ pub use scan::{Gap, Scan};
 
 use self::entry::{Entry, entries};
 use crate::Result;
-use crate::files::if_found;
+use crate::files::{if_found, if_readable};
 
 const SEGMENT: &str = "log";
 const TEMPORARY: &str = "tmp";
@@ -94,20 +94,21 @@ impl Log {
         Key::of(&capture_id(&self.device, key))
     }
 
-    /// The segments that are there. A missing folder has none.
+    /// The names in its folder. A missing folder has none.
+    pub fn names(&self) -> Result<Vec<String>> {
+        Ok(if_found(self.disk.list(&self.dir))?.unwrap_or_default())
+    }
+
+    /// The segments that are there.
     pub fn list(&self) -> Result<Vec<Segment>> {
-        let names = if_found(self.disk.list(&self.dir))?.unwrap_or_default();
-        let mut segments = Vec::from_iter(names.iter().filter_map(|name| Segment::parse(name)));
+        let mut segments = Vec::from_iter(self.names()?.iter().filter_map(|it| Segment::parse(it)));
         segments.sort_unstable();
         Ok(segments)
     }
 
     /// Opens a segment, unless it is missing or the disk refuses.
     fn open(&self, segment: Segment) -> Result<Option<Arc<dyn File>>> {
-        match if_found(self.disk.open(&self.path(segment, SEGMENT))) {
-            Err(error) if is_unreadable(&error) => Ok(None),
-            outcome => Ok(outcome?),
-        }
+        Ok(if_readable(if_found(self.disk.open(&self.path(segment, SEGMENT))))?.flatten())
     }
 
     /// The size of a segment that can be opened.
@@ -199,8 +200,7 @@ impl Log {
 
     /// Removes the temporary files that a crash has left.
     pub fn remove_temporaries(&self) -> Result<()> {
-        let names = if_found(self.disk.list(&self.dir))?.unwrap_or_default();
-        for name in names.iter().filter(|name| name.ends_with(TEMPORARY)) {
+        for name in self.names()?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
         Ok(())

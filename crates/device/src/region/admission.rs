@@ -28,7 +28,7 @@ const CAPTURE_OVERHEAD_BYTES: u64 = 1 << 10;
 #[derive(Debug, Default)]
 pub(super) struct Admission {
     /// The cloud's newest version, as far as is known.
-    head: u64,
+    pub head: u64,
     /// Whether the step under way is one for the reserve.
     uses_reserve: bool,
     /// Whether the last such step needed more of the reserve than it was given.
@@ -43,12 +43,6 @@ pub(super) struct Admission {
     pub target_count: Option<u64>,
     /// How many of those have arrived.
     pub arrived_records: Arc<AtomicU64>,
-}
-
-impl Admission {
-    pub fn note_head(&mut self, head: u64) {
-        self.head = head;
-    }
 }
 
 fn pack_bytes(step: &Step) -> u64 {

@@ -10,7 +10,7 @@ use cellsync_protocol::{StreamId, split_capture_id};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Captures, Region, State};
+use super::{Region, State};
 use crate::context::Context;
 use crate::table::Home;
 use crate::{Error, Result, sealed};
@@ -121,7 +121,7 @@ impl State<'_> {
         drop(candidates);
         let captures = &mut *self.captures;
         (captures.stale, captures.missing, captures.is_behind) =
-            (Vec::from_iter(stale), Vec::new(), false);
+            (Vec::from_iter(stale), BTreeSet::new(), false);
         if is_whole && keys == live {
             captures.snapshot = whole.without(captures.stale.iter().copied());
         } else {
@@ -147,11 +147,9 @@ impl State<'_> {
         let missing =
             slots.iter().zip(is_indexed).filter(|(slot, is_indexed)| slot.is_live() && !is_indexed);
         captures.missing = missing.map(|(slot, _)| slot.number).collect();
-        // One that had ended and is live again may still be in the index.
-        let Captures { memtable, missing, flushed, .. } = captures;
-        let missing = BTreeSet::from_iter(missing.iter());
-        memtable.retain(|it| it.number > *flushed || missing.contains(&it.number));
         captures.snapshot = whole.without(captures.stale.iter().copied());
+        // One that had ended and is live again may still be in the index.
+        self.trim_memtable();
     }
 
     fn flusher(&self) -> Flusher {
@@ -161,13 +159,6 @@ impl State<'_> {
             Flusher::UpkeepForNow if !self.backlog_fits_memtable() => Flusher::Add,
             flusher => flusher,
         }
-    }
-
-    /// Whether some live captures are neither in the index nor in the memtable.
-    pub(super) fn has_backlog(&self) -> bool {
-        let captures = &self.captures;
-        !captures.missing.is_empty()
-            || self.adds().live_after(captures.flushed).nth(captures.memtable.len()).is_some()
     }
 }
 
@@ -204,16 +195,13 @@ impl Region {
     pub(super) fn rebuild_index(&self) -> Result<()> {
         let Context { host, folder, space, .. } = &*self.context;
         let (mut index, dir) = (self.index.lock(), folder.captures_index(&self.name));
-        // Searches find the live captures in the memtable until the new index has them.
-        let live = self.state().adds().live_after(0).collect();
-        let originals = self.read_for_memtable(live)?;
         let mut state = self.state();
         state.take_news();
-        state.captures.flushed = 0;
+        (state.captures.flushed, state.captures.is_behind) = (0, true);
         state.compare_index(index.snapshot());
-        state.extend_memtable(originals);
-        self.publish(&mut state);
         drop(state);
+        // Searches find the live captures in the memtable until the new index has them.
+        self.fill_memtable(Flusher::Upkeep)?;
 
         host.disk.remove_dir_all(&dir)?;
         host.disk.sync_dir(&folder.indexes(&self.name))?;
@@ -327,18 +315,12 @@ impl Region {
         let (home, adds, captures) = (state.home(), state.adds(), &state.captures);
         let most = (self.size_factor() * COMMIT_MEMTABLES)
             .saturating_mul(self.context.tuning.max_tail_records.max(1));
-        let (stale, missing) = (captures.stale.clone(), captures.missing.len().min(most));
-        let mut numbers: Vec<_> =
-            captures.missing[..missing].iter().copied().filter(|&n| adds.is_live(n)).collect();
-        numbers.sort_unstable();
-        numbers.dedup();
-        let mut newer = adds.live_after(captures.flushed);
-        numbers.extend(newer.by_ref().take(most - missing));
-        let left_out = newer.next();
-        drop(newer);
-        let is_last = left_out.is_none() && missing == captures.missing.len();
-        let old_note = Note::at(home, captures.flushed);
-        let note = Note::at(home, left_out.map_or(adds.last(), |number| number - 1));
+        let (stale, numbers) =
+            (captures.stale.clone(), Vec::from_iter(state.unindexed().take(most)));
+        let left_out = state.unindexed().nth(most);
+        let flushed = left_out.map_or(adds.last(), |number| captures.flushed.max(number - 1));
+        let (old_note, note) = (Note::at(home, captures.flushed), Note::at(home, flushed));
+        let is_last = left_out.is_none();
         let can_wait = !numbers.is_empty() && !state.has_backlog();
         drop(state);
 
@@ -355,12 +337,8 @@ impl Region {
         }
         if outcome.is_ok() {
             captures.flushed = note.flushed;
-            captures.missing.drain(..missing);
-            // Those that this commit had no room for are searched here until the next.
-            let waiting = BTreeSet::from_iter(&captures.missing);
-            captures.memtable.retain(|capture| {
-                capture.number > note.flushed || waiting.contains(&capture.number)
-            });
+            captures.missing.retain(|number| numbers.binary_search(number).is_err());
+            state.trim_memtable();
         }
         state.show_index(index);
         if outcome.is_ok() && is_last {
@@ -382,8 +360,7 @@ impl Region {
         {
             let read = self.read(chunk)?.into_par_iter().with_min_len(THREAD_POINTS);
             let projected = self.context.compute(|| read.map(|it| self.project_read(it)).collect());
-            let unindexed = self.unindexed(chunk, projected).into_iter();
-            let originals = Vec::from_iter(unindexed.map(|capture| capture.original));
+            let originals = Vec::from_iter(self.numbered(chunk, projected).map(|it| it.original));
             change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;
         }
         change.commit(&sealed::seal(note))?;

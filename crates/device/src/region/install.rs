@@ -121,9 +121,10 @@ impl Region {
         let is_plain_pack =
             step.route != Route::Compare && from.is_some_and(|it| it.version >= through);
         let candidates = if is_plain_pack && !step.restored {
-            Candidates::Keys(part.inserted_keys(&capture_id(&self.context.device, "")))
+            let keys = part.inserted_keys(&capture_id(&self.context.device, ""));
+            Candidates { keys, since: None }
         } else {
-            Candidates::All
+            Candidates::ALL
         };
         if retires {
             let (receipts, restart) = (part.receipts().clone(), step.restored);
@@ -192,7 +193,7 @@ impl Region {
         let context = &self.context;
         if replica.is_provisional() && context.compute(|| replica.recover(&context.space))? {
             recover_receipts(&mut context.table.lock(), &self.name, replica.view().manifest);
-            self.show_records(replica, Candidates::All, false);
+            self.show_records(replica, Candidates::ALL, false);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 use cellsync_protocol::capture_id;
 use cellsync_protocol::v2::{VectorHash, WriteId};
 
-use super::{Content, NewAdd, Region};
+use super::{NewAdd, Region};
 use crate::log::Fault;
 use crate::table::{Slot, WriteState};
 use crate::view::RegionView;
@@ -76,7 +76,7 @@ impl Region {
 
     fn match_original(&self, add: &NewAdd<'_>, slot: Slot, restored: Restored) -> Result<KeyMatch> {
         if let Some(original) = self.read_one(slot.number)? {
-            return Ok(KeyMatch::same_if(add.content == Content::of(&original)));
+            return Ok(KeyMatch::same_if(add.has_content(&original.payload, &original.vector)));
         }
         let state = self.state();
         let is_in_cloud = !self.context.is_plain && state.adds().is_confirmed(slot.number);
@@ -109,13 +109,13 @@ impl Region {
         let Some(record) = records.and_then(|it| it.get(&capture_id(device, add.key))) else {
             return Ok(KeyMatch::Nothing);
         };
-        if !payload::are_same(add.content.payload, &record.payload) {
+        if !payload::are_same(add.payload, &record.payload) {
             return Ok(KeyMatch::Other);
         }
         if vector.is_none() && !(has_all_receipts && shown.version.is_some()) {
             return Err(self.needs_sync(add));
         }
-        let given = VectorHash::of(add.content.vector, self.context.collection.dtype);
+        let given = VectorHash::of(add.vector, self.context.collection.dtype);
         Ok(KeyMatch::same_if(vector == Some(given)))
     }
 

@@ -1,14 +1,15 @@
 //! Searching the live captures that the index lacks: the newest in memory, and any others in the log.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellsync_index::Original;
 
 use super::flush::Flusher;
-use super::{READ_WRITES, Region, State};
+use super::{Captures, READ_WRITES, Region, State};
 use crate::Result;
-use crate::log::{self, Segment};
+use crate::log;
+use crate::table::Slot;
 use crate::unloaded::Unloaded;
 use crate::view::Unindexed;
 
@@ -34,21 +35,28 @@ impl State<'_> {
         newer().nth(self.count_fitting(newer())).is_none()
     }
 
-    pub(super) fn extend_memtable(&mut self, originals: Vec<Unindexed>) {
-        // A delete, a flush or another add may have come while they were being read.
-        let (flushed, missing) =
-            (self.captures.flushed, BTreeSet::from_iter(self.captures.missing.clone()));
-        let live = originals.into_iter().filter(|Unindexed { number, .. }| {
-            self.adds().is_live(*number) && (*number > flushed || missing.contains(number))
-        });
-        let live = Vec::from_iter(live.map(Arc::new));
-        self.captures.memtable.extend(live);
-        self.captures.memtable.sort_by_key(|capture| capture.number);
-        self.captures.memtable.dedup_by_key(|capture| capture.number);
-        let kept = self.count_fitting(self.captures.memtable.iter().rev().map(|it| it.number));
-        let excess = self.captures.memtable.len() - kept;
-        self.captures.memtable.drain(..excess);
-        self.captures.is_behind = self.has_backlog();
+    /// The live captures that the index lacks, by rising number.
+    pub(super) fn unindexed(&self) -> impl Iterator<Item = u64> {
+        self.captures.missing.iter().copied().chain(self.adds().live_after(self.captures.flushed))
+    }
+
+    /// Those that the memtable lacks too.
+    fn backlog(&self) -> impl Iterator<Item = u64> {
+        let memtable = &self.captures.memtable;
+        self.unindexed()
+            .filter(|number| memtable.binary_search_by_key(number, |it| it.number).is_err())
+    }
+
+    pub(super) fn has_backlog(&self) -> bool {
+        !self.captures.missing.is_empty()
+            || self.unindexed().nth(self.captures.memtable.len()).is_some()
+    }
+
+    /// Drops the captures that have ended, or that the index has, from the memtable.
+    pub(super) fn trim_memtable(&mut self) {
+        let (home, Captures { memtable, missing, flushed, .. }) = self.home_and_captures();
+        let is_unindexed = |number| number > *flushed || missing.contains(&number);
+        memtable.retain(|it| home.adds.is_live(it.number) && is_unindexed(it.number));
     }
 }
 
@@ -62,67 +70,49 @@ impl Region {
             return None;
         }
         // A large add isn't searched until it is indexed, but it can't leave a gap where it hides a record.
-        let hides = |number| {
-            hidden.zip(adds.slot(number)).is_some_and(|(hidden, slot)| hidden.contains(&slot.key))
+        let is_searched = |slot: &&Slot| {
+            captures.is_behind
+                || slot.number <= captures.flushed
+                || hidden.is_some_and(|it| it.contains(&slot.key))
         };
-        let newer =
-            adds.live_after(captures.flushed).filter(|&number| captures.is_behind || hides(number));
-        let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
-        numbers.sort_unstable();
-        numbers.dedup();
-        numbers.retain(|number| {
-            captures.memtable.binary_search_by_key(number, |it| it.number).is_err()
-        });
-        let mut segments: Vec<(Segment, Vec<_>)> = Vec::new();
-        for slot in numbers.iter().filter_map(|&number| adds.slot(number)).filter(|it| it.is_live())
-        {
+        let mut segments = BTreeMap::<_, Vec<_>>::new();
+        for slot in state.backlog().filter_map(|number| adds.slot(number)).filter(is_searched) {
             let Some(segment) = state.home().segment_of(slot.number) else { continue };
-            let capture = (slot.key, (slot.number, slot.location));
-            match segments.last_mut() {
-                Some((last, captures)) if *last == segment => captures.push(capture),
-                _ => segments.push((segment, vec![capture])),
-            }
+            segments.entry(segment).or_default().push((slot.key, (slot.number, slot.location)));
         }
-        let unloaded = |segments| Unloaded {
-            log: self.log.clone(),
-            space: self.context.space.clone(),
-            segments,
-        };
-        Some(segments).filter(|segments| !segments.is_empty()).map(unloaded)
+        let (log, space) = (self.log.clone(), self.context.space.clone());
+        (!segments.is_empty()).then_some(Unloaded { log, space, segments })
     }
 
     /// Puts the newest captures that the index lacks in the memtable. If that takes it past its limit,
-    /// the flush is left to `flusher`.
+    /// the flush is left to `flusher`. It uses no pool, whose threads may be starved.
     pub(super) fn fill_memtable(&self, flusher: Flusher) -> Result<()> {
         let state = self.state();
-        let (adds, captures) = (state.adds(), &state.captures);
-        let waiting =
-            captures.missing.iter().copied().chain(adds.live_after(captures.flushed)).collect();
+        let unindexed = Vec::from_iter(state.unindexed());
+        let left_out =
+            unindexed.iter().nth_back(state.count_fitting(unindexed.iter().rev().copied()));
+        let numbers = Vec::from_iter(state.backlog().filter(|number| Some(number) > left_out));
         drop(state);
-        let originals = self.read_for_memtable(waiting)?;
+        let mut captures = Vec::with_capacity(numbers.len());
+        for chunk in numbers.chunks(READ_WRITES) {
+            let projected = self.read(chunk)?.into_iter().map(|read| self.project_read(read));
+            captures.extend(self.numbered(chunk, projected.collect()).map(Arc::new));
+        }
+
         let state = &mut self.state();
-        state.extend_memtable(originals);
+        state.captures.memtable.extend(captures);
+        // A delete, a flush or another add may have come while they were being read.
+        state.trim_memtable();
+        state.captures.memtable.sort_by_key(|capture| capture.number);
+        state.captures.memtable.dedup_by_key(|capture| capture.number);
+        let kept = state.count_fitting(state.captures.memtable.iter().rev().map(|it| it.number));
+        let excess = state.captures.memtable.len() - kept;
+        state.captures.memtable.drain(..excess);
+        state.captures.is_behind = state.has_backlog();
         let is_long = state.captures.memtable.len() > self.context.tuning.max_tail_records;
         state.captures.flusher = if is_long { flusher } else { Flusher::Add };
         self.publish(state);
         Ok(())
-    }
-
-    /// Reads as many of the newest of these captures as the memtable can hold, except those that it
-    /// has. It uses no pool, whose threads may be starved.
-    pub(super) fn read_for_memtable(&self, mut numbers: Vec<u64>) -> Result<Vec<Unindexed>> {
-        numbers.sort_unstable();
-        let state = self.state();
-        numbers.drain(..numbers.len() - state.count_fitting(numbers.iter().rev().copied()));
-        let memtable = &state.captures.memtable;
-        numbers.retain(|number| memtable.binary_search_by_key(number, |it| it.number).is_err());
-        drop(state);
-        let mut originals = Vec::with_capacity(numbers.len());
-        for chunk in numbers.chunks(READ_WRITES) {
-            let projected = self.read(chunk)?.into_iter().map(|read| self.project_read(read));
-            originals.extend(self.unindexed(chunk, projected.collect()));
-        }
-        Ok(originals)
     }
 
     pub(super) fn project_read(&self, read: Option<log::Original>) -> Option<Original> {
@@ -130,18 +120,16 @@ impl Region {
     }
 
     /// Gives captures their numbers. One that couldn't be read is set aside.
-    pub(super) fn unindexed(&self, numbers: &[u64], read: Vec<Option<Original>>) -> Vec<Unindexed> {
-        let mut originals = Vec::with_capacity(numbers.len());
-        for (&number, original) in numbers.iter().zip(read) {
-            match original {
-                Some(original) => originals.push(Unindexed { number, original }),
-                None => {
-                    let mut state = self.state();
-                    let age_ms = state.table.clock.now.age_ms;
-                    state.home_mut().set_aside(number, age_ms);
-                }
+    pub(super) fn numbered(
+        &self,
+        numbers: &[u64],
+        read: Vec<Option<Original>>,
+    ) -> impl Iterator<Item = Unindexed> {
+        numbers.iter().zip(read).filter_map(|(&number, original)| {
+            if original.is_none() {
+                self.context.table.lock().set_aside(&self.name, number);
             }
-        }
-        originals
+            Some(Unindexed { number, original: original? })
+        })
     }
 }

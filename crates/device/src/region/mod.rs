@@ -17,7 +17,7 @@ mod sync;
 mod trim;
 mod write;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
@@ -29,7 +29,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 pub use keys::KeyMatch;
 pub use open::log_of;
 pub use recover::load_log;
-pub use write::{Content, NewAdd};
+pub use write::NewAdd;
 
 use self::records::Records;
 use crate::context::Context;
@@ -63,8 +63,6 @@ pub struct Region {
     admission: Mutex<admission::Admission>,
     /// How many steps of upkeep have found the replica provisional.
     provisional_steps: AtomicU32,
-    /// The segments that are waiting for compaction.
-    to_compact: Mutex<VecDeque<Segment>>,
 }
 
 /// All that a [`RegionView`] is made from, locked.
@@ -87,7 +85,7 @@ struct Captures {
     /// Keys to remove from the index.
     stale: Vec<Key>,
     /// Live captures up to `flushed` that the index lacks.
-    missing: Vec<u64>,
+    missing: BTreeSet<u64>,
     /// Whether captures that should be searchable by now are waiting for a flush. Searches read
     /// them from the log.
     is_behind: bool,
@@ -124,6 +122,7 @@ impl State<'_> {
         let (Home { adds, .. }, captures) = self.home_and_captures();
         if !ended.is_empty() {
             captures.memtable.retain(|capture| adds.is_live(capture.number));
+            captures.missing.retain(|&number| adds.is_live(number));
             captures.snapshot = captures.snapshot.without(ended.iter().copied());
             captures.stale.extend(ended);
         }
@@ -199,7 +198,7 @@ impl Region {
 
     /// Makes the table durable, if it has changed.
     fn save_journal(&self) -> Result<()> {
-        self.context.save_journal(&self.replica_reserve(), &[])
+        self.context.save_journal(&self.replica_reserve())
     }
 
     /// For work that a full disk must not stop. Upkeep tries again.

@@ -54,9 +54,8 @@ pub(super) fn recover_receipts(table: &mut Table, region: &str, held: Option<Man
 /// Tidies a log that has been loaded, and finds where to go on appending.
 fn resume(context: &Context, log: &Log, findings: Findings, last: u64) -> Result<LogEnd> {
     log.remove_temporaries()?;
-    let tail = findings.open_end.map(|newest| log.resume(newest)).transpose()?.flatten();
-    let Findings { mut unproven, .. } = findings;
-    if tail.is_some() || !unproven.is_empty() {
+    let Findings { mut unproven, open_end, .. } = findings;
+    if open_end.is_some() || !unproven.is_empty() {
         // A kill may have come between making a segment and syncing its name.
         context.reserve.retry_if_full(|| log.sync_folder())?;
     }
@@ -67,7 +66,7 @@ fn resume(context: &Context, log: &Log, findings: Findings, last: u64) -> Result
         outcome => outcome.map(|()| unproven.clear())?,
     }
     let stream = Stream { id: StreamId(context.host.random()), base: last };
-    Ok(LogEnd::new(Appender::new(stream, tail), unproven))
+    Ok(LogEnd::new(Appender::new(log, stream, open_end)?, unproven))
 }
 
 impl Region {
@@ -125,7 +124,7 @@ impl Region {
             flushed,
             memtable: Vec::new(),
             stale: Vec::new(),
-            missing: Vec::new(),
+            missing: Default::default(),
             is_behind: false,
             flusher: flush::Flusher::Add,
             is_busy: index.is_busy(),
@@ -145,7 +144,6 @@ impl Region {
             records: Mutex::default(),
             admission: Mutex::default(),
             provisional_steps: Default::default(),
-            to_compact: Mutex::default(),
             context,
         };
         region.replica.lock().iter().for_each(|replica| region.show_replica(replica));

@@ -40,12 +40,15 @@ pub(super) struct Shown {
 }
 
 /// Which writes may hide records of a replica that has changed, beside those that hid some before.
-pub(super) enum Candidates {
+pub(super) struct Candidates {
     /// The writes to these keys.
-    Keys(Vec<Key>),
-    /// The writes to these keys, and all that are later than this time.
-    KeysAndLater(Vec<Key>, u64),
-    All,
+    pub keys: Vec<Key>,
+    /// And all writes from this time on.
+    pub since: Option<u64>,
+}
+
+impl Candidates {
+    pub const ALL: Candidates = Candidates { keys: Vec::new(), since: Some(0) };
 }
 
 impl Records {
@@ -100,9 +103,10 @@ impl Region {
         state.home_mut().set_left(false);
         let candidates = match (&*state.home().hidden, replica.view().manifest) {
             (Some(known), Some(manifest)) if known.content == manifest.content => {
-                Candidates::KeysAndLater(known.keys.iter().copied().map(Key).collect(), known.time)
+                let keys = known.keys.iter().copied().map(Key).collect();
+                Candidates { keys, since: known.time.checked_add(1) }
             }
-            _ => Candidates::All,
+            _ => Candidates::ALL,
         };
         drop(state);
         self.show_records(replica, candidates, false);
@@ -113,14 +117,8 @@ impl Region {
         let view = replica.view();
         let mut state = self.state();
         state.records.touched_meanwhile = Some(Vec::new());
-        let (mut keys, later_than) = match candidates {
-            Candidates::Keys(keys) => (keys, None),
-            Candidates::KeysAndLater(keys, time) => (keys, Some(Some(time))),
-            Candidates::All => (Vec::new(), Some(None)),
-        };
-        if let Some(time) =
-            later_than.filter(|_| view.snapshot.may_have_ids_of(&self.context.device))
-        {
+        let Candidates { mut keys, since } = candidates;
+        if let Some(time) = since.filter(|_| view.snapshot.may_have_ids_of(&self.context.device)) {
             let later = state.table.hiding_keys(&self.name, time);
             state.records.touched_since_noted += later.len();
             keys.extend(later);

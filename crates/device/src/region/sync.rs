@@ -50,7 +50,7 @@ impl cellsync_sync::Region for Region {
     }
 
     fn note_head(&self, head: u64) {
-        self.admission.lock().note_head(head);
+        self.admission.lock().head = head;
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {

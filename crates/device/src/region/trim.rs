@@ -1,6 +1,5 @@
 //! Upkeep of the capture log: closing segments, compaction, erasure and scrubbing.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -28,19 +27,6 @@ impl LogUpkeep {
     }
 }
 
-/// The segments that compaction would halve, or shrink at all if `is_short`.
-fn worth_compacting(home: &Home, is_short: bool) -> VecDeque<Segment> {
-    let newest = home.newest_segment().map(|(newest, _)| newest);
-    let is_worthwhile = |&(&segment, &size): &(&Segment, &u64)| {
-        let kept: u64 = home.places_in(segment).map(|(_, location)| location.bytes()).sum();
-        let is_closed = Some(segment) != newest;
-        // Destroyed adds take no bytes, so a segment of those alone can't get any smaller.
-        let would_shrink = kept < size || (is_closed && home.places_in(segment).next().is_none());
-        would_shrink && !home.is_pinned(segment) && (is_short || (is_closed && kept <= size / 2))
-    };
-    home.segments().iter().filter(is_worthwhile).map(|(segment, _)| *segment).collect()
-}
-
 impl Region {
     fn newest_is_full(&self, state: &State<'_>) -> bool {
         let newest = state.home().newest_segment();
@@ -48,22 +34,16 @@ impl Region {
     }
 
     pub(super) fn log_needs_upkeep(&self, state: &State<'_>) -> bool {
-        self.newest_is_full(state) || !self.to_compact.lock().is_empty()
+        self.newest_is_full(state) || !state.home().to_compact.is_empty()
     }
 
     pub(super) fn maintain_log(&self) -> Result<()> {
         let mut upkeep = self.upkeep.lock();
         let recovered = self.recover_if_due(&mut upkeep);
-        let is_short = self.context.reserve.is_short();
-        let mut state = self.state();
-        if std::mem::take(&mut state.home_mut().may_compact) {
-            *self.to_compact.lock() = worth_compacting(state.home(), is_short);
-        }
-        drop(state);
-        let next = self.to_compact.lock().pop_front();
+        let next = self.state().home_mut().to_compact.pop_front();
         if let Some(segment) = next {
             // Compacting an index may make the room that this lacks.
-            let retry = |_: &_| self.to_compact.lock().push_back(segment);
+            let retry = |_: &_| self.state().home_mut().to_compact.push_back(segment);
             self.context.reserve.retry_if_full(|| self.compact(segment)).inspect_err(retry)?;
         }
         self.close_if_full()?;
@@ -117,7 +97,7 @@ impl Region {
         self.rebuild_index()?;
         self.remove_strays()?;
         // An add that is under way keeps the newest segment from being compacted at the first try.
-        let next = || worth_compacting(self.state().home(), true).pop_front();
+        let next = || self.state().home().worth_compacting(true).pop_front();
         while let Some(segment) = next() {
             self.context.reserve.retry_if_full(|| self.compact(segment))?;
         }

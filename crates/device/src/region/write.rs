@@ -24,32 +24,19 @@ pub struct NewAdd<'a> {
     pub index: usize,
     pub hash: Key,
     pub key: &'a str,
-    pub content: Content<'a>,
-}
-
-/// What an add saves. Two are equal however their payloads' JSON is spelled.
-#[derive(Clone, Copy, Debug)]
-pub struct Content<'a> {
     pub payload: &'a str,
     pub vector: &'a [f32],
 }
 
-impl Content<'_> {
-    pub(super) fn of(add: &crate::log::Original) -> Content<'_> {
-        Content { payload: &add.payload, vector: &add.vector }
-    }
-}
-
-impl PartialEq for Content<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        let [bits, others] = [self.vector, other.vector].map(bytemuck::cast_slice::<f32, u32>);
-        bits == others && payload::are_same(self.payload, other.payload)
-    }
-}
-
 impl<'a> NewAdd<'a> {
     fn to_log(self) -> Add<'a> {
-        Add::new(self.key, self.content.payload, self.content.vector)
+        Add::new(self.key, self.payload, self.vector)
+    }
+
+    /// Whether it has this content, however the payload's JSON is spelled.
+    pub fn has_content(&self, payload: &str, vector: &[f32]) -> bool {
+        let [bits, others] = [self.vector, vector].map(bytemuck::cast_slice::<f32, u32>);
+        bits == others && payload::are_same(self.payload, payload)
     }
 
     pub(super) fn content_hash(&self) -> u64 {
@@ -111,13 +98,13 @@ impl Region {
         if adds.is_empty() {
             return Ok(());
         }
-        let contents = adds.iter().map(|(add, _)| add.content);
-        let bytes: usize = contents.map(|it| size_of_val(it.vector) + it.payload.len()).sum();
+        let bytes: usize =
+            adds.iter().map(|(it, _)| size_of_val(it.vector) + it.payload.len()).sum();
         // Half as much again, for the log's framing and the index.
         self.context.reserve.admit((bytes + bytes / 2) as u64)?;
         let fresh = adds.iter().filter(|_| adds.len() <= tuning.max_tail_records);
         let originals = fresh
-            .map(|(add, _)| self.project(add.key, add.content.payload, add.content.vector))
+            .map(|(add, _)| self.project(add.key, add.payload, add.vector))
             .collect::<Result<_>>()?;
         if !end.appender.has_room(tuning.segment_bytes) {
             self.start_segment(&mut end)?;

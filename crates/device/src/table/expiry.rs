@@ -91,8 +91,8 @@ impl Writes {
 }
 
 impl Table {
-    /// The moment to note for a write that is confirmed now.
-    pub(super) fn confirmation_moment(&self, retention: Duration) -> Moment {
+    /// The moment to note for a write that is confirmed now. Time alone expires nothing until this changes.
+    pub fn confirmation_moment(&self, retention: Duration) -> Moment {
         self.clock.now.rounded_up(millis(retention / MOMENTS).max(1))
     }
 
@@ -129,11 +129,6 @@ impl Table {
         self.drop_old_reports();
     }
 
-    /// Changes whenever the passing of time may have made more writes expire.
-    pub fn expiry_period(&self, retention: Duration) -> Moment {
-        self.confirmation_moment(retention)
-    }
-
     /// Whether an expiry is likely to free a fair share of some log, whose segments have this size.
     /// With none, any byte is worth it.
     pub fn has_garbage(&self, segment_bytes: Option<u64>) -> bool {
@@ -160,7 +155,8 @@ impl Table {
             home.adds.forget(|_, slot| follows_unseen(slot));
             judge.spent(&home.deletes, false).into_iter().for_each(|at| home.deletes.expire(at));
             home.deletes.forget(|log, it| follows_unseen(it) || log.is_unsettled(it, region));
-            (home.garbage_bytes, home.may_compact) = (0, true);
+            home.garbage_bytes = 0;
+            home.to_compact = home.worth_compacting(urgency != Urgency::Routine);
         }
         judge.spent(&self.deletes, false).into_iter().for_each(|at| self.deletes.expire(at));
         let mut searched = Vec::new();

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 
 use super::clock::millis;
 use super::writes::only;
-use super::{Failure, Home, Slot, Table, WriteState};
+use super::{Failure, Home, Slot, Table, WriteState, Writes};
 use crate::log::Fault;
 
 /// How long an add that the disk doesn't give is *awaited*: it is tried often, and a sync fails for
@@ -42,6 +42,13 @@ impl Failure {
     }
 }
 
+impl Writes {
+    /// Whether an add will be searched again once the disk gives it.
+    pub(super) fn is_lacked(&self, add: &Slot) -> bool {
+        add.state == WriteState::Unreadable && self.fault(add.number) == Some(Fault::Unreadable)
+    }
+}
+
 impl Home {
     /// Notes a failed read, and says whether that is news. A file that has gone says nothing new of
     /// an add that was destroyed in it.
@@ -67,15 +74,6 @@ impl Home {
             if let Some(at) = self.adds.position(number).filter(is_set_aside) {
                 self.set_state(at, WriteState::Live);
             }
-        }
-    }
-
-    /// Stops searching a capture that can be neither read nor found in the index, until it can.
-    pub fn set_aside(&mut self, number: u64, age_ms: u64) {
-        if let Some(at) = self.adds.position(number).filter(|&at| self.adds.slots[at].is_live()) {
-            // Only an add with a fault is tried again.
-            self.note_fault(number, Fault::Unreadable, age_ms);
-            self.set_state(at, WriteState::Unreadable);
         }
     }
 
@@ -108,6 +106,16 @@ impl Table {
             self.report(format!(
                 "write {number} in the capture log of region {region} is damaged; {outlook}"
             ));
+        }
+    }
+
+    /// Stops searching a capture that can be neither read nor found in the index, until it can.
+    pub fn set_aside(&mut self, region: &str, number: u64) {
+        let (age_ms, home) = (self.clock.now.age_ms, self.home_mut(region));
+        if let Some(at) = home.adds.position(number).filter(|&at| home.adds.slots[at].is_live()) {
+            // Only an add with a fault is tried again.
+            home.note_fault(number, Fault::Unreadable, age_ms);
+            home.set_state(at, WriteState::Unreadable);
         }
     }
 
@@ -173,12 +181,8 @@ impl Table {
     pub fn may_lack_capture(&self, key: Key) -> bool {
         let latest = self.logs().filter_map(|(_, writes)| Some(writes.newest(key)?.time)).max();
         self.homes.values().any(|home| {
-            let is_set_aside = |add: &Slot| {
-                add.state == WriteState::Unreadable
-                    && home.adds.fault(add.number) == Some(Fault::Unreadable)
-            };
             let mut unseen = home.facts.unseen.iter().filter(|unseen| unseen.may_return());
-            home.adds.newest(key).is_some_and(is_set_aside)
+            home.adds.newest(key).is_some_and(|add| home.adds.is_lacked(add))
                 || unseen.any(|unseen| latest <= Some(unseen.latest_time))
         })
     }

@@ -1,6 +1,6 @@
 //! All that the table has of one region.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellsync_codec::{CellSum, Key};
 use cellsync_protocol::v2::VectorHash;
@@ -38,8 +38,8 @@ pub struct Home {
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.
     pub(super) garbage_bytes: u64,
-    /// Whether an expiry may have left segments worth compacting.
-    pub may_compact: bool,
+    /// The segments that the last expiry has left worth compacting.
+    pub to_compact: VecDeque<Segment>,
 }
 
 /// The few values of a [`Home`] that are saved whole.

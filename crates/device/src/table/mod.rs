@@ -33,10 +33,10 @@ pub use receipts::{Reread, Staged};
 pub use segments::{UNSEEN_WRITES, Unseen};
 pub use surveys::Heard;
 pub use tracked::Tracked;
-pub use writes::{Deletion, Failure, Notes, Refusal, Slot, WriteState, Writes};
+pub use writes::{Deletion, Failure, Notes, Slot, WriteState, Writes};
 
 use self::writes::only;
-use crate::log::{Fault, Line, Stream};
+use crate::log::{Line, Stream};
 
 /// The writes of a device that are still kept.
 #[derive(Debug, Default)]
@@ -266,30 +266,24 @@ impl Table {
         }
     }
 
-    /// The logs of the deletes that belong in `region`.
-    fn deletes_for(&self, region: &str) -> impl Iterator<Item = &Writes> {
-        let everywhere = self.is_write_region(region).then_some(&self.deletes);
-        everywhere.into_iter().chain([&self.home(region).deletes])
+    /// The logs of the writes that belong in `region`.
+    fn logs_for(&self, region: &str) -> impl Iterator<Item = &Writes> {
+        let Home { adds, deletes, .. } = self.home(region);
+        [adds, deletes].into_iter().chain(self.is_write_region(region).then_some(&self.deletes))
     }
 
     /// Whether a local write takes precedence over the record with this key in `region`.
     pub fn hides(&self, region: &str, key: Key) -> bool {
-        let adds = &self.home(region).adds;
-        self.home(region).doubts_own_records()
-            || adds.newest(key).is_some_and(|add| is_searchable(adds, add))
-            || self.deletes_for(region).any(|deletes| {
-                deletes.newest(key).is_some_and(|delete| deletes.is_unsettled(delete, region))
-            })
+        let hides = |log: &Writes| log.newest(key).is_some_and(|slot| log.hides(slot, region));
+        self.home(region).doubts_own_records() || self.logs_for(region).any(hides)
     }
 
-    /// The keys of the writes later than `time` that would hide a record of `region`.
-    pub fn hiding_keys(&self, region: &str, time: Option<u64>) -> Vec<Key> {
-        let (adds, is_later) = (&self.home(region).adds, |slot: &&Slot| Some(slot.time) > time);
-        let captures = adds.slots.iter().filter(is_later).filter(|add| is_searchable(adds, add));
-        let deletes = self.deletes_for(region).flat_map(|deletes| {
-            deletes.slots.iter().filter(is_later).filter(|it| deletes.is_unsettled(it, region))
+    /// The keys of the writes from `time` on that would hide a record of `region`.
+    pub fn hiding_keys(&self, region: &str, time: u64) -> Vec<Key> {
+        let hiding = self.logs_for(region).flat_map(|log| {
+            log.slots.iter().filter(move |slot| slot.time >= time && log.hides(slot, region))
         });
-        captures.chain(deletes).map(|slot| slot.key).collect()
+        hiding.map(|slot| slot.key).collect()
     }
 
     /// A time after which all writes come that `region` is yet to get.
@@ -304,14 +298,11 @@ impl Table {
     }
 }
 
-/// Whether an add is searched, or will be again once the disk gives it.
-fn is_searchable(adds: &Writes, add: &Slot) -> bool {
-    add.is_live()
-        || (add.state == WriteState::Unreadable
-            && adds.fault(add.number) == Some(Fault::Unreadable))
-}
-
 impl Writes {
+    fn hides(&self, slot: &Slot, region: &str) -> bool {
+        slot.is_live() || self.is_lacked(slot) || self.is_unsettled(slot, region)
+    }
+
     fn push_delete(&mut self, stream: Stream, NewDelete { mut slot, deletion }: NewDelete) {
         match self.newest_position(slot.key) {
             Some(at) if self.slots[at].time > slot.time => slot.state = WriteState::Replaced,

@@ -1,10 +1,12 @@
 //! How local writes retire: by the receipts that come with each version of a region.
 
+use std::cmp::Ordering::{self, Equal, Less};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cellsync_codec::Key;
 use cellsync_protocol::Held;
-use cellsync_protocol::v2::{Receipt, Receipts, Timestamp, VectorHash};
+use cellsync_protocol::v2::{Receipt, Receipts, VectorHash};
 use minicbor::{Decode, Encode};
 
 use super::writes::only;
@@ -92,39 +94,47 @@ impl Home {
                 verdicts.insert(at, if slot.is_expired { EndedByCloud } else { Live });
             }
         }
-        let mut judge = |at: usize, winner: Timestamp, if_own: WriteState| {
+        for (at, order, receipt) in adds.winners(receipts) {
             let slot = &adds.slots[at];
             let state = verdicts.get(&at).copied().unwrap_or(slot.state);
-            match winner.cmp(&adds.timestamp(slot)) {
-                _ if state == Replaced => None,
-                std::cmp::Ordering::Equal if !slot.is_expired => verdicts.insert(at, if_own),
-                std::cmp::Ordering::Less if !matches!(state, Shared | Promoted) => None,
-                _ => verdicts.insert(at, EndedByCloud),
+            let verdict = match (order, receipt) {
+                _ if state == Replaced => continue,
+                (Less, _) if !matches!(state, Shared | Promoted) => continue,
+                _ if slot.is_expired => EndedByCloud,
+                // A restore may hold an add again that a snapshot had shared.
+                (Equal, Receipt::Winner { vector: None, .. }) => Live,
+                (Equal, Receipt::Winner { is_promotion: true, .. }) => Promoted,
+                (Equal, _) => Shared,
+                _ => EndedByCloud,
             };
-        };
-        for receipt in &receipts.receipts {
-            match *receipt {
-                Receipt::Winner { key, timestamp, vector, is_promotion } => {
-                    let if_own = match vector {
-                        // A restore may hold an add again that a snapshot had shared.
-                        None => Live,
-                        Some(_) if is_promotion => Promoted,
-                        Some(_) => Shared,
-                    };
-                    let newest = adds.newest_position(Key(key));
-                    newest.into_iter().for_each(|at| judge(at, timestamp, if_own))
-                }
-                Receipt::Cleared { timestamp } => {
-                    (0..adds.slots.len()).for_each(|at| judge(at, timestamp, EndedByCloud))
-                }
-                Receipt::Lost { .. } => {}
-            }
+            verdicts.insert(at, verdict);
         }
         verdicts
     }
 }
 
 impl Writes {
+    /// Each receipt that names the winner of a write's id, after that write's position and how the
+    /// winner compares with it.
+    pub fn winners(&self, receipts: &Receipts) -> impl Iterator<Item = (usize, Ordering, Receipt)> {
+        receipts.receipts.iter().flat_map(move |&receipt| {
+            let positions = match receipt {
+                Receipt::Winner { key, .. } => self.positions_of(Some(Key(key))),
+                Receipt::Cleared { .. } => self.positions_of(None),
+                Receipt::Lost { .. } => 0..0,
+            };
+            let compare =
+                move |at: usize| receipt.timestamp().cmp(&self.timestamp(&self.slots[at]));
+            positions.map(move |at| (at, compare(at), receipt))
+        })
+    }
+
+    /// The position of the last write to a key, or with none those of all writes.
+    pub fn positions_of(&self, key: Option<Key>) -> Range<usize> {
+        let Some(key) = key else { return 0..self.slots.len() };
+        self.newest_position(key).map_or(0..0, |at| at..at + 1)
+    }
+
     /// An expired delete is never sent to a new write region, so it hides nothing there.
     pub(super) fn settle_expired(&mut self, region: &str) {
         for slot in self.slots.iter().filter(|slot| slot.is_expired) {
@@ -144,19 +154,9 @@ impl Writes {
         staged: &Staged,
         of_format_1: BTreeMap<usize, bool>,
     ) -> Vec<(Key, bool)> {
-        let everywhere = 0..self.slots.len();
-        let unsettled = everywhere.clone().filter(|_| staged.restart).map(|at| (at, false));
+        let unsettled = (0..self.slots.len()).filter(|_| staged.restart).map(|at| (at, false));
         let mut verdicts = BTreeMap::from_iter(unsettled);
-        for receipt in &staged.receipts.receipts {
-            let (positions, winner) = match *receipt {
-                Receipt::Winner { key, timestamp, .. } => {
-                    (self.newest_position(Key(key)).map_or(0..0, |at| at..at + 1), timestamp)
-                }
-                Receipt::Cleared { timestamp } => (everywhere.clone(), timestamp),
-                Receipt::Lost { .. } => continue,
-            };
-            verdicts.extend(positions.map(|at| (at, winner >= self.timestamp(&self.slots[at]))));
-        }
+        verdicts.extend(self.winners(&staged.receipts).map(|(at, order, _)| (at, order != Less)));
         verdicts.extend(of_format_1);
         // An expired delete can't be sent again, so where it is settled it is as good as forgotten.
         verdicts.retain(|&at, is_settled| *is_settled || !self.slots[at].is_expired);
@@ -182,9 +182,8 @@ impl Writes {
 impl Table {
     /// Whether the cloud may have anything to say about the kept writes in `region`.
     pub fn expects_receipts(&self, region: &str) -> bool {
-        let home = self.home(region);
-        let mut logs = self.deletes_for(region).chain([&home.adds]);
-        logs.any(|writes| !writes.slots.is_empty()) || !home.facts.unseen.is_empty()
+        self.logs_for(region).any(|log| !log.slots.is_empty())
+            || !self.home(region).facts.unseen.is_empty()
     }
 
     /// Whether a request may have carried an add to `region`.
@@ -201,10 +200,7 @@ impl Table {
         }
         let Some(staged) = self.home_mut(region).staged.edit().take() else { return };
         for receipt in &staged.receipts.receipts {
-            let (Receipt::Winner { timestamp, .. }
-            | Receipt::Lost { timestamp, .. }
-            | Receipt::Cleared { timestamp }) = receipt;
-            self.clock.edit_lazily().observe(timestamp.time);
+            self.clock.edit_lazily().observe(receipt.timestamp().time);
         }
         self.count_overruled(region, &staged.receipts.receipts);
 
@@ -238,7 +234,7 @@ mod tests {
     use std::time::Duration;
 
     use cellsync_protocol::StreamId;
-    use cellsync_protocol::v2::Standing;
+    use cellsync_protocol::v2::{Standing, Timestamp};
 
     use super::*;
     use crate::log::{Line, Stream};

@@ -3,7 +3,7 @@
 //! The journal hears of an add up to a second after the log has it. So after a crash, the end of the
 //! newest segment has adds that the table lacks. If that end can't be read, it is [`Unseen`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
@@ -127,6 +127,22 @@ impl Home {
         let due =
             known.chain(unseen).filter(|(_, it)| retry == Retry::All || it.is_awaited(age_ms));
         due.filter_map(|(number, _)| self.segment_of(number)).collect()
+    }
+
+    /// The segments that compaction would halve, or shrink at all if `is_short`.
+    pub fn worth_compacting(&self, is_short: bool) -> VecDeque<Segment> {
+        let newest = self.newest_segment().map(|(newest, _)| newest);
+        let is_worthwhile = |&(&segment, &size): &(&Segment, &u64)| {
+            let kept: u64 = self.places_in(segment).map(|(_, location)| location.bytes()).sum();
+            let is_closed = Some(segment) != newest;
+            // Destroyed adds take no bytes, so a segment of those alone can't get any smaller.
+            let would_shrink =
+                kept < size || (is_closed && self.places_in(segment).next().is_none());
+            would_shrink
+                && !self.is_pinned(segment)
+                && (is_short || (is_closed && kept <= size / 2))
+        };
+        self.segments().iter().filter(is_worthwhile).map(|(segment, _)| *segment).collect()
     }
 
     /// Notes where compaction has put a segment's adds. With no size it has been removed.

@@ -51,32 +51,18 @@ impl Writes {
         positions.filter(|&at| !self.slots[at].is_expired)
     }
 
-    /// Makes final what the cloud has seen announced. Returns the latest time among those writes
-    /// that are numbered above `converted_through`.
-    fn take_announcements(
-        &mut self,
-        last: &BTreeMap<StreamId, u64>,
-        converted_through: u64,
-    ) -> u64 {
-        let (mut announced, mut latest) = (Vec::new(), 0);
-        for (numbers, stream) in self.streams.iter() {
-            let seqs = stream.seqs(numbers);
-            let end = last.get(&stream.id).map_or(0, |last| last.saturating_add(1));
-            let numbers = stream.numbers(&(seqs.start..end.clamp(seqs.start, seqs.end)));
-            let newest = self.within(numbers.clone()).last();
-            latest = latest
-                .max(newest.filter(|it| it.number > converted_through).map_or(0, |it| it.time));
-            announced.push(numbers);
-        }
-        announced.into_iter().for_each(|numbers| self.make_final(numbers));
-        latest
+    /// The numbers of the writes that the cloud has seen announced, given each stream's `last`.
+    fn announced(&self, last: &BTreeMap<StreamId, u64>) -> Vec<Range<u64>> {
+        let end = |id| last.get(id).map_or(0, |last| last.saturating_add(1));
+        self.streams
+            .iter()
+            .map(|(numbers, stream)| stream.among(numbers, 0..end(&stream.id)))
+            .collect()
     }
 
-    /// Makes final the writes up to `time` that are numbered above `converted_through`.
-    fn make_final_until(&mut self, time: u64, converted_through: u64) {
-        let provisional = self.provisional_positions().map(|at| &self.slots[at]);
-        let earlier = provisional.filter(|it| it.number > converted_through && it.time <= time);
-        runs(earlier).into_iter().for_each(|numbers| self.make_final(numbers));
+    fn make_final_if(&mut self, is_due: impl Fn(&&Slot) -> bool) {
+        let due = runs(self.provisional_positions().map(|at| &self.slots[at]).filter(is_due));
+        due.into_iter().for_each(|numbers| self.make_final(numbers));
     }
 }
 
@@ -150,12 +136,12 @@ impl Table {
         for region in standing.regions.first().into_iter().chain(&standing.former_regions) {
             self.add_write_region(region);
         }
-        let logged = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, &it.logged)));
-        self.logs_mut().for_each(|writes| writes.unconfirm(&logged));
+        self.logs_mut().for_each(|writes| writes.unconfirm(statuses));
         self.confirm(statuses, retention);
         self.date_confirmations(retention);
         self.homes.values_mut().for_each(Home::review_held);
         self.take_announcements(statuses);
+        self.homes.values_mut().for_each(Home::sink_overtaken);
         upgrade::take_survey(self, statuses);
         self.lift(standing);
     }
@@ -172,25 +158,33 @@ impl Table {
             return;
         }
         // The new history may have lost the announcements that a later copy of this folder made.
-        self.deletes.make_final(0..self.deletes.last_at_open + 1);
-        for home in self.homes.values_mut() {
-            home.adds.make_final(home.facts.converted_through + 1..home.adds.last_at_open + 1);
-            home.reread(Reread::Due);
+        for (writes, first) in self.current_logs() {
+            writes.make_final(first..writes.last_at_open + 1);
         }
+        self.homes.values_mut().for_each(|home| home.reread(Reread::Due));
+    }
+
+    /// Each log that this release writes to, and the first number that it has given out there. The
+    /// times of earlier writes don't compare with another log's.
+    fn current_logs(&mut self) -> impl Iterator<Item = (&mut Writes, u64)> {
+        let adds = self.homes.values_mut().map(|it| (&mut it.adds, it.facts.converted_through + 1));
+        adds.chain([(&mut self.deletes, 1)])
     }
 
     /// The final writes are always the earliest, so an announcement speaks for all before it.
     fn take_announcements(&mut self, statuses: &Statuses) {
         let last = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, it.announced)));
-        let mut latest = self.deletes.take_announcements(&last, 0);
-        for Home { adds, deletes, facts, .. } in self.homes.values_mut() {
-            deletes.take_announcements(&last, facts.converted_through);
-            latest = latest.max(adds.take_announcements(&last, facts.converted_through));
+        for writes in self.logs_mut() {
+            writes.announced(&last).into_iter().for_each(|numbers| writes.make_final(numbers));
         }
-        self.deletes.make_final_until(latest, 0);
-        for home in self.homes.values_mut() {
-            home.adds.make_final_until(latest, home.facts.converted_through);
-            home.sink_overtaken();
+        let mut latest = None;
+        for (writes, first) in self.current_logs() {
+            for Range { start, end } in writes.announced(&last) {
+                latest = latest.max(writes.within(start.max(first)..end).last().map(|it| it.time));
+            }
+        }
+        for (writes, first) in self.current_logs() {
+            writes.make_final_if(|slot| slot.number >= first && Some(slot.time) <= latest);
         }
     }
 
@@ -204,18 +198,14 @@ impl Table {
         if last_final.is_empty() {
             return;
         }
-        // The times of an earlier release's writes don't compare with another log's.
-        let adds = self.homes.values().map(|home| (&home.adds, home.facts.converted_through));
-        for (writes, converted_through) in adds.chain([(&self.deletes, 0)]) {
-            let slots = writes.after(converted_through).iter();
+        for (writes, first) in self.current_logs() {
+            let slots = writes.within(first..u64::MAX).iter();
             for slot in slots.filter(|slot| !writes.is_provisional(slot.number)) {
                 last_final.entry(slot.key).and_modify(|time| *time = slot.time.max(*time));
             }
         }
         for writes in self.logs_mut() {
-            let provisional = writes.provisional_positions().map(|at| &writes.slots[at]);
-            let overtaken = runs(provisional.filter(|slot| slot.time < last_final[&slot.key]));
-            overtaken.into_iter().for_each(|numbers| writes.make_final(numbers));
+            writes.make_final_if(|slot| slot.time < last_final[&slot.key]);
         }
     }
 

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{SeqSet, WriteId};
 use cellsync_sync::Statuses;
 use rangemap::RangeSet;
 
 use super::writes::{only, runs};
-use super::{LogName, Moment, Refusal, Slot, Table, WriteState, Writes};
+use super::{LogName, Moment, Slot, Table, WriteState, Writes};
+use crate::Refused;
 use crate::log::{Fault, Stream};
 
 impl Stream {
@@ -22,6 +22,13 @@ impl Stream {
 
     pub(super) fn numbers(self, seqs: &Range<u64>) -> Range<u64> {
         seqs.start.wrapping_add(self.base)..seqs.end.wrapping_add(self.base)
+    }
+
+    /// Those of `numbers` whose sequence numbers are among `seqs`.
+    pub(super) fn among(self, numbers: &Range<u64>, seqs: Range<u64>) -> Range<u64> {
+        let own = self.seqs(numbers);
+        let start = seqs.start.clamp(own.start, own.end);
+        self.numbers(&(start..seqs.end.clamp(start, own.end)))
     }
 }
 
@@ -42,38 +49,34 @@ impl Writes {
         wanted
     }
 
-    /// Confirms the writes that `statuses` show as logged.
-    pub(super) fn confirm(
-        &mut self,
-        statuses: &BTreeMap<StreamId, &SeqSet>,
-        moment: Moment,
-    ) -> bool {
-        let mut logged = RangeSet::new();
-        for numbers in self.unconfirmed.iter() {
-            for (run, stream) in self.streams.overlapping(numbers) {
-                let Some(seqs) = statuses.get(&stream.id) else { continue };
-                let numbers = run.start.max(numbers.start)..run.end.min(numbers.end);
-                let missing = seqs.missing(stream.seqs(&numbers));
-                logged.insert(numbers);
-                missing.iter().for_each(|seqs| logged.remove(stream.numbers(seqs)));
-            }
+    /// The numbers that `statuses` show as logged, and those that they show as missing.
+    fn logged_and_missing(&self, statuses: &Statuses) -> (RangeSet<u64>, Vec<Range<u64>>) {
+        let statuses = BTreeMap::from_iter(statuses.iter().map(|(id, status)| (id, status)));
+        let (mut logged, mut missing) = (RangeSet::new(), Vec::new());
+        for (numbers, stream) in self.streams.iter() {
+            let Some(status) = statuses.get(&stream.id) else { continue };
+            logged.insert(numbers.clone());
+            missing.extend(
+                status.logged.missing(stream.seqs(numbers)).iter().map(|it| stream.numbers(it)),
+            );
         }
+        missing.iter().for_each(|numbers| logged.remove(numbers.clone()));
+        (logged, missing)
+    }
+
+    /// Confirms the writes that `statuses` show as logged, and says whether any was unconfirmed.
+    fn confirm(&mut self, statuses: &Statuses, moment: Moment) -> bool {
+        let (logged, _) = self.logged_and_missing(statuses);
+        let logged = &logged & &self.unconfirmed;
         logged.iter().for_each(|numbers| self.set_confirmed(numbers.clone(), Some(moment)));
         logged.first().inspect(|numbers| self.confirmations.note(numbers.start)).is_some()
     }
 
     /// Takes back the confirmation of each write that `statuses` lack, and that can be sent again.
-    pub(super) fn unconfirm(&mut self, statuses: &BTreeMap<StreamId, &SeqSet>) {
-        let mut lost = Vec::new();
-        for (numbers, stream) in self.streams.iter() {
-            let Some(logged) = statuses.get(&stream.id) else { continue };
-            for seqs in logged.missing(stream.seqs(numbers)) {
-                let slots = self.within(stream.numbers(&seqs)).iter();
-                lost.extend(runs(
-                    slots.filter(|it| !it.is_expired && self.is_confirmed(it.number)),
-                ));
-            }
-        }
+    pub(super) fn unconfirm(&mut self, statuses: &Statuses) {
+        let (_, missing) = self.logged_and_missing(statuses);
+        let slots = missing.into_iter().flat_map(|numbers| self.within(numbers));
+        let lost = runs(slots.filter(|it| !it.is_expired && self.is_confirmed(it.number)));
         lost.into_iter().for_each(|numbers| self.set_confirmed(numbers, None));
     }
 
@@ -165,12 +168,11 @@ impl Table {
 
     /// Takes the cloud's word that it has some writes. They stay pending until [`Table::show_confirmed`].
     pub fn confirm(&mut self, statuses: &Statuses, retention: Duration) {
-        let logged = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, &it.logged)));
         let moment = self.confirmation_moment(retention);
-        self.deletes.confirm(&logged, moment);
+        self.deletes.confirm(statuses, moment);
         for home in self.homes.values_mut() {
-            home.deletes.confirm(&logged, moment);
-            if home.adds.confirm(&logged, moment) && home.facts.has_left {
+            home.deletes.confirm(statuses, moment);
+            if home.adds.confirm(statuses, moment) && home.facts.has_left {
                 home.review_held();
             }
         }
@@ -183,7 +185,7 @@ impl Table {
     }
 
     /// Notes that the cloud will never take a write.
-    pub fn refuse(&mut self, id: WriteId, refusal: Refusal) {
+    pub fn refuse(&mut self, id: WriteId, refusal: Refused) {
         let Some((log, _, [slot, ..])) = self.run_from(id) else { return };
         let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
         let writes = self.log_mut(log.map(String::as_str));
@@ -192,7 +194,7 @@ impl Table {
     }
 
     /// The refused writes that no later one has replaced.
-    pub fn refusals(&self) -> impl Iterator<Item = &Refusal> {
+    pub fn refusals(&self) -> impl Iterator<Item = &Refused> {
         self.logs().flat_map(|(_, writes)| {
             writes.notes.refusals.iter().filter_map(|(&number, refusal)| {
                 writes.slot(number).filter(|it| it.state != WriteState::Replaced).map(|_| refusal)

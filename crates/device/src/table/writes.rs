@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Moment;
 use super::held::Confirmations;
+use crate::Refused;
 use crate::log::{Fault, Location, Stream};
 
 /// Where a write stands on the device. Whether the cloud has it is another matter. The journal stores
@@ -86,15 +87,6 @@ pub struct Failure {
     pub since_ms: u64,
 }
 
-/// The cloud's word that it will never take a write.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Refusal {
-    #[n(0)]
-    pub id: String,
-    #[n(1)]
-    pub reason: String,
-}
-
 /// What a delete has beside its slot.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Deletion {
@@ -114,7 +106,7 @@ pub struct Notes {
     #[n(1)]
     pub failures: BTreeMap<u64, Failure>,
     #[n(2)]
-    pub refusals: BTreeMap<u64, Refusal>,
+    pub refusals: BTreeMap<u64, Refused>,
     /// The writes that have been counted as overruled.
     #[n(3)]
     pub overruled: BTreeSet<u64>,
@@ -270,12 +262,7 @@ impl Writes {
     /// The positions of a stream's writes with these sequence numbers.
     pub fn positions_in(&self, id: StreamId, seqs: Range<u64>) -> Vec<usize> {
         let runs = self.streams.iter().filter(|(_, stream)| stream.id == id);
-        let positions = runs.flat_map(|(numbers, stream)| {
-            let own = stream.seqs(numbers);
-            let start = seqs.start.clamp(own.start, own.end);
-            self.positions(stream.numbers(&(start..seqs.end.clamp(start, own.end))))
-        });
-        positions.collect()
+        runs.flat_map(|(numbers, it)| self.positions(it.among(numbers, seqs.clone()))).collect()
     }
 
     /// The key of an unexpired delete.

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::ledger::{Absence, Event, Ledger};
 use crate::double_write::DoubleWriteFile;
-use crate::files::{if_found, if_readable};
+use crate::files::if_readable;
 use crate::log::{Fault, Line, Location, Log, Segment, Stream};
 use crate::{Result, sealed};
 
@@ -51,8 +51,7 @@ fn is_old(name: &str) -> bool {
 }
 
 fn old_names(log: &Log) -> Result<Vec<String>> {
-    let names = if_found(log.disk.list(&log.dir))?.unwrap_or_default();
-    Ok(names.into_iter().filter(|name| is_old(name)).collect())
+    Ok(log.names()?.into_iter().filter(|name| is_old(name)).collect())
 }
 
 /// Removes all but the segments. Call it only once the journal has the log's writes.

@@ -5,13 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_codec::Key;
 use cellsync_protocol::v1::{Receipt, Receipts};
 use cellsync_protocol::v2::{self, WriteId};
 use cellsync_protocol::{StreamId, open};
 use cellsync_sync::Statuses;
 
-use super::Remains;
 use crate::table::{Home, Staged, WriteState};
 
 fn is_within(marks: &BTreeMap<StreamId, u64>, id: WriteId) -> bool {
@@ -32,26 +30,17 @@ impl Retirement {
     pub fn of(home: &mut Home, Staged { receipts, restart, .. }: &Staged) -> Retirement {
         // A download has checked them.
         let old = receipts.of_format_1.as_deref().and_then(|bytes| open::<Receipts>(bytes).ok());
-        let mut judge = Judge {
-            home,
-            covered: home.remains.covered.clone(),
-            restart: *restart,
-            adds: BTreeMap::new(),
-        };
-        if *restart {
-            judge.covered.clear();
-        }
+        let covered = if *restart { BTreeMap::new() } else { home.remains.covered.clone() };
+        let mut judge = Judge { home, covered, restart: *restart, adds: BTreeMap::new() };
         old.unwrap_or_default().0.into_iter().for_each(|receipt| judge.take(receipt));
-        judge.shield(&receipts.receipts);
-        let Judge { covered, adds, .. } = judge;
+        judge.shield(receipts);
 
-        let remains =
-            Remains { covered, confirmed: home.remains.confirmed.clone(), ..Remains::default() };
         let deletes = home.deletes.all().iter().map(|slot| home.deletes.write_id(slot)).enumerate();
-        let deletes = deletes.filter(|(_, id)| remains.is_of_format_1(*id));
-        let deletes = deletes.map(|(at, id)| (at, is_within(&remains.covered, id))).collect();
-        if remains.covered != home.remains.covered {
-            home.remains.edit().covered = remains.covered;
+        let deletes = deletes.filter(|(_, id)| judge.is_of_format_1(*id));
+        let deletes = deletes.map(|(at, id)| (at, is_within(&judge.covered, id))).collect();
+        let Judge { covered, adds, .. } = judge;
+        if covered != home.remains.covered {
+            home.remains.edit().covered = covered;
         }
         Retirement { adds, deletes }
     }
@@ -79,14 +68,6 @@ impl Judge<'_> {
         })
     }
 
-    /// The positions of the adds that may have this key, or any key.
-    fn positions(&self, key: Option<Key>) -> std::ops::Range<usize> {
-        match key {
-            Some(key) => self.home.adds.newest_position(key).map_or(0..0, |at| at..at + 1),
-            None => 0..self.home.adds.all().len(),
-        }
-    }
-
     fn take(&mut self, receipt: Receipt) {
         let adds = &self.home.adds;
         match receipt {
@@ -108,7 +89,8 @@ impl Judge<'_> {
                 }
             }
             Receipt::Touched(key) => {
-                for at in self.positions(Some(key).filter(|&key| key != Receipt::whole_region())) {
+                for at in adds.positions_of(Some(key).filter(|&key| key != Receipt::whole_region()))
+                {
                     if is_within(&self.covered, self.id(at))
                         && self.state(at) != WriteState::Replaced
                     {
@@ -120,30 +102,20 @@ impl Judge<'_> {
     }
 
     /// Keeps the adds of format 1 from receipts of format 2, unless those are of a device's later write.
-    fn shield(&mut self, receipts: &[v2::Receipt]) {
-        for receipt in receipts {
-            let (key, timestamp) = match *receipt {
-                v2::Receipt::Winner { key, timestamp, .. } => (Some(Key(key)), timestamp),
-                v2::Receipt::Cleared { timestamp } => (None, timestamp),
-                v2::Receipt::Lost { .. } => continue,
-            };
-            for at in self.positions(key) {
-                let (id, slot) = (self.id(at), &self.home.adds.all()[at]);
-                if is_within(&self.covered, id) || is_within(&self.home.remains.confirmed, id) {
-                    let is_later = !timestamp.is_of_cloud()
-                        && timestamp.time > self.home.facts.converted_through;
-                    let ends = is_later && slot.state != WriteState::Replaced;
-                    self.adds
-                        .insert(at, if ends { WriteState::EndedByCloud } else { self.state(at) });
-                }
+    fn shield(&mut self, receipts: &v2::Receipts) {
+        for (at, _, receipt) in self.home.adds.winners(receipts) {
+            if self.is_of_format_1(self.id(at)) {
+                let (winner, state) = (receipt.timestamp(), self.state(at));
+                let is_later =
+                    !winner.is_of_cloud() && winner.time > self.home.facts.converted_through;
+                let ends = is_later && state != WriteState::Replaced;
+                self.adds.insert(at, if ends { WriteState::EndedByCloud } else { state });
             }
         }
     }
-}
 
-impl Remains {
     fn is_of_format_1(&self, id: WriteId) -> bool {
-        is_within(&self.covered, id) || is_within(&self.confirmed, id)
+        is_within(&self.covered, id) || is_within(&self.home.remains.confirmed, id)
     }
 }
 

@@ -12,9 +12,10 @@ use super::files::OldLog;
 use super::knowledge::{Knowledge, only};
 use super::ledger::{self, Evidence, Ledger, Skip, State};
 use super::remains::Remains;
+use crate::Refused;
 use crate::log::{Fault, Line, Segment};
 use crate::table::{
-    Deletion, Entry, Failure, HomeFacts, LogName, Moment, Notes, Refusal, Reread, Slot, Staged,
+    Deletion, Entry, Failure, HomeFacts, LogName, Moment, Notes, Reread, Slot, Staged,
     UNSEEN_WRITES, Unseen, WriteState,
 };
 
@@ -108,7 +109,7 @@ impl Converter<'_> {
         let settled_in = Vec::from_iter(is_covered.then_some(region));
         let mut notes = Notes::default();
         if let Some(Skip::Refused { id, reason }) = self.ledger.skipped.get(&number).cloned() {
-            notes.refusals.insert(number, Refusal { id, reason });
+            notes.refusals.insert(number, Refused { id, reason });
         }
         let deletion = deleted_key.filter(|_| !self.is_plain);
         notes.deletions.extend(deletion.map(|key| (number, Deletion { key, settled_in })));

@@ -67,6 +67,16 @@ pub enum Receipt {
     },
 }
 
+impl Receipt {
+    /// The timestamp of the write that it is about.
+    pub fn timestamp(self) -> Timestamp {
+        let (Receipt::Winner { timestamp, .. }
+        | Receipt::Lost { timestamp, .. }
+        | Receipt::Cleared { timestamp }) = self;
+        timestamp
+    }
+}
+
 /// A device's receipts for a span of versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Receipts {

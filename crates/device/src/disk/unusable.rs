@@ -4,27 +4,17 @@
 //! Its index then carries on as if its files had been removed.
 
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
+use cellsync_host::Disk;
 use cellsync_host::files::{self, TRIALS, is_unusable};
-use cellsync_host::{Disk, File, Lock, is_unreadable};
-use parking_lot::Mutex;
 
-use crate::spare_names;
+use super::DeviceDisk;
 
 /// Begins the name of whatever waits to be removed.
-const DISCARDED: &str = ".discarded-";
+pub(super) const DISCARDED: &str = ".discarded-";
 /// How far below the root a folder may lie: a region, its replica, the downloads and one step's.
 const DEPTH: usize = 4;
-
-/// A disk that replaces such folders at or under `root`.
-#[derive(Debug)]
-pub struct ReplacingDisk {
-    disk: Arc<dyn Disk>,
-    root: PathBuf,
-    replacing: Mutex<()>,
-}
 
 /// Removes what was set aside in and beside `root`, which may hold records.
 pub fn remove_discarded(disk: &dyn Disk, root: &Path) -> io::Result<()> {
@@ -50,30 +40,30 @@ fn is_in_the_way(error: &io::Error) -> bool {
     is_unusable(error) || error.kind() == ErrorKind::AlreadyExists
 }
 
-impl ReplacingDisk {
-    pub fn new(disk: Arc<dyn Disk>, root: PathBuf) -> ReplacingDisk {
-        ReplacingDisk { disk, root, replacing: Mutex::default() }
-    }
-
+impl DeviceDisk {
     /// Makes `call` once more if it fails because of `dir`, and that can be replaced.
-    fn retry_in<T>(&self, dir: &Path, call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    pub(super) fn retry_in<T>(
+        &self,
+        dir: &Path,
+        call: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
         match call() {
             Err(error) if is_in_the_way(&error) && self.replace(dir) => call(),
             outcome => outcome,
         }
     }
 
-    fn with_spare_names<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        spare_names::spend_on(&*self.disk, self.root.parent().unwrap_or(&self.root), create)
-    }
-
     /// An index gives up what it finds unusable, so `look` must fail each time before it hears so.
-    fn look_again<T>(&self, path: &Path, look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    pub(super) fn look_again<T>(
+        &self,
+        path: &Path,
+        look: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
         if path.starts_with(&self.root) { files::insist(look) } else { look() }
     }
 
     /// Replaces `dir`, or as few of the folders above it as will do. Says whether it has.
-    fn replace(&self, dir: &Path) -> bool {
+    pub(super) fn replace(&self, dir: &Path) -> bool {
         let _replacing = self.replacing.lock();
         let is_broken = || self.try_out(dir).is_err_and(|error| is_in_the_way(&error));
         let mut folders = dir.ancestors().take_while(|folder| folder.starts_with(&self.root));
@@ -104,7 +94,7 @@ impl ReplacingDisk {
     }
 
     /// Frees a name, even of a folder that can't be emptied.
-    fn discard(&self, path: &Path) -> io::Result<()> {
+    pub(super) fn discard(&self, path: &Path) -> io::Result<()> {
         let parent = path.parent().unwrap_or(path);
         let taken = self.disk.list(parent)?;
         let mut names = (0..=taken.len()).map(|number| format!("{DISCARDED}{number}"));
@@ -113,72 +103,5 @@ impl ReplacingDisk {
         tracing::warn!(?path, "a folder of the index can't be used, and is given up");
         _ = files::remove(&*self.disk, &aside);
         self.disk.sync_dir(parent)
-    }
-}
-
-impl Disk for ReplacingDisk {
-    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.look_again(path, || self.disk.open(path))
-    }
-
-    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.retry_in(path.parent().unwrap_or(path), || {
-            self.with_spare_names(|| self.disk.create(path))
-        })
-    }
-
-    fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
-        self.retry_in(dir, || {
-            self.with_spare_names(|| self.disk.create_dir_all(dir))?;
-            match dir.starts_with(&self.root).then(|| self.list(dir)) {
-                // After a read error, an index still finds its files by their names.
-                Some(Err(error)) if is_unusable(&error) && !is_unreadable(&error) => Err(error),
-                _ => Ok(()),
-            }
-        })
-    }
-
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        self.look_again(dir, || self.disk.list(dir))
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.disk.rename(from, to)
-    }
-
-    fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.retry_in(path.parent().unwrap_or(path), || self.disk.remove_file(path))
-    }
-
-    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
-        let is_discarded =
-            || dir.file_name().is_some_and(|name| name.to_string_lossy().starts_with(DISCARDED));
-        self.retry_in(dir.parent().unwrap_or(dir), || match self.disk.remove_dir_all(dir) {
-            Err(error) if is_unusable(&error) && dir.starts_with(&self.root) && !is_discarded() => {
-                self.discard(dir).map_err(|_| error)
-            }
-            outcome => outcome,
-        })
-    }
-
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        // It fails even if the folder is replaced, since what it should have saved is gone.
-        self.disk.sync_dir(dir).inspect_err(|error| _ = is_unusable(error) && self.replace(dir))
-    }
-
-    fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
-        self.retry_in(dir, || self.disk.free_bytes(dir))
-    }
-
-    fn cache_bytes(&self) -> u64 {
-        self.disk.cache_bytes()
-    }
-
-    fn can_flush(&self, dir: &Path) -> bool {
-        self.disk.can_flush(dir)
-    }
-
-    fn lock(&self, dir: &Path) -> io::Result<Lock> {
-        self.disk.lock(dir)
     }
 }

@@ -179,11 +179,15 @@ impl Journal {
     pub fn load(host: &Host, dir: &Path, thorough: bool) -> Result<Loaded> {
         let mut paths = NAMES.map(|name| dir.join(name));
         let halves = [Half::open(host, &paths[0])?, Half::open(host, &paths[1])?];
-        let copies = halves.iter().flat_map(|half| half.presumed_copies()).enumerate();
+        let [first, _] = halves[0].presumed_copies();
+        fetch(first);
         // Of the other copies, only the spare room at the end is sure to be read.
-        copies.for_each(|(at, copy)| {
-            fetch(if thorough || at == 0 { copy } else { &copy[copy.len() / 3 * 2..] })
-        });
+        let start = if thorough { 0 } else { trim_zeros(first).len() };
+        halves
+            .iter()
+            .flat_map(Half::presumed_copies)
+            .flat_map(|it| it.get(start..))
+            .for_each(fetch);
         let generations = [halves[0].generation()?, halves[1].generation()?];
         let mut distinct = Vec::from_iter(generations.into_iter().flatten());
         distinct.dedup();

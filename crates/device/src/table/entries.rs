@@ -205,6 +205,9 @@ impl Writes {
         if self.slots.capacity() < self.slots.len() + slots.len() {
             self.slots.reserve_exact(slots.len() + self.slots.len() / 8);
         }
+        if self.slots.last().is_none_or(|last| last.number < numbers.start) {
+            return self.slots.extend(slots);
+        }
         // The forgotten writes between them stay for now, so that none has to be moved.
         let mut at = self.positions(numbers).start;
         for slot in slots {

@@ -42,6 +42,19 @@ An enrolled device with 200,000 unsent captures of 384 values, in a release buil
 | Add, median | 4.9 ms | 4.9 ms |
 | Delete, median | 12 to 20 ms | 8 ms or less |
 
+## Packed slots
+
+Slots went from CBOR rows to postcard, with each number and time as a difference: 27 bytes in place of 42. The table gives the time from an open to its first answer, for a plain index of 200,000 vectors
+of 384 values on a tmpfs. The three release builds ran in turn, 41 times each, at a load of about 50 on 32 cores. A cold cache was not timed.
+
+| | Least | Median | Most | Each file of the journal |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 23 ms | 31 ms | 102 ms | none |
+| CBOR rows | 49 ms | 67 ms | 216 ms | 9.8 MB |
+| Packed slots, [in two copies](journal-copies.md) | 32 ms | 48 ms | 112 ms | 10.7 MB |
+
+That wins back about half. The largest parts of what is left are building the table of keys and decoding the slots.
+
 ## A newest segment that is missing
 
 The promises say that nothing can tell whether such a segment had adds that the journal never heard of. That holds for one sync an add. Syncing the journal before each add returned would tell, for two more syncs.

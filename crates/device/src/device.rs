@@ -227,7 +227,7 @@ impl Device {
     /// Writes a closed device's captures to `out` as JSON Lines, which `cellsync import` reads. It
     /// needs no token, and changes nothing in the folder. The file is written whole or not at all.
     ///
-    /// It has every capture that wasn't deleted or overwritten, and whose original is still kept.
+    /// It has every capture that wasn't deleted, overwritten or promoted, and whose original is kept.
     pub fn export(dir: impl AsRef<Path>, out: impl AsRef<Path>) -> Result<Exported> {
         let out = out.as_ref();
         let unwritable = |cause| Error::Invalid(format!("cannot write {}: {cause}", out.display()));

@@ -29,12 +29,14 @@ import cellsync
 
 Item = TypeVar("Item")
 Floats = NDArray[np.float32]
+Calls = dict[str, list[dict[str, Any]]]
 
 KEY = secrets.token_hex()
 HIT_COUNTS = (1, 10, 100, 1000)
 BATCHES = {1: 300, 1000: 10}
 """How many adds of each size are timed."""
 CLI_RUNS = 30
+COUNTS = 100
 
 
 def report(call: str, interface: str, microseconds: Iterable[float]) -> None:
@@ -102,6 +104,10 @@ def post(path: str, **fields: object) -> bytes:
     return f"POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
 
 
+def as_body(query: Floats | None = None, **others: object) -> dict[str, object]:
+    return others if query is None else {"vector": query.tolist(), **others}
+
+
 def batches(queries: Floats) -> Iterator[tuple[int, list[Floats]]]:
     rng = np.random.default_rng(1)
     for size, count in BATCHES.items():
@@ -109,19 +115,36 @@ def batches(queries: Floats) -> Iterator[tuple[int, list[Floats]]]:
         yield size, [rows * rng.uniform(0.5, 1.5, rows.shape).astype(np.float32) for rows in chosen]
 
 
-def through_python(device: cellsync.Device, queries: Floats) -> None:
+def other_calls(device: cellsync.Device, queries: Floats, fields: list[str]) -> Calls:
+    """Pages, groups, similar records and counts, as the arguments of Python's calls."""
+    calls: Calls = {
+        "search, page 5": [{"query": q, "after": device.search(q, k=40).next} for q in queries],
+        "search, like": [{"like": {"id": device.search(q).ids[0]}} for q in queries],
+    }
+    for field in fields:
+        calls[f"search, group_by {field}"] = [{"query": q, "group_by": field} for q in queries]
+        calls[f"count, by {field}"] = [{"by": field}] * COUNTS
+    return calls
+
+
+def through_python(device: cellsync.Device, queries: Floats, others: Calls) -> None:
     for query in queries:  # The first read of each page costs a fault.
         device.search(query)
     for k in HIT_COUNTS:
         call = f"search, k = {k}"
         answers = timed(call, "Python", partial(device.search, k=k), queries)
         report(call, "Rust", (found.took_us for found in answers))
+    for call, requests in others.items():
+        ready = [partial(getattr(device, call.split(",")[0]), **request) for request in requests]
+        answers = timed(call, "Python", lambda work: work(), ready)
+        if call.startswith("search"):
+            report(call, "Rust", (found.took_us for found in answers))
     for size, adds in batches(queries):
         ids = timed(f"add {size}", "Python", device.add, adds)
         timed(f"delete {size}", "Python", device.delete, ids)
 
 
-def through_http(url: str, queries: Floats) -> None:
+def through_http(url: str, queries: Floats, others: Calls) -> None:
     send = Connection(url).send
     for query in queries.tolist():
         send(post("/v1/search", vector=query))
@@ -129,6 +152,9 @@ def through_http(url: str, queries: Floats) -> None:
         searches = [post("/v1/search", vector=query, k=k) for query in queries.tolist()]
         answers = timed(f"search, k = {k}", "HTTP", send, searches)
         report(f"search, k = {k}", "Rust behind HTTP", (json.loads(a)["took_us"] for a in answers))
+    for call, requests in others.items():
+        path = f"/v1/{call.split(',')[0]}"
+        timed(call, "HTTP", send, [post(path, **as_body(**request)) for request in requests])
     for size, adds in batches(queries):
         posts = [post("/v1/add", records=[{"vector": v} for v in rows.tolist()]) for rows in adds]
         answers = timed(f"add {size}", "HTTP", send, posts)
@@ -138,7 +164,7 @@ def through_http(url: str, queries: Floats) -> None:
 
 
 def through_cli(queries: Floats, scratch: Path) -> None:
-    """The CLI has no search, and adds only to the cloud."""
+    """The CLI adds only to the cloud."""
     first_ids = itertools.count(10**9, max(BATCHES))
     for size, adds in batches(queries):
         files = [scratch / f"{number}.npy" for number in range(min(len(adds), CLI_RUNS))]
@@ -183,6 +209,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("base", type=Path, help="a .npy file to import, or a tablet's folder")
     parser.add_argument("queries", type=Path, help="a .npy file of float32")
+    parser.add_argument("--field", action="append", default=[], help="to group and count by")
     args = parser.parse_args()
     queries = np.load(args.queries)
     os.environ.update(CELLSYNC_ADMIN_KEY=KEY, CELLSYNC_LOCAL_KEY=KEY)
@@ -196,12 +223,13 @@ def main() -> None:
                 device = cellsync.Device.open(folder, auto_sync=False)
                 device.search(queries[0])
             with device:
-                through_python(device, queries)
+                others = other_calls(device, queries, args.field)
+                through_python(device, queries, others)
         with (
             copy_of(tablet) as folder,
             server("device", "--dir", folder, "--listen", "127.0.0.1:0", "--manual-sync") as url,
         ):
-            through_http(url, queries)
+            through_http(url, queries, others)
 
 
 if __name__ == "__main__":

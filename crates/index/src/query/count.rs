@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::RequestError;
+use super::key_counts::KeyCounts;
 use crate::filter::Selection;
 use crate::records::field_index::{Bitmap, Kind, Payload, Shard, Value, json_of_key, with_value};
 use crate::records::{Records, Row};
@@ -90,15 +90,16 @@ impl<'a> Tally<'a> {
     }
 
     /// How many records match, and each value's JSON text with its count, largest first.
-    pub fn finish(self) -> Result<(u64, Vec<(String, u64)>), RequestError> {
+    pub fn finish(mut self) -> Result<(u64, Vec<(String, u64)>), RequestError> {
+        self.groups.counts.iter_mut().for_each(KeyCounts::settle);
         if self.groups.is_past_limit() {
             return Err(RequestError::TooManyGroups);
         }
         let by_kind = KINDS.into_iter().zip(&self.groups.counts);
         let mut groups = Vec::from_iter(by_kind.flat_map(|(kind, counts)| {
-            counts.iter().map(move |(key, &count)| (Reverse(count), kind, &key[..]))
+            counts.iter().map(move |(key, count)| (Reverse(count), kind, key))
         }));
-        groups.sort_unstable();
+        groups.sort_by_key(|&(count, ..)| count);
         let group = |(Reverse(count), kind, key)| (json_of_key(kind, key), count);
         Ok((self.records, groups.into_iter().map(group).collect()))
     }
@@ -108,23 +109,18 @@ impl<'a> Tally<'a> {
 #[derive(Debug, Default)]
 struct GroupCounts {
     /// For each of [`KINDS`], by the field index's key.
-    counts: [FxHashMap<Box<[u8]>, u64>; KINDS.len()],
-    key_bytes: usize,
+    counts: [KeyCounts; KINDS.len()],
 }
 
 impl GroupCounts {
     fn is_past_limit(&self) -> bool {
-        let groups: usize = self.counts.iter().map(FxHashMap::len).sum();
-        groups > MAX_COUNT_GROUPS || self.key_bytes > MAX_COUNT_VALUE_BYTES
+        let sum = |size: fn(&KeyCounts) -> usize| self.counts.iter().map(size).sum::<usize>();
+        sum(KeyCounts::len) > MAX_COUNT_GROUPS || sum(KeyCounts::key_bytes) > MAX_COUNT_VALUE_BYTES
     }
 
-    #[inline]
     fn add(&mut self, kind: Kind, key: &[u8], records: u64) {
-        if let Some(count) = self.counts[kind as usize].get_mut(key) {
-            *count += records;
-        } else if !self.is_past_limit() {
-            self.counts[kind as usize].insert(key.into(), records);
-            self.key_bytes += key.len();
+        if !self.is_past_limit() {
+            self.counts[kind as usize].add(key, records);
         }
     }
 
@@ -140,13 +136,15 @@ impl GroupCounts {
         selected[..words.len()].copy_from_slice(words);
         for kind in KINDS {
             let Some(dictionary) = shard.dictionary(kind, field) else { continue };
-            let mut truncated = Vec::new();
+            let (counts, mut place, mut truncated) =
+                (&mut self.counts[kind as usize], 0, Vec::new());
             dictionary.count_each(&selected, |key, count, row_with_rest| match row_with_rest {
-                None => self.add(kind, key, count),
+                None => counts.add_from(&mut place, key, count),
                 Some(row) => {
                     truncated.push((shard.rows().start + Row::from(row), key.to_vec(), count))
                 }
             });
+            counts.end_run();
             self.add_truncated(records, (kind, field), truncated);
         }
     }

@@ -8,6 +8,7 @@ mod candidate;
 mod count;
 mod cursor;
 mod groups;
+mod key_counts;
 mod plan;
 mod request;
 mod rounds;

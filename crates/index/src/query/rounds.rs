@@ -87,6 +87,16 @@ impl<'a> Rounds<'a> {
 
     /// Takes what that round found, best first.
     pub fn take(&mut self, candidates: Vec<Candidate>) {
+        self.take_and_count(candidates, |_| 0);
+    }
+
+    /// [`Rounds::take`] for a caller that can `count` a filter's matches quickly. That tells how large
+    /// the groups are, and so how many records the next round needs.
+    pub(super) fn take_and_count(
+        &mut self,
+        candidates: Vec<Candidate>,
+        count: impl Fn(&Filter) -> usize,
+    ) {
         let Some(round) = self.next.take() else { return };
         let (is_last, mut findings) = (candidates.len() < round.k, Findings::default());
         for candidate in candidates {
@@ -95,7 +105,7 @@ impl<'a> Rounds<'a> {
                 return;
             }
         }
-        self.next = (!is_last).then(|| self.round_after(&round, findings));
+        self.next = (!is_last).then(|| self.round_after(&round, findings, count));
     }
 
     fn consider(&mut self, candidate: Candidate, findings: &mut Findings) {
@@ -124,21 +134,25 @@ impl<'a> Rounds<'a> {
         findings.settled.extend(groups.into_iter().filter(|group| settled.insert(group.hash)));
     }
 
-    fn round_after(&self, last: &Round, Findings { settled, recurring }: Findings) -> Round {
+    fn round_after(
+        &self,
+        last: &Round,
+        Findings { settled, recurring }: Findings,
+        count: impl Fn(&Filter) -> usize,
+    ) -> Round {
         let plan = self.plan;
         let unmet = (plan.cursor.hits + plan.k).saturating_sub(self.settled.len());
         let wanted = unmet.max(plan.k - self.hits.len());
-        let records_per_group = match (last.k - recurring).div_ceil(settled.len().max(1)) {
-            size @ ..=MOST_RECORDS_PER_GROUP => (size + size / 4).max(LEAST_RECORDS_PER_GROUP),
+        let filter = last.filter(plan).cloned().unwrap_or_default();
+        let (matches, groups) = (count(&filter), settled.len().max(1));
+        let values = settled.into_iter().map(|group| (group.kind, group.key));
+        let narrowed = filter.without_values(plan.group_by.as_deref().unwrap_or_default(), values);
+        let records_per_group = match matches.saturating_sub(count(&narrowed)) / groups {
+            size @ ..=MOST_RECORDS_PER_GROUP => size.max(LEAST_RECORDS_PER_GROUP),
             _ => LEAST_RECORDS_PER_GROUP,
         };
-        let narrowed = plan.group_by.as_deref().map(|field| {
-            let filter = last.filter(plan).cloned().unwrap_or_default();
-            let values = settled.into_iter().map(|group| (group.kind, group.key));
-            Arc::new(filter.without_values(field, values))
-        });
         let fresh = (wanted * records_per_group).min(MOST_ROUND_RECORDS);
-        Round { k: recurring + fresh.max(recurring / 4), narrowed }
+        Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()) }
     }
 
     /// The page, once no round is left.

@@ -28,7 +28,9 @@ impl Plan<'_> {
                 }
             };
             self.add_unindexed(round, ranker.as_ref(), &mut unindexed, &mut best);
-            rounds.take(best);
+            rounds.take_and_count(best, |filter| {
+                indexes.iter().map(|(_, index)| index.count_matches(filter)).sum()
+            });
         }
         rounds.finish()
     }

@@ -1,7 +1,7 @@
 # One backoff for regions that fail alike
 
 **Problem.** A tablet that refused its cloud's certificate used bytes at a rate of 25 MB a day in its second minute. Its pauses are still growing then, and a virtual day
-showed 2.8 MB in all. But each region has its own loop, at 1.4 MB a day, and a tablet may have 64.
+showed 2.8 MB in all. But each region has its own loop, so eight regions cost 14.4 MB a day, and a tablet may have 64.
 
 | Option | Against it |
 | --- | --- |

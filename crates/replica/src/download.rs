@@ -90,6 +90,8 @@ pub struct Part {
     pub(crate) may_use_reserve: bool,
     /// The keys whose records are of a later version than the step's.
     pub(crate) ahead: Arc<BTreeSet<Key>>,
+    /// Whether it would have been the last, but for those.
+    pub(crate) is_overtaken: bool,
     is_last: bool,
     receipts: Receipts,
 }
@@ -247,10 +249,17 @@ impl Download {
             Progress::Planned(batches) => batches.hand_out(),
             _ => pack.map_or(Content::Nothing, Content::Pack),
         };
-        if has_all && !is_last {
+        let is_overtaken = has_all && !is_last;
+        if is_overtaken {
             self.progress = Progress::Overtaken;
         }
-        Ok(Part { leaf_hint: source.leaf_hint(), is_last, receipts, ..self.part(content) })
+        Ok(Part {
+            leaf_hint: source.leaf_hint(),
+            is_overtaken,
+            is_last,
+            receipts,
+            ..self.part(content)
+        })
     }
 
     fn part(&self, content: Content) -> Part {
@@ -262,6 +271,7 @@ impl Download {
             leaf_hint: None,
             may_use_reserve: false,
             ahead: self.first.ahead.clone(),
+            is_overtaken: false,
             is_last: false,
             receipts: Receipts::default(),
         }

@@ -25,7 +25,7 @@ const MAX_PART_RECORDS: usize = 16 << 10;
 /// How a download stands with its first records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FirstRecords {
-    /// Its step names none.
+    /// It fetches none before the rest.
     #[default]
     Unasked,
     /// It is fetching them, and nothing else.

@@ -25,6 +25,9 @@ const NOTE_FORMAT: u8 = 1;
 const REMEMBERED_PACK_BYTES: u64 = 16 << 10;
 /// Stands for the epoch of records that have come from versions of several.
 const MIXED_EPOCHS: u32 = u32::MAX;
+/// How often first records may keep a download from claiming its version. They may never stop
+/// changing, and each such download leaves a far shorter one.
+const MAX_OVERTAKINGS: u8 = 2;
 const CHECK_STEP_BYTES: u64 = 64 << 20;
 
 /// What each commit of the index says about itself.
@@ -97,6 +100,8 @@ pub struct Replica {
     index: Index,
     note: Note,
     bad_copy: BadCopy,
+    /// How many downloads have ended behind their first records.
+    overtakings: u8,
 }
 
 impl Replica {
@@ -105,7 +110,14 @@ impl Replica {
         let index = Index::open(disk.clone(), &dir.join(INDEX_DIR), space)?;
         let note = Note::decode(index.snapshot().note())?;
         index.set_loading(note.manifest.is_none());
-        Ok(Replica { disk, dir: dir.to_owned(), index, note, bad_copy: BadCopy::default() })
+        Ok(Replica {
+            disk,
+            dir: dir.to_owned(),
+            index,
+            note,
+            bad_copy: BadCopy::default(),
+            overtakings: 0,
+        })
     }
 
     /// Whether the open dropped records that the disk [may yet give](Index::is_provisional).
@@ -189,7 +201,7 @@ impl Replica {
             Staging::open(disk, self.dir.join(STAGING_DIR), &step, self.bad_copy.clone())?;
         let epochs_differ = self.epoch_with(step.target.epoch) == MIXED_EPOCHS || step.restored;
         let (base, from, mut first) = (self.index.snapshot(), self.version(), First::default());
-        if from.is_none() {
+        if from.is_none() && self.overtakings < MAX_OVERTAKINGS {
             first.begin(&base, &step, &staging);
         }
         let progress = Progress::Begun { base: Box::new(base), epochs_differ };
@@ -218,6 +230,7 @@ impl Replica {
         };
         match outcome {
             Ok(()) => {
+                self.overtakings += u8::from(part.is_overtaken);
                 // The commit stands even if this fails, and the next step clears up.
                 let _ = part.free_staged();
                 Ok(())

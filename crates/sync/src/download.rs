@@ -480,7 +480,12 @@ impl<T: Tablet> Syncer<T> {
         let is_last = self
             .offload_in(turn, region, move |_, region| region.install(&installed, part))
             .await??;
-        if !is_last && T::Region::first_records(&download) != FirstRecords::AheadOfTheRest {
+        let first_now = T::Region::first_records(&download);
+        if first == FirstRecords::Coming && first_now == FirstRecords::At(step.target.version) {
+            // The step may be old, and no poll so far could have its first records renewed.
+            self.polled_at.lock().remove(region.name());
+        }
+        if !is_last && first_now != FirstRecords::AheadOfTheRest {
             turn.lane().work.insert(region.name().clone(), (step, download));
         }
         Ok(is_last)

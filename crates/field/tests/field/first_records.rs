@@ -8,7 +8,7 @@ use cellsync::{Filter, MAX_K, Search};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::link::Stretches;
+use crate::link::{Delivery, Stretches};
 use crate::site::*;
 
 const RECORDS: u64 = 2000;
@@ -151,6 +151,37 @@ async fn changes_to_first_records_arrive_during_the_rest_and_hold_through_cuts_a
         let extra = bytes + status.received_bytes - plain_bytes;
         assert!(extra < 100_000, "restarts: {restarts}, {extra} more bytes than a plain download");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_life_of_the_app_brings_a_delete_though_its_first_request_is_cut() {
+    let (site, tablet) = before_the_storm().await;
+    send_to_the_storm(&site, 3).await;
+    tablet.try_sync(promised_time(&numbers_near(3))).await.unwrap_err();
+    site.call("POST", "regions/storm/changes", json!({"delete": ["storm3"]})).await;
+
+    let (tablet, mut cut) = (tablet.restart(|_, _| {}), Some(Delivery::RequestCut(0)));
+    tablet.link.intercept(move |request| {
+        cut.take_if(|_| request.uri().path().ends_with("/fetch")).unwrap_or(Delivery::Passes)
+    });
+    tablet.try_sync(5 * SECOND).await.unwrap_err();
+    assert_eq!(search_near(&tablet, 3).0, &numbers_near(3) - &set([3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_ends_though_its_first_records_never_stop_changing() {
+    let (site, tablet) = before_the_storm().await;
+    send_to_the_storm(&site, 3).await;
+    tablet.run_in_background();
+    sleep(145 * SECOND).await;
+    for number in 0..300 {
+        if search_near(&tablet, 3).1 {
+            return assert!(number > 0, "the download has ended before the first change");
+        }
+        upsert(&site, "storm", [(3, 5003 + 20 * number)]).await;
+        sleep(SECOND / 4).await;
+    }
+    panic!("the download never ends");
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,6 +56,19 @@ a 0.2.0 tablet shows no witness, and nor does one that never got its reply. The 
 
 The first two were weighed on paper. The random test then found that a deletion with no id left to delete was made again by a second run, and that a delete which the snapshot had rolled back must still end a held capture.
 
+## Taking back a capture that a snapshot has shared
+
+The restore first held such a capture again by deleting its id, which lost the record that the capture had replaced. The random test hid that, as its tablet deleted each key before a held add.
+
+| Way to get the record back | Verdict |
+| --- | --- |
+| Log the older record as an upsert | A later rollback undoes the upsert and keeps the capture. A graft drops it. |
+| A bounded rollback for each upload | It also undoes any rollback that the snapshot has made since, and takes a snapshot for each upload. |
+| **The publisher replays the id's writes without the capture** | It does so again in any rollback that reaches back past that point. |
+
+The first two were weighed on paper. Without its delete, the random test then failed on its first seed: a lost deletion had spared an id because the snapshot's shared copy stood there, so the replay brought a deleted record back.
+Such a copy now counts as held from the start of the salvage.
+
 ## A graft that a running node cut into
 
 A node that runs on a snapshot can take the first slot of a graft that was interrupted. The slots after that then break the chain. In the control log, this kept the `restore` command itself from starting, for good.
@@ -68,7 +81,7 @@ A sweep of pauses found it. A graft and its clean-up now check the log's floor.
 
 ## Could no design do better?
 
-**Taking back a capture that a snapshot has wrongly shared is not exact.** An older record of its id stays gone, which is an open bug. A 0.2.0 tablet has dropped its own copy from search by then, and finds it again only once it is promoted. The restore lists these ids.
+**Taking back a capture that a snapshot has wrongly shared is not exact.** A 0.2.0 tablet has dropped its own copy from search by then, and finds it again only once it is promoted. The restore lists these ids.
 
 **A 0.2.0 tablet's resent capture can't always be told from a new one** once the lost store is gone. In one history, the lost store logs a capture and its reply is lost. After the restore the back office deletes the id, and the tablet sends the capture again.
 In the other, the tablet first makes the capture after that delete. Its frames have no time, its stream's id is random, and it has heard no confirmation in either, so the cloud gets the same bytes. One history needs the delete to win, and the other the capture.

@@ -107,8 +107,9 @@ impl Publication {
             return Ok(());
         }
         let (version, timestamp) = (newest.manifest.version + 1, Timestamp::of_cloud(u64::MAX));
-        let changes =
-            changes()?.map(|change| LoggedChange { version, timestamp, change }).collect();
+        let changes = changes()?
+            .map(|change| LoggedChange { version, timestamp, add: None, change })
+            .collect();
         let commits = [Commit { slot: newest.slot + 1, changes, version }];
         let rehearsal = async {
             let _turn = self.shared.context.jobs.small_publishes.acquire().await;

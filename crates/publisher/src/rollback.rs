@@ -115,7 +115,8 @@ impl Publication {
     pub async fn imported_records(&self, parts: &[Digest], ids: &[&str]) -> Result<Vec<RawRecord>> {
         let (wanted, mut records) =
             (BTreeSet::from_iter(ids.iter().map(|id| IdHash::of(id))), Vec::new());
-        for part in self.parts.load(&Snapshot::default(), parts).await?.unwrap_or_default() {
+        let gone = || Error::Gone("an import's records are no longer kept".into());
+        for part in self.parts.load(&Snapshot::default(), parts).await?.ok_or_else(gone)? {
             let rows = (0..).zip(&part.ids).filter(|(_, id)| wanted.contains(id));
             let rows = Vec::from_iter(rows.map(|(row, _)| row));
             for (_, original) in Tree::from(Some(part.run)).get_many(&self.blobs, &rows).await? {

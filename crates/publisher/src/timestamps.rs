@@ -103,7 +103,7 @@ impl IdState {
     }
 
     /// Whether the winner or the tombstone is above an `add`.
-    fn beats(&self, add: Timestamp) -> bool {
+    pub fn beats(&self, add: Timestamp) -> bool {
         self.winner > add || self.tombstone > Some(add)
     }
 

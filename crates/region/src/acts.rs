@@ -163,7 +163,7 @@ impl SentRun {
         let effect = match op {
             Op::Carried(Carried::Overtaken(_)) => Effect::Overtaken,
             Op::Carried(Carried::BeforeHeld(_)) => Effect::BeforeHeld,
-            Op::Carried(Carried::InFirstMode(_)) => Effect::InFirstMode,
+            Op::Carried(Carried::InFirstMode { .. }) => Effect::InFirstMode,
             _ => Effect::Whole,
         };
         let LoggedUpload { cloud_time, earlier_adds_up_to, .. } = *upload;
@@ -280,11 +280,7 @@ impl Region {
 }
 
 fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
-    let upload = match op {
-        Op::Carried(Carried::InFirstMode(upload)) => Some(upload),
-        op => op.upload(),
-    };
-    if let Some(upload) = upload {
+    if let Some(upload) = op.any_upload() {
         let mut bodies = bodies.into_iter();
         let read = |run: &Run| {
             let body = run.frames.and_then(|_| bodies.next()).unwrap_or_default();

@@ -47,7 +47,11 @@ pub enum Carried<Upload = LoggedUpload> {
     BackupEnd(u64),
     /// Adds that a snapshot has logged again in another mode than they met at first. They become
     /// records if they are `shared`, and else held captures. They keep their places in the feed.
-    InFirstMode(Upload),
+    InFirstMode {
+        upload: Upload,
+        /// A version before the snapshot logged any of them.
+        after: u64,
+    },
 }
 
 /// A slot of some history, which stands for all of that history up to there.
@@ -105,7 +109,7 @@ impl Carried {
             Carried::Jump { version: higher } => *higher,
             Carried::Overtaken(_)
             | Carried::BeforeHeld(_)
-            | Carried::InFirstMode(_)
+            | Carried::InFirstMode { .. }
             | Carried::Repeated(_)
             | Carried::Removals(_)
             | Carried::Rollback { .. } => version + 1,
@@ -136,7 +140,7 @@ impl Carried {
             | Carried::Origin(_)
             | Carried::BackupEnd(_)
             | Carried::BeforeHeld(_)
-            | Carried::InFirstMode(_)
+            | Carried::InFirstMode { .. }
             | Carried::Repeated(_) => Vec::new(),
         }
     }

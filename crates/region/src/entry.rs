@@ -190,6 +190,14 @@ impl Op {
         }
     }
 
+    /// As [`Op::upload`], or else the adds whose mode it changes.
+    pub fn any_upload(&self) -> Option<&LoggedUpload> {
+        match self {
+            Op::Carried(Carried::InFirstMode { upload, .. }) => Some(upload),
+            op => op.upload(),
+        }
+    }
+
     /// Those of the back office's writes to ids.
     pub fn timestamps(&self) -> Timestamps {
         match self {
@@ -207,7 +215,7 @@ impl Op {
             | Op::Carried(
                 Carried::Overtaken(upload)
                 | Carried::BeforeHeld(upload)
-                | Carried::InFirstMode(upload),
+                | Carried::InFirstMode { upload, .. },
             ) => (upload, None),
             Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
             Op::Change { body, .. } | Op::Carried(Carried::Repeated(body)) => {
@@ -215,7 +223,8 @@ impl Op {
             }
             _ => return Vec::new(),
         };
-        let changes_records = upload.shared || matches!(self, Op::Carried(Carried::InFirstMode(_)));
+        let changes_records =
+            upload.shared || matches!(self, Op::Carried(Carried::InFirstMode { .. }));
         let runs = upload.runs.iter().filter(|_| changes_records || with_held);
         runs.filter_map(|run| Some(Source { object, piece: run.frames? })).collect()
     }

@@ -5,7 +5,7 @@ mod packed;
 use cellsync_admin::Record;
 use cellsync_protocol::Digest;
 use cellsync_protocol::v1::Position;
-use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_server::{Payload, Vector};
 use cellsync_store::{Error, Result};
 pub use packed::{FrameVectors, PackedRecord};
@@ -59,6 +59,8 @@ pub enum Change {
     Remove { id: String, by: Writer },
     /// A lost history ended the captures with this id. A record with it stays.
     EndCapture(String),
+    /// A lost history held this capture, which was shared here some time `after` that version.
+    Unshare { capture: PackedRecord, after: u64 },
 }
 
 impl Change {
@@ -108,6 +110,8 @@ pub struct LoggedChange {
     /// That of an upsert, a share or a delete. With [`Timestamp::NONE`] a change keeps the log's
     /// order, so the log has that only for ids that no stamped write has touched.
     pub timestamp: Timestamp,
+    /// Names the capture that it shares or unshares.
+    pub add: Option<WriteId>,
     pub change: Change,
 }
 

@@ -184,7 +184,9 @@ fn map_upload<A, B>(carried: &Carried<A>, map: impl Fn(&A) -> Option<B>) -> Opti
     Some(match *carried {
         Carried::Overtaken(ref upload) => Carried::Overtaken(map(upload)?),
         Carried::BeforeHeld(ref upload) => Carried::BeforeHeld(map(upload)?),
-        Carried::InFirstMode(ref upload) => Carried::InFirstMode(map(upload)?),
+        Carried::InFirstMode { ref upload, after } => {
+            Carried::InFirstMode { upload: map(upload)?, after }
+        }
         Carried::Jump { version } => Carried::Jump { version },
         Carried::Removals(ref removals) => Carried::Removals(removals.clone()),
         Carried::Rollback { to, until } => Carried::Rollback { to, until },

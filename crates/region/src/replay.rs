@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v1::Position;
-use cellsync_protocol::v2::{Frame, Timestamp};
+use cellsync_protocol::v2::{Frame, Timestamp, WriteId};
 use cellsync_protocol::{Collection, capture_id};
 use cellsync_store::log::Slot;
 use cellsync_store::{Result, stored};
@@ -123,16 +123,16 @@ fn decode(
                     changes.extend(in_order(upload, run, timestamps.zip(adds)));
                 }
             }
-            Op::Carried(Carried::InFirstMode(upload)) => {
+            Op::Carried(Carried::InFirstMode { upload, after }) => {
                 for run in &upload.runs {
                     let (times, adds) =
                         packed_captures(&upload.device, run, body(), 0..run.adds(), collection)?;
                     for (time, add) in times.into_iter().zip(adds) {
-                        changes.push(unstamped(Change::EndCapture(add.id.clone())));
+                        let end = upload.shared.then(|| Change::EndCapture(add.id.clone()));
+                        changes.extend(end.map(unstamped));
                         let change = match upload.shared {
                             true => Change::PackedShare(add),
-                            // With the add's own timestamp, a delete removes no later record.
-                            false => Change::DeviceDelete(add.id),
+                            false => Change::Unshare { capture: add, after: *after },
                         };
                         changes.push((upload.timestamp(run, time), change));
                     }
@@ -167,11 +167,28 @@ fn decode(
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);
-        let logged = |(timestamp, change)| LoggedChange { version, timestamp, change };
+        let mut adds = op.any_upload().into_iter().flat_map(|it| &it.runs).flat_map(add_ids);
+        let logged = |(timestamp, change)| {
+            let is_add = matches!(
+                change,
+                Change::Share(_) | Change::PackedShare(_) | Change::Unshare { .. }
+            );
+            LoggedChange {
+                version,
+                timestamp,
+                add: if is_add { adds.next() } else { None },
+                change,
+            }
+        };
         commit.changes.extend(changes.into_iter().map(logged));
         commit.version = after;
     }
     Ok(commit)
+}
+
+fn add_ids(run: &Run) -> impl Iterator<Item = WriteId> {
+    let is_add = |seq: &u64| run.deletes.binary_search_by_key(seq, |delete| delete.seq).is_err();
+    (run.first..=run.last).filter(is_add).map(|seq| WriteId { stream: run.stream, seq })
 }
 
 /// A run's changes in order, given its adds if they are shared.

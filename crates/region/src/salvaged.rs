@@ -65,13 +65,14 @@ impl Salvaged {
     }
 
     /// Logs consecutive `writes` of `sent` with their own ids and timestamps, in the mode that they met
-    /// at first. The `stream` is theirs as of the head.
+    /// at first. The `stream` is theirs as of the head. No copy of them was logged until `after` that version.
     pub fn upload(
         &mut self,
         sent: &SentRun,
         writes: &[SentWrite],
         (effect, cloud_time): (Effect, Option<u64>),
         stream: &Stream,
+        after: u64,
     ) {
         let (first, last) = (writes[0].seq, writes[writes.len() - 1].seq);
         let frames =
@@ -98,7 +99,7 @@ impl Salvaged {
         };
         self.push(match effect {
             Effect::Whole => Op::Upload(upload),
-            Effect::InFirstMode => Op::Carried(Carried::InFirstMode(upload)),
+            Effect::InFirstMode => Op::Carried(Carried::InFirstMode { upload, after }),
             Effect::BeforeHeld => Op::Carried(Carried::BeforeHeld(upload)),
             Effect::Overtaken => Op::Carried(Carried::Overtaken(upload)),
         });

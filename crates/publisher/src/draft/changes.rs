@@ -61,6 +61,12 @@ impl Draft<'_> {
         }
         let first_serial = self.snapshot.next_serial;
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
+        let last = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
+        let unshares =
+            changes.iter().map(|it| &it.change).filter(|it| matches!(it, Change::Unshare { .. }));
+        let unshares = Vec::from_iter(unshares);
+        let unshared =
+            Box::pin(self.replay_unshared(&unshares, &self.snapshot, last, history)).await?;
         let changes = self.winners_among(&changes).await?;
         self.receipts_v1.add(&self.blobs, &self.snapshot.trees, self.version, &changes).await?;
         let mut net = NetChanges::default();
@@ -78,7 +84,8 @@ impl Draft<'_> {
             }
         }
         self.write(net).await?;
-        self.snapshot.slot = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
+        Box::pin(self.write_replayed(unshared)).await?;
+        self.snapshot.slot = last;
         if self.version > self.snapshot.manifest.version && !self.losses.originals {
             self.check_recall(first_serial).await
         } else {

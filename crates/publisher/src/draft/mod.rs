@@ -16,6 +16,7 @@ mod recall_check;
 mod repartition;
 mod rollback;
 mod route;
+mod unshare;
 
 use std::collections::BTreeMap;
 use std::mem::take;

@@ -258,7 +258,7 @@ impl Run {
         let winners = Winners::after(&self.events);
         let mut model = self.world.model.lock();
         (model.version, model.records) = (version, winners.records());
-        let changes = vec![LoggedChange { version, timestamp, change }];
+        let changes = vec![LoggedChange { version, timestamp, add: None, change }];
         model.commits.push(Commit { slot: version, changes, version });
         for (id, Winner { timestamp, record }) in winners.0 {
             self.due.note(id, timestamp, record.map(|it| VectorHash::of(&it.vector, Dtype::F32)));

@@ -230,7 +230,7 @@ impl World {
 }
 
 fn unstamped(version: u64, change: Change) -> LoggedChange {
-    LoggedChange { version, timestamp: Timestamp::NONE, change }
+    LoggedChange { version, timestamp: Timestamp::NONE, add: None, change }
 }
 
 fn part_of(records: &[RawRecord]) -> bytes::Bytes {

@@ -9,6 +9,7 @@ use cellsync_store::overtaken;
 use futures::TryStreamExt;
 
 use super::lost_store::{LostStore, Report, RestoredStore, TOO_OLD};
+use super::own_writes::{WriteId, WriteSet};
 use crate::control::Control;
 use crate::node::Cloud;
 use crate::node::verify::{lacks_log, short_log};
@@ -28,6 +29,8 @@ pub(super) struct LostRegion {
     pub fork_version: Option<u64>,
     /// Whether one of the slots that it still keeps can't be read.
     pub has_hole: bool,
+    /// The adds that it has held. They count as held even where a snapshot has shared them.
+    pub held: WriteSet,
     graft: Option<Graft>,
 }
 
@@ -44,6 +47,7 @@ struct Survey {
     obstacle: Option<u64>,
     counts: Carried,
     damage: Vec<Error>,
+    held: WriteSet,
     /// Each slot with a rollback, and the version that it went back to.
     rollbacks: Vec<(u64, u64)>,
 }
@@ -106,6 +110,7 @@ impl Cloud {
             first_salvaged,
             fork_version,
             has_hole,
+            held: survey.held,
             graft,
         };
 
@@ -257,6 +262,8 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
             match logged.act {
                 Act::Unreadable(error) => survey.damage.push(error),
                 Act::Upload(run) => {
+                    let held = run.writes.iter().filter(|it| it.is_add && !run.shared);
+                    held.for_each(|add| survey.held.insert(WriteId::of(&run, add)));
                     counts.deletes += one * run.writes.iter().filter(|it| !it.is_add).count() as u64
                 }
                 Act::Remove(_) => counts.deletes += one,

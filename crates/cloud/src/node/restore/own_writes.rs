@@ -69,6 +69,8 @@ struct OwnWrite {
     feed_place: Option<(u64, u64)>,
     /// Whether it only gives an earlier copy of the add its first mode back.
     is_first_mode: bool,
+    /// The region's version after it, if it is a device's.
+    version: u64,
     /// That of its timestamp.
     time: u64,
     /// There is one if the back office made it here, and it took the cloud's time.
@@ -117,6 +119,7 @@ pub(super) struct OwnWrites {
     /// The last slot that has been read.
     through: u64,
     pub names: WriteSet,
+    held_by_lost: WriteSet,
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
     pub has_deleted_region: bool,
@@ -132,8 +135,8 @@ pub(super) struct OwnWrites {
 }
 
 impl OwnWrites {
-    pub fn after(slot: u64) -> OwnWrites {
-        OwnWrites { through: slot, ..OwnWrites::default() }
+    pub fn after(slot: u64, held_by_lost: WriteSet) -> OwnWrites {
+        OwnWrites { through: slot, held_by_lost, ..OwnWrites::default() }
     }
 
     /// Takes in the slots of `log` up to `last`.
@@ -173,7 +176,8 @@ impl OwnWrites {
                             captures += u64::from(is_fed);
                             match run.effect {
                                 Effect::Overtaken => self.names.insert(WriteId::of(&run, write)),
-                                _ => self.note(&write.id, OwnWrite::sent(&run, write, place)),
+                                _ => self
+                                    .note(&write.id, OwnWrite::sent(&run, write, place, version)),
                             }
                         }
                     }
@@ -247,7 +251,7 @@ impl OwnWrites {
         let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
         let later =
             writes.filter(|it| self.outlasts(it, passed) && !(has_time && it.has_device_time));
-        match later.map(|write| write.is_held).min() {
+        match later.map(|write| write.is_held || !write.is_new_to(&self.held_by_lost)).min() {
             None => Later::Nothing,
             Some(true) => Later::HeldCaptures,
             Some(false) => Later::Writes,
@@ -267,6 +271,8 @@ impl OwnWrites {
                     Some(office) if write.is_patch() => {
                         (patch, is_patch_undone) = (Some(office), false)
                     }
+                    // Unsharing a capture undoes no other write.
+                    None if write.is_first_mode && write.is_held => continue,
                     None if !write.is_new_to(lost) => {
                         (is_record_undone, is_patch_undone) = (true, true)
                     }
@@ -314,6 +320,13 @@ impl OwnWrites {
         (add.is_add && copy.is_held == run.shared && !is_settled).then_some(copy.time)
     }
 
+    /// A version before the restored store logged its copy of this `write` of `run`.
+    pub fn version_before(&self, run: &SentRun, write: &SentWrite) -> Option<u64> {
+        let name = Some(WriteId::of(run, write));
+        let copy = self.by_key.get(&Key::of(&write.id))?.iter().find(|it| it.name == name)?;
+        Some(copy.version.saturating_sub(1))
+    }
+
     /// Whether a write that is none of the `lost` ones has made or removed a record or a capture.
     pub fn has_more_than(&self, lost: &WriteSet) -> bool {
         self.by_key.values().flatten().any(|it| self.outlasts(it, lost))
@@ -348,12 +361,18 @@ impl OwnWrites {
 }
 
 impl OwnWrite {
-    fn sent(run: &SentRun, write: &SentWrite, feed_place: Option<(u64, u64)>) -> OwnWrite {
+    fn sent(
+        run: &SentRun,
+        write: &SentWrite,
+        feed_place: Option<(u64, u64)>,
+        version: u64,
+    ) -> OwnWrite {
         OwnWrite {
             name: Some(WriteId::of(run, write)),
             has_device_time: run.has_device_times(),
             is_held: write.is_add && !run.shared,
             feed_place,
+            version,
             is_first_mode: run.effect == Effect::InFirstMode,
             time: write.timestamp.time,
             office: None,

@@ -22,8 +22,6 @@ struct History {
     now: Moment,
     /// Whether it writes to a snapshot that has yet to be restored.
     is_early: bool,
-    /// Whether the tablet deletes a key before it uses that for a held capture, as a real one does.
-    frees_held_keys: bool,
     frames: BTreeMap<Moment, Vec<u8>>,
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
@@ -50,7 +48,6 @@ impl History {
             random,
             now,
             is_early: false,
-            frees_held_keys: false,
             frames,
             versions,
             backups,
@@ -79,7 +76,7 @@ impl History {
         match self.random.random_range(0..60) {
             kind @ 0..16 => {
                 // A tablet that is ahead of the store frees a key before it uses it again.
-                if self.is_early || (self.frees_held_keys && state.mode == "hold") {
+                if self.is_early {
                     self.upload(delete(&key), Op::TabletDelete(id.clone())).await;
                 }
                 let action = Action::Add { payload: self.now.to_string() };
@@ -252,7 +249,7 @@ async fn a_restored_store_has_its_backup_and_all_that_is_carried_over_whatever_c
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_was_sent_some_lost_writes_again_gets_the_rest() {
     for seed in 0..60 {
-        let mut history = History { frees_held_keys: true, ..History::new(seed).await };
+        let mut history = History::new(seed).await;
         for _ in 0..8 {
             history.write().await;
         }

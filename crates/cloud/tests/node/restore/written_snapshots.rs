@@ -95,9 +95,7 @@ async fn a_held_capture_that_is_sent_again_to_a_snapshot_that_shares_stays_held(
     assert_mode_is_kept("share", "hold").await;
 }
 
-/// A known bug: the snapshot has put the capture in the record's place, and the restore only removes it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older record is gone")]
 async fn a_held_capture_that_a_snapshot_has_shared_gives_way_to_the_older_record_of_its_id() {
     let (lost, node, tablet) = cloud("share").await;
     node.upsert("north", &["t/1"]).await;
@@ -108,6 +106,44 @@ async fn a_held_capture_that_a_snapshot_has_shared_gives_way_to_the_older_record
     let kept = restore(&snapshot, &lost, false).await.unwrap().kept;
     assert!(kept.iter().any(|it| it.ends_with("held again: t/1")), "{kept:?}");
     assert_eq!(present(&snapshot, "t%2F1").await, "t%2F1", "the older record is gone");
+    assert_eq!(snapshot.get(RECORD).await["payload"], json!({"of": "t/1"}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_is_held_again_though_the_version_before_it_has_been_collected() {
+    let mut tuning = Tuning::default();
+    (tuning.collect_interval, tuning.publish) =
+        (Tuning::tiny().collect_interval, Tuning::tiny().publish);
+    let lost = Cluster::new(tuning);
+    let node = lost.start_idle().await;
+    let before = node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let snapshot = lost.backup().start().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&snapshot, 1).await;
+    wait(900).await;
+    let rollback = json!({"version": before});
+    assert_eq!(snapshot.ask("POST /v1/regions/north/rollback", rollback).await.0, 410);
+    restore(&snapshot, &lost, false).await.unwrap();
+    assert_eq!(present(&snapshot, "a t%2F1").await, "a");
+    assert!(promoted(&snapshot, "t/1").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_after_a_restore_shares_no_capture_that_is_held_again() {
+    let (lost, node, tablet) = cloud("share").await;
+    let upserted = node.upsert("north", &["t/1"]).await;
+    node.ok(CHANGE, json!({"patch": [{"id": "t/1", "payload": "patched"}]})).await;
+    let snapshot = lost.backup().start_idle().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&snapshot, 1).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    assert_eq!(snapshot.get(RECORD).await["payload"], "patched");
+    snapshot.ok("POST /v1/regions/north/rollback", json!({"version": upserted})).await;
+    assert_eq!(snapshot.get(RECORD).await["payload"], json!({"of": "t/1"}));
+    assert!(promoted(&snapshot, "t/1").await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -275,3 +275,32 @@ async fn a_capture_that_reaches_a_snapshot_too_keeps_the_mode_that_it_met_first(
         assert_eq!(unaware.found(), set(0..50));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_searches_a_capture_that_is_held_again_over_the_record_that_came_back() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    tablet.add([100]);
+    let first = site.upsert("r", [("t/100".into(), 70)]).await;
+    site.upsert("r", [("t/100".into(), 71)]).await;
+    let snapshot = site.store.fork();
+    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+    let unaware = tablet.copy(7);
+    tablet.sync().await;
+    let lost = site.store.clone();
+    site.go_back_to(snapshot).await;
+    unaware.sync().await;
+
+    site.restore_after(lost).await;
+    for payload in [71, 70] {
+        let record = site.call("GET", "regions/r/records/t%2F100", Value::Null).await;
+        assert_eq!(record["payload"], payload);
+        for tablet in [&tablet, &unaware] {
+            tablet.sync().await;
+            assert_eq!(tablet.found(), set((0..50).chain([99, 100])), "{payload}");
+        }
+        site.call("POST", "regions/r/rollback", json!({"version": first})).await;
+    }
+}

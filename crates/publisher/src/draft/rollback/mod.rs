@@ -72,6 +72,9 @@ impl Draft<'_> {
             self.skip_version();
             return Ok(());
         };
+        // A rollback is alone in its snapshot, so its slot is the next.
+        let (unshares, slot) = (Vec::from_iter(&since.unshares), self.snapshot.slot + 1);
+        let unshared = Box::pin(self.replay_unshared(&unshares, &base, slot, history)).await?;
         self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;
         let before = self.snapshot.trees.catalog.clone();
         for (key, state) in self.compare_timestamps(&base, &since).await? {
@@ -86,6 +89,7 @@ impl Draft<'_> {
         self.write_again(since.up_to_version.iter().filter(is_due).collect()).await?;
         self.write_kept(&since.kept, history).await?;
         self.write_again(since.later.patches.iter().map(|(_, patch)| patch).collect()).await?;
+        Box::pin(self.write_replayed(unshared)).await?;
         self.flush().await?;
         let catalogs = [&before, &self.snapshot.trees.catalog];
         self.receipts_v1.tell_of_revived(&self.blobs, catalogs, self.version).await

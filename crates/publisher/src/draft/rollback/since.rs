@@ -24,6 +24,8 @@ pub(super) struct Since {
     /// What those two leave of the timestamps that they concern.
     pub states: BTreeMap<CaptureKey, IdState>,
     pub later: LaterWrites,
+    /// Their captures may be in that snapshot or among those writes, and must not come back.
+    pub unshares: Vec<Change>,
 }
 
 /// A device's write, which a rollback doesn't undo.
@@ -42,6 +44,7 @@ struct Scanned {
     /// Each id's highest.
     by_devices: BTreeMap<IdHash, KeptWrite>,
     later: LaterWrites,
+    unshares: Vec<Change>,
 }
 
 impl Since {
@@ -91,7 +94,9 @@ impl Draft<'_> {
                 let writes = self.stamped_writes(&Vec::from_iter(&commit.changes)).await?;
                 for (at, (logged, stamped)) in commit.changes.into_iter().zip(writes).enumerate() {
                     let LoggedChange { version, change, .. } = logged;
-                    if version <= undo.to {
+                    if let Change::Unshare { .. } = change {
+                        scanned.unshares.push(change);
+                    } else if version <= undo.to {
                         scanned.up_to_version.push((change, stamped));
                     } else if version > undo.until {
                         scanned.later.add(version, change, self.region).await?;
@@ -108,7 +113,7 @@ impl Draft<'_> {
 
     /// Orders the writes that stay by their timestamps, on top of those of `base`.
     async fn weigh(&self, base: &Snapshot, scanned: Scanned) -> Result<Since> {
-        let Scanned { mut up_to_version, by_devices: mut kept, later } = scanned;
+        let Scanned { mut up_to_version, by_devices: mut kept, later, unshares } = scanned;
         kept.retain(|id, _| !later.rewritten.contains(id));
 
         let earlier = up_to_version.iter().map(|(_, stamped)| *stamped);
@@ -121,6 +126,6 @@ impl Draft<'_> {
         up_to_version.retain(|(_, stamped)| wins(stamped));
         kept.retain(|_, write| wins(&write.stamped));
         let up_to_version = up_to_version.into_iter().map(|(change, _)| change).collect();
-        Ok(Since { up_to_version, kept, states, later })
+        Ok(Since { up_to_version, kept, states, later, unshares })
     }
 }

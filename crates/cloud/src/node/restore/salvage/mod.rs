@@ -101,7 +101,7 @@ impl Cloud {
             log,
             lost: region,
             fork,
-            own: OwnWrites::after(fork),
+            own: OwnWrites::after(fork, region.held.clone()),
             awaited: awaited.map(|(name, _)| name).collect(),
             is_older: lost.restored == RestoredStore::Copy,
             is_rehearsal,
@@ -312,7 +312,9 @@ impl Salvage<'_> {
             };
             effects.push(match is_logged || run.effect == Effect::InFirstMode {
                 true => (self.own.time_in_other_mode(run, write))
-                    .filter(|_| later != Later::Writes && run.effect != Effect::Overtaken)
+                    .filter(|_| {
+                        (is_held || later != Later::Writes) && run.effect != Effect::Overtaken
+                    })
                     .map(|time| (Effect::InFirstMode, run.cloud_time.and(Some(time)))),
                 false => Some((effect, run.cloud_time)),
             });
@@ -321,7 +323,8 @@ impl Salvage<'_> {
         for alike in effects.chunk_by(|a, b| a == b) {
             let writes = rest.split_off(..alike.len()).expect("each write has an effect");
             let Some(effect) = alike[0] else { continue };
-            commit.upload(run, writes, effect, &stream);
+            let copies = writes.iter().filter_map(|it| self.own.version_before(run, it));
+            commit.upload(run, writes, effect, &stream, copies.min().unwrap_or(head.state.version));
             if effect.0 == Effect::InFirstMode {
                 progress
                     .held_again

@@ -1,7 +1,7 @@
-//! `cellsync bundle` and `cellsync export`: a region as one file, written whole or not at all.
+//! `cellsync bundle`, and the progress that a download shows.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cellsync_host::WholeFile;
@@ -23,62 +23,30 @@ pub struct Bundle {
 
 impl Bundle {
     pub async fn run(self) -> Result<()> {
-        let mut file = PendingFile::create(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut file).await?) })
+        let Bundle { region, out, cloud } = self;
+        let mut file =
+            WholeFile::create(&out).with_context(|| format!("cannot write {}", out.display()))?;
+        let mut download = Downloading::to(&mut file);
+        interruptible(async move { Ok(cloud.client()?.bundle(&region, &mut download).await?) })
             .await?;
-        file.finish(&self.out)
-    }
-}
-
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("source").required(true))]
-pub struct Export {
-    /// The region whose records to write
-    #[arg(long, value_name = "R", group = "source")]
-    region: Option<String>,
-    /// A closed tablet's folder, whose captures to write; it needs no cloud
-    #[arg(long, value_name = "DIR", group = "source")]
-    device: Option<PathBuf>,
-    /// The file to write
-    out: PathBuf,
-    #[command(flatten)]
-    cloud: Connection,
-}
-
-impl Export {
-    pub async fn run(self) -> Result<()> {
-        if let Some(dir) = &self.device {
-            return crate::device::export(dir, &self.out).await;
-        }
-        let region = self.region.expect("one of the two sources is required");
-        let mut file = PendingFile::create(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut file).await?) }).await?;
-        file.finish(&self.out)
-    }
-}
-
-/// A file that shows how much of it has been written.
-struct PendingFile {
-    file: WholeFile,
-    progress: Progress,
-}
-
-impl PendingFile {
-    fn create(out: &Path) -> Result<PendingFile> {
-        let file = WholeFile::create(out);
-        let file = file.with_context(|| format!("cannot write {}", out.display()))?;
-        Ok(PendingFile { file, progress: Progress::counting("downloading", "bytes", None) })
-    }
-
-    fn finish(self, out: &Path) -> Result<()> {
-        let bytes = self.file.finish()?;
-        drop(self.progress);
-        note(format_args!("wrote {bytes} bytes to {}", out.display()));
+        note(format_args!("wrote {} bytes to {}", file.finish()?, out.display()));
         Ok(())
     }
 }
 
-impl Write for PendingFile {
+/// Shows how much has been written to a file, until it is dropped.
+pub struct Downloading<W> {
+    file: W,
+    progress: Progress,
+}
+
+impl<W> Downloading<W> {
+    pub fn to(file: W) -> Downloading<W> {
+        Downloading { file, progress: Progress::counting("downloading", "bytes", None) }
+    }
+}
+
+impl<W: Write> Write for Downloading<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&written| self.progress.advance(written as u64))
     }

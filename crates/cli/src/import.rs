@@ -144,6 +144,7 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
     within_limit(input.count().unwrap_or(0))?;
     let progress = Progress::counting("checking", "rows", input.count());
     let (mut space, mut size, mut seen) = (None, Size::default(), HashSet::new());
+    let mut has_noted_feed = false;
     let mut has_noted_text = false;
     for row in input.rows()? {
         let row = row?;
@@ -164,6 +165,11 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
             note(format!(
                 "row {number}'s payload is JSON text, which is read as an object: \
                  --text-fields payload keeps such payloads as text"
+            ));
+        }
+        if row.is_from_feed && !mem::replace(&mut has_noted_feed, true) {
+            note(format!(
+                "row {number} is read as a capture from the feed, so its `time` is left out"
             ));
         }
         row.check(space)?;

@@ -10,6 +10,7 @@ mod cluster;
 mod connect;
 mod download;
 mod eval;
+mod export;
 mod import;
 mod input;
 mod records;
@@ -75,8 +76,8 @@ enum Command {
     Retrain(admin::Retrain),
     /// Write a file that seeds a tablet with no network
     Bundle(download::Bundle),
-    /// Write a region's records, or a tablet's captures, as JSON Lines
-    Export(download::Export),
+    /// Write a region's records or feed, or a tablet's captures, as Parquet or JSON Lines
+    Export(export::Args),
     /// Read and check everything in a store, or in a tablet's folder
     Verify(recovery::Verify),
     /// Copy a store, which may be in use, to an empty one

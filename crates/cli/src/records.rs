@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use cellsync_cloud::Client;
 use cellsync_cloud::api::{self, Changes};
 
 use crate::connect::{Connection, ask};
@@ -27,21 +28,42 @@ pub struct Captures {
 
 impl Captures {
     pub async fn run(self) -> Result<()> {
-        let (cloud, mut after) = (self.cloud.client()?, self.after);
-        let mut out = BufWriter::new(io::stdout());
-        loop {
-            let page = ask(cloud.captures(&self.region, after.as_deref(), FEED_PAGE)).await?;
-            for capture in &page.captures {
+        let (cloud, mut out) = (self.cloud.client()?, BufWriter::new(io::stdout()));
+        let mut feed = Feed::new(&cloud, &self.region, self.after);
+        while let Some(captures) = ask(feed.next_page()).await? {
+            for capture in &captures {
                 serde_json::to_writer(&mut out, capture)?;
                 writeln!(out)?;
             }
-            if page.captures.is_empty() {
-                out.flush()?;
-                note(format_args!("next cursor: {}", page.next));
-                return Ok(());
-            }
-            after = Some(page.next);
         }
+        out.flush()?;
+        note(format_args!("next cursor: {}", feed.cursor()));
+        Ok(())
+    }
+}
+
+/// Reads a region's feed up to the present.
+pub struct Feed<'a> {
+    cloud: &'a Client,
+    region: &'a str,
+    after: Option<String>,
+}
+
+impl<'a> Feed<'a> {
+    pub fn new(cloud: &'a Client, region: &'a str, after: Option<String>) -> Feed<'a> {
+        // A job's variable is empty on its first run.
+        Feed { cloud, region, after: after.filter(|cursor| !cursor.is_empty()) }
+    }
+
+    pub async fn next_page(&mut self) -> Result<Option<Vec<api::Capture>>> {
+        let page = self.cloud.captures(self.region, self.after.as_deref(), FEED_PAGE).await?;
+        self.after = Some(page.next);
+        Ok(Some(page.captures).filter(|captures| !captures.is_empty()))
+    }
+
+    /// The place after the last page that was read.
+    pub fn cursor(&self) -> &str {
+        self.after.as_deref().unwrap_or_default()
     }
 }
 

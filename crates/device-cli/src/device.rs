@@ -1,10 +1,11 @@
 //! `cellsync device` and `cellsync-device`: one tablet, behind its local API.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Device, Metric, Options, Watcher};
+use cellsync::{Device, Exported, Metric, Options, Watcher};
 use cellsync_local::{device_router, serve};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::task::spawn_blocking;
@@ -115,11 +116,20 @@ pub async fn verify(dir: PathBuf) -> Result<(Vec<String>, String)> {
 
 /// Writes a closed tablet's captures, as JSON Lines.
 pub async fn export(dir: &Path, out: &Path) -> Result<()> {
+    ensure!(
+        !out.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet")),
+        "only `cellsync export --device` writes Parquet: end the name in .jsonl"
+    );
     let paths = (dir.to_owned(), out.to_owned());
     let exported =
         waiting("exporting", spawn_blocking(|| Device::export(paths.0, paths.1))).await?;
     let exported = exported.with_context(|| format!("cannot export {}", dir.display()))?;
-    note(format_args!("wrote {} captures to {}", exported.captures, out.display()));
+    report_export(&exported, out, "JSON Lines")
+}
+
+/// Says what an export wrote, and fails if the tablet's folder was damaged.
+pub fn report_export(exported: &Exported, out: &Path, format: impl Display) -> Result<()> {
+    note(format_args!("wrote {} captures to {}, as {format}", exported.captures, out.display()));
     ensure!(exported.damage.is_empty(), "some may be missing: {}", exported.damage.join("; "));
     Ok(())
 }

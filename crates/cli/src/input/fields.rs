@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
-use cellsync_protocol::may_be_object_as_text;
+use cellsync_protocol::{may_be_object_as_text, split_capture_id};
 use cellsync_server::Payload;
 use serde::Deserialize;
 
@@ -188,6 +188,14 @@ impl Fields {
             None => fields.retain(|name, _| Some(name) != id_name.as_ref()),
         }
         Ok((id.map(|id| (id, source)), fields))
+    }
+
+    /// Takes `time` from an entry of the feed, as an upsert does, and says whether the row is one.
+    pub fn drop_feed_time(&self, id: &str, fields: &mut Object) -> bool {
+        self.payload_fields.is_none()
+            && split_capture_id(id).is_some()
+            && fields.keys().eq(["payload", "time"])
+            && fields.remove("time").is_some()
     }
 
     /// The payload that `fields` make up, and whether it is an object that they hold as text.

@@ -30,9 +30,10 @@ use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
 
 use fields::{Fields, Object};
-use format::Format;
+pub use format::{Format, extension};
 use ids::Ids;
 pub use jsonl::JsonValues;
+pub use parquet::EXPORT_MARK;
 use text::Text;
 use totals::Totals;
 
@@ -74,6 +75,8 @@ pub struct Row {
     pub payload: String,
     /// Whether the file has that object as text.
     pub was_payload_text: bool,
+    /// Whether it is an entry of the feed, whose `time` was left out.
+    pub is_from_feed: bool,
     pub vector: Vec<f32>,
 }
 
@@ -219,7 +222,9 @@ impl Reading<'_> {
     fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
         self.unseen_fields.retain(|name| !fields.contains_key(name));
         self.input.fields.check_longer_rival(vector.len(), &fields)?;
-        let (mut id, fields) = self.input.fields.id_and_others(fields, index)?;
+        let (mut id, mut fields) = self.input.fields.id_and_others(fields, index)?;
+        let is_from_feed =
+            id.as_ref().is_some_and(|(id, _)| self.input.fields.drop_feed_time(id, &mut fields));
         let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
         if let Some(ids) = &mut self.ids {
             ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");
@@ -238,7 +243,15 @@ impl Reading<'_> {
         ensure!(id.is_none() || first_id == 0, "it has an id, so --first-id can't apply");
         let (id, id_source) =
             id.unwrap_or_else(|| ((first_id + self.number).to_string(), IdSource::RowNumber));
-        let row = Row { number: self.number, id, id_source, payload, was_payload_text, vector };
+        let row = Row {
+            number: self.number,
+            id,
+            id_source,
+            payload,
+            was_payload_text,
+            is_from_feed,
+            vector,
+        };
         self.totals.as_mut().map_or(Ok(()), |totals| totals.add(&row))?;
         Ok(row)
     }

@@ -7,14 +7,17 @@ use std::process::Command;
 use std::time::Duration;
 
 use cellsync::{Capture, Device, Options};
+use cellsync_cloud::api;
 use cellsync_server::Payload;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::RowAccessor;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::harness::{KEY, Site, eventually, fails, request};
+use crate::harness::{KEY, Site, eventually, fails, npy, request};
 
 /// Long enough for the importer's quick parser.
 const DIM: usize = 32;
@@ -143,14 +146,98 @@ fn whatever_an_add_or_an_upsert_accepts_comes_back_from_its_export() {
         request(&site.cloud().url, "POST /v1/regions/north/changes", KEY, body).unwrap();
     assert_eq!(status, 200, "{answer}");
 
-    for (source, copy, given) in [("--device t", "a", captures), ("--region north", "b", records)] {
-        site.run(&format!("export {source} first.jsonl"));
-        site.run(&format!("import --region {copy} first.jsonl"));
-        site.run(&format!("export --region {copy} second.jsonl"));
-        for found in ["first.jsonl", "second.jsonl"].map(|name| read(&site, name)) {
+    let sources = [
+        ("--device t", &captures),
+        ("--region north --captures", &captures),
+        ("--region north", &records),
+    ];
+    for (number, (source, given)) in sources.into_iter().enumerate() {
+        let assert_has_given = |name: &str| {
+            let found = read(&site, name);
             assert_eq!(found.len(), given.len(), "{source}");
             given.iter().for_each(|(id, record)| assert_eq!(found.get(id), Some(record), "{id:?}"));
+        };
+        let formats: [(_, &[u8]); _] =
+            [("jsonl", b"{"), ("jsonl.gz", b"\x1f\x8b"), ("Parquet", b"PAR1")];
+        for (extension, start) in formats {
+            let (first, copy) = (format!("first.{extension}"), format!("{extension}-{number}"));
+            site.run(&format!("export {source} {first}"));
+            assert!(fs::read(site.path(&first)).unwrap().starts_with(start), "{source} {first}");
+            site.run(&format!("import --region {copy} {first}"));
+            site.run(&format!("export --region {copy} second.jsonl"));
+            assert_has_given("second.jsonl");
         }
+        if !source.ends_with("--captures") {
+            assert_has_given("first.jsonl");
+        }
+    }
+}
+
+/// The ids and times in a Parquet export of the feed.
+fn feed_rows(site: &Site, name: &str) -> Vec<(String, i64)> {
+    let reader = SerializedFileReader::new(fs::File::open(site.path(name)).unwrap()).unwrap();
+    let rows = reader.into_iter().map(Result::unwrap);
+    rows.map(|row| (row.get_string(0).unwrap().clone(), row.get_timestamp_millis(3).unwrap()))
+        .collect()
+}
+
+#[test]
+fn an_export_of_the_feed_prints_the_cursor_that_the_next_starts_after() {
+    let (site, device) = site_with_tablet();
+    let (mut cursor, mut exported) = (String::new(), Vec::new());
+    for count in [1200, 0, 3] {
+        if count > 0 {
+            device.add(&Vec::from_iter((0..count).map(|_| Capture::new(&[1.0; DIM])))).unwrap();
+            device.sync(Duration::from_secs(60)).unwrap();
+        }
+        cursor =
+            site.run(&format!("export --region north --captures new.parquet --after={cursor}"));
+        site.run(&format!("ack --region north {cursor}"));
+        let rows = feed_rows(&site, "new.parquet");
+        assert_eq!(rows.len(), count);
+        exported.extend(rows);
+    }
+    let printed = site.run("captures --region north");
+    let feed = printed.lines().map(|line| serde_json::from_str::<api::Capture>(line).unwrap());
+    assert!(feed.map(|it| (it.id, it.time.unwrap().timestamp_millis())).eq(exported));
+
+    site.refuses("export --region north --captures --after nonsense new.parquet", &["cursor"]);
+    assert_eq!(feed_rows(&site, "new.parquet").len(), 3);
+    site.refuses(&format!("export --region north --after {cursor} new.parquet"), &["--captures"]);
+}
+
+#[test]
+fn a_parquet_export_of_several_row_groups_imports_unchanged() {
+    let site = Site::with_cloud();
+    let row =
+        |number: usize| std::array::from_fn::<_, 1024, _>(|at| (number % (at + 2) + 1) as f32);
+    site.write("rows.npy", npy(&Vec::from_iter((0..9500).map(row))));
+    site.run("import --region north rows.npy");
+    site.run("export --region north all.parquet");
+    let reader = SerializedFileReader::new(fs::File::open(site.path("all.parquet")).unwrap());
+    assert_eq!(reader.unwrap().num_row_groups(), 2);
+    let compared = site.run("import --region north all.parquet --overwrite --dry-run");
+    assert!(compared.contains("add 0 records, change 0 and leave 9500"), "{compared}");
+}
+
+#[test]
+fn an_exported_record_named_total_is_not_taken_for_a_row_of_totals() {
+    let site = Site::with_cloud();
+    site.write("rows.jsonl", r#"{"id": "Total", "vector": [1, 2]}"#);
+    site.run("import --region north rows.jsonl");
+    site.run("export --region north all.parquet");
+    assert!(site.run("import --region south all.parquet").contains("south has 1 "));
+}
+
+#[test]
+fn an_export_refuses_a_name_that_promises_another_format() {
+    let site = site_with_a_capture();
+    for source in ["--device t", "--region north", "--region north --captures"] {
+        for name in ["a.csv", "a.TSV", "a.npy", "a.npz", "a.fvecs", "a.csv.gz"] {
+            site.refuses(&format!("export {source} {name}"), &[name, ".parquet or .jsonl"]);
+            assert!(!site.path(name).exists());
+        }
+        site.refuses(&format!("export {source} a.parquet.gz"), &["leave out the .gz"]);
     }
 }
 

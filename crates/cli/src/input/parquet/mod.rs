@@ -33,6 +33,8 @@ use super::{Entry, Fields, Object, Origin, Source, Stream};
 use folder::FolderPart;
 use pandas::{Index, SavedType};
 
+/// The key in a file's metadata which says that `export` wrote it.
+pub const EXPORT_MARK: &str = "cellsync.export";
 const BATCH_ROWS: usize = 1024;
 
 /// How many decimals the timestamps have, in each column that has any.
@@ -44,6 +46,8 @@ pub struct Parquet {
     /// Whether a data frame's index gives the ids.
     takes_index: bool,
     decimals: Decimals,
+    /// Whether `export` wrote every part, so that each row is a record, whatever it looks like.
+    is_export: bool,
 }
 
 enum Part {
@@ -89,8 +93,10 @@ impl Parquet {
 
     fn new(parts: Vec<Part>, fields: &Fields) -> Result<Parquet> {
         let (mut rows, mut takes_index, mut decimals) = (0u64, false, Decimals::new());
+        let mut is_export = true;
         for part in &parts {
             let table = part.named(part.open(fields))?;
+            is_export &= table.metadata.schema().metadata().contains_key(EXPORT_MARK);
             if rows == 0 {
                 part.named(table.check_rivals(fields))?;
             }
@@ -98,7 +104,7 @@ impl Parquet {
             takes_index |= table.index.as_ref().is_some_and(|index| !index.is_row_numbers(rows));
             rows = rows.saturating_add(table.rows);
         }
-        Ok(Parquet { parts, rows, takes_index, decimals })
+        Ok(Parquet { parts, rows, takes_index, decimals, is_export })
     }
 
     fn read<'a>(&'a self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
@@ -125,7 +131,7 @@ impl Source for Parquet {
     }
 
     fn is_table(&self) -> bool {
-        true
+        !self.is_export
     }
 
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {

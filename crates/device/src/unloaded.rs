@@ -46,7 +46,12 @@ impl Unloaded {
                 for read in read.into_iter().flatten() {
                     if self.space.project(&read.vector, &mut point).is_ok() {
                         let id = capture_id(&self.log.device, &read.key);
-                        let original = Original { id, payload: read.payload, point };
+                        let original = Original {
+                            id,
+                            payload: read.payload,
+                            point,
+                            terms: Default::default(),
+                        };
                         visit(&original);
                         (point, passed) = (original.point, passed + 1);
                     }

@@ -31,6 +31,7 @@ pub use search::{Found, Hit, Query, Work, search};
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
 pub use words::{
-    DistanceScale, MAX_TEXT_BYTES, Ranker, TextError, TextQuery, WordCounts, WordScore,
+    DistanceScale, MAX_TEXT_BYTES, PayloadTerms, Ranker, TermCache, TextError, TextQuery,
+    WordCounts, WordScore,
 };
 pub use writer::Index;

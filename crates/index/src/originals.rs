@@ -16,7 +16,7 @@ use crate::blob_store::Purpose;
 use crate::leaves::Assignment;
 use crate::records::{Row, StoredRecord};
 use crate::transaction::{check_text, invalid};
-use crate::{Result, Snapshot, Transaction};
+use crate::{PayloadTerms, Result, Snapshot, TermCache, Transaction};
 
 /// After this many, a batch at most doubles the index, so that the leaves keep up with the data.
 const FIRST_BATCH_POINTS: usize = 2048;
@@ -37,6 +37,14 @@ pub struct Original {
     pub payload: String,
     /// The projected vector.
     pub point: Vec<f32>,
+    /// The payload's terms, once a search has needed them.
+    pub terms: TermCache,
+}
+
+impl<'a> From<&'a Original> for PayloadTerms<'a> {
+    fn from(original: &'a Original) -> Self {
+        PayloadTerms { payload: &original.payload, cache: Some(&original.terms) }
+    }
 }
 
 impl Transaction<'_> {
@@ -51,7 +59,7 @@ impl Transaction<'_> {
         let is_point = |point: &Vec<f32>| {
             point.len() == width && point.iter().fold(true, |all, x| all & x.is_finite())
         };
-        for Original { id, payload, point } in originals {
+        for Original { id, payload, point, .. } in originals {
             check_text(id, payload)?;
             if !is_point(point) {
                 return Err(invalid(id, format!("its point must be {width} finite values")));

@@ -10,7 +10,7 @@ use crate::pages::values_at;
 use crate::world::EVERYTHING;
 
 /// A code that more records have is not rare, and so may come after a vector's nearest.
-const MOST_RARE_RECORDS: usize = 64;
+const MOST_RARE_RECORDS: usize = 100;
 
 /// A search, and the records that must be its first hits. A payload's day serves as its code.
 pub(crate) struct WordSearch<'a> {

@@ -170,7 +170,12 @@ impl Region {
     pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {
         let mut point = vec![0.0; self.context.space.width()];
         self.context.space.project(vector, &mut point)?;
-        Ok(Original { id: capture_id(&self.context.device, key), payload: payload.into(), point })
+        Ok(Original {
+            id: capture_id(&self.context.device, key),
+            payload: payload.into(),
+            point,
+            terms: Default::default(),
+        })
     }
 
     /// Syncs every call appended so far, or waits for the sync that is under way.

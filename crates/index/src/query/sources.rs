@@ -60,10 +60,11 @@ impl Plan<'_> {
         unindexed: impl FnOnce(VisitUnindexed<'_>),
         best: &mut Vec<Candidate>,
     ) {
-        unindexed(&mut |region, Original { id, payload, point }| {
+        unindexed(&mut |region, original| {
+            let Original { id, payload, point, .. } = original;
             let distance =
                 self.point.as_ref().map_or(0.0, |query| self.space.distance(query, point));
-            if let Some(rank) = self.rank(ranker, distance, payload)
+            if let Some(rank) = self.rank(ranker, distance, original)
                 && best.get(round.k - 1).is_none_or(|worst| rank < worst.rank)
                 && round.filter(self).is_none_or(|filter| filter.matches(payload))
             {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use super::sources::{Indexes, VisitUnindexed};
 use super::{Candidate, Plan, Rank, Round};
 use crate::records::{Records, Row};
-use crate::{DistanceScale, Ranker, TextQuery, WordCounts, WordScore};
+use crate::{DistanceScale, PayloadTerms, Ranker, TextQuery, WordCounts, WordScore};
 
 /// Beside a vector, each index gives at least this many matches of the words. Many records tie on
 /// their words, and the vector must choose among those.
@@ -33,7 +33,7 @@ pub(super) fn weigh<'a>(
     unindexed: impl FnOnce(VisitUnindexed<'_>),
 ) -> Ranker<'a> {
     let mut counts = WordCounts::default();
-    unindexed(&mut |_, original| counts.add_payload(text, &original.payload));
+    unindexed(&mut |_, original| counts.add_payload(text, original));
     Ranker::new(text, &Vec::from_iter(indexes.iter().map(|(_, index)| *index)), counts)
 }
 
@@ -143,11 +143,11 @@ impl Plan<'_> {
     }
 
     /// The rank of a record at `distance`, or none if it can't be a hit. `ranker` has any words.
-    pub(super) fn rank(
+    pub(super) fn rank<'p>(
         &self,
         ranker: Option<&Ranker<'_>>,
         distance: f32,
-        payload: &str,
+        payload: impl Into<PayloadTerms<'p>>,
     ) -> Option<Rank> {
         let Some(ranker) = ranker else { return Some(Rank::by_distance(distance)) };
         let words = ranker.score(payload);

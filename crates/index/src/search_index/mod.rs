@@ -255,6 +255,7 @@ mod tests {
             id: number.to_string(),
             payload: String::new(),
             point: (0..64).map(|_| random.random()).collect(),
+            terms: Default::default(),
         };
         let mut change = index.begin();
         change.upsert_originals(&Vec::from_iter((0..3000).map(original)), &|_| None).unwrap();
@@ -276,6 +277,7 @@ mod tests {
             id: number.to_string(),
             payload: String::new(),
             point: (1..=64).map(|at| ((number * at) as f32).sin()).collect(),
+            terms: Default::default(),
         };
         let add_as_an_older_release = |mut index: Index, numbers: Range<u32>| {
             let mut change = index.begin();

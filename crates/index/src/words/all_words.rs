@@ -79,10 +79,17 @@ fn spellings(split: &Split) -> Vec<Spellings> {
         let Some(whole) = word.whole() else { return vec![word.pairs().map(Span::term).collect()] };
         // `oil-filled` is also two words, but a code's pieces may be those of other codes.
         let parts = Vec::from_iter(word.parts().filter(|_| !word.has_digit()).map(Span::term));
-        [vec![whole.term()], parts].into_iter().filter(|terms| !terms.is_empty()).collect()
+        whole
+            .forms()
+            .map(|term| vec![term])
+            .chain([parts])
+            .filter(|terms| !terms.is_empty())
+            .collect()
     }));
     for (run, code) in spaced_codes(&words) {
-        all[run].iter_mut().for_each(|spellings| spellings.push(vec![code.term()]));
+        all[run]
+            .iter_mut()
+            .for_each(|spellings| spellings.extend(code.forms().map(|term| vec![term])));
     }
     all
 }

@@ -7,6 +7,7 @@ mod all_words;
 mod fold;
 mod nearness;
 mod part;
+mod payload_terms;
 mod query;
 mod rank;
 mod split;
@@ -16,6 +17,7 @@ mod top;
 
 pub(crate) use all_words::AllWords;
 pub use nearness::DistanceScale;
+pub use payload_terms::{PayloadTerms, TermCache};
 pub use query::{MAX_TEXT_BYTES, TextError, TextQuery, WordCounts};
 pub use rank::{Ranker, WordScore};
 pub(crate) use split::for_each_term;

@@ -32,7 +32,9 @@ impl<'a> Part<'a> {
     pub fn count_records(&self, query: &TextQuery, counts: &mut WordCounts) {
         let records = counts.records + self.records.count();
         let rows = self.unindexed_rows();
-        self.records.visit(rows, |_, record| counts.add_payload(query, record.payload));
+        self.records.visit(rows, |row, record| {
+            counts.add_payload(query, self.records.terms_of(row, record.payload))
+        });
         counts.records = records;
     }
 

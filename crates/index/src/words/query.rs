@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use super::split::{Span, Split, for_each_term, spaced_codes};
-use super::strings::for_each_string;
+use itertools::Itertools;
+
+use super::payload_terms::PayloadTerms;
+use super::split::{Span, Split, spaced_codes};
 use super::term::{TERM_BYTES, Term, brevity};
-use crate::records::field_index::Payload;
 
 /// The most text in a search. A payload holds no more.
 pub const MAX_TEXT_BYTES: usize = cellsync_codec::MAX_PAYLOAD_BYTES;
@@ -28,7 +29,7 @@ pub enum TextError {
 pub(super) enum Role {
     Word,
     Code,
-    /// A code inside a longer word.
+    /// A code inside a longer word, of the query or of the record.
     InnerCode,
     /// A piece of the word with this term, and of no other.
     PartOf(Term),
@@ -71,9 +72,12 @@ impl TextQuery {
         let wholes = (0..words.len()).filter_map(|at| Some((at..at + 1, words[at].whole()?)));
         let wholes = Vec::from_iter(wholes.chain(spaced));
         let mut add = |span: Span<'_>, role| {
-            let held = roles.entry(span.term()).or_insert(role);
-            if matches!(held, Role::PartOf(_)) && *held != role {
-                *held = Role::Word;
+            let embedded_role = if role == Role::Code { Role::InnerCode } else { role };
+            for (term, role) in span.forms().zip([role, embedded_role]) {
+                let held = roles.entry(term).or_insert(role);
+                if matches!(held, Role::PartOf(_)) && *held != role {
+                    *held = Role::Word;
+                }
             }
         };
         let if_code = |span, role| if is_code(span) { role } else { Role::Word };
@@ -93,7 +97,7 @@ impl TextQuery {
         };
         let suspect = |(run, code): &(Range<usize>, Span<'_>)| {
             let around = wholes.iter().filter(|(it, _)| it.start <= run.start && run.end <= it.end);
-            let exact = around.map(|(_, code)| code.term()).collect();
+            let exact = around.flat_map(|(_, code)| code.forms()).collect();
             Suspect { text: code.text().to_owned(), exact, corrections: OnceLock::new() }
         };
         let suspects = wholes.iter().filter(is_suspect).take(MOST_CORRECTED_CODES).map(suspect);
@@ -115,18 +119,21 @@ impl TextQuery {
         self.terms.partition_point(|other| other < term)
     }
 
+    /// The clue for the same text in its other form, which is as a whole word or inside a longer one.
+    pub(super) fn other_form(&self, clue: usize) -> Option<usize> {
+        let is_pair = |whole: usize| matches!(self.terms.get(whole..), Some([a, b, ..]) if a.embedded() == *b);
+        is_pair(clue).then_some(clue + 1).or(clue.checked_sub(1).filter(|&whole| is_pair(whole)))
+    }
+
     /// The clues that a payload has, and its [`brevity`].
-    pub(super) fn read(&self, payload: &str) -> (BTreeSet<usize>, u32) {
+    pub(super) fn read(&self, payload: PayloadTerms<'_>) -> (BTreeSet<usize>, u32) {
         let (mut clues, mut terms) = (BTreeSet::new(), 0);
-        let mut note = |term: Term| {
+        payload.for_each(|term| {
             terms += 1;
             clues.extend(self.terms.binary_search(&term));
             for (clue, suspect) in (self.terms.len()..).zip(&self.suspects) {
                 clues.extend(suspect.is_corrected_by(term).then_some(clue));
             }
-        };
-        Payload::parse(payload).for_each_item(|path, item| {
-            for_each_string(path, item, |string| for_each_term(string, &mut note));
         });
         (clues, brevity(terms))
     }
@@ -173,7 +180,7 @@ impl Suspect {
             terms.retain(|term| !term.is_plain_word());
             terms.sort_unstable();
             terms.dedup();
-            terms
+            terms.into_iter().flat_map(|term| [term, term.embedded()]).dedup().collect()
         })
     }
 
@@ -201,9 +208,9 @@ pub struct WordCounts {
 
 impl WordCounts {
     /// Counts one record, whether or not it passes the search's filter.
-    pub fn add_payload(&mut self, query: &TextQuery, payload: &str) {
+    pub fn add_payload<'p>(&mut self, query: &TextQuery, payload: impl Into<PayloadTerms<'p>>) {
         self.records += 1;
-        query.read(payload).0.into_iter().for_each(|clue| self.add(clue, 1));
+        query.read(payload.into()).0.into_iter().for_each(|clue| self.add(clue, 1));
     }
 
     /// Adds the counts of other records, for the same query.

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use super::part::Part;
+use super::payload_terms::PayloadTerms;
 use super::query::{Role, TextQuery, WordCounts};
 use super::term::{BREVITY_BITS, Term};
 use super::top::Top;
@@ -20,8 +21,8 @@ const MOST_WORDS: usize = 12;
 const MOST_RARE_CODES: usize = 100;
 
 /// A code is rare if at most this many records have it, or one in that many.
-const RARE_RECORDS: usize = 64;
-const RARE_ONE_IN: usize = 2000;
+const RARE_RECORDS: usize = 100;
+const RARE_ONE_IN: usize = 500;
 /// A typo's corrections are many codes, which together may be this many times as common.
 const CORRECTIONS_PER_TYPO: usize = 16;
 
@@ -76,7 +77,7 @@ impl<'a> Ranker<'a> {
         let clues = (0..query.clues())
             .filter(|&it| counts.holders(it) > 0 && is_needed(query, &counts, it));
         let mut clues = Vec::from_iter(
-            clues.map(|it| (Reverse(bonus(query, &counts, it)), counts.holders(it), it)),
+            clues.map(|it| (Reverse(bonus(query, &counts, it)), frequency(query, &counts, it), it)),
         );
         clues.sort_unstable();
         let codes = clues.partition_point(|&(Reverse(bonus), ..)| bonus > 0);
@@ -95,8 +96,8 @@ impl<'a> Ranker<'a> {
     }
 
     /// A record's score, from its payload.
-    pub fn score(&self, payload: &str) -> WordScore {
-        let (clues, brevity) = self.query.read(payload);
+    pub fn score<'p>(&self, payload: impl Into<PayloadTerms<'p>>) -> WordScore {
+        let (clues, brevity) = self.query.read(payload.into());
         let sum: u32 = clues.into_iter().map(|clue| self.weights[clue]).sum();
         WordScore(if sum == 0 { 0 } else { sum + brevity })
     }
@@ -123,7 +124,7 @@ impl<'a> Ranker<'a> {
         part.offer_indexed(&self.weights, allowed, &mut top);
         let rows = part.unindexed_rows().filter(|&row| selection.is_none_or(|it| it.contains(row)));
         part.records.visit(rows, |row, record| {
-            let score = self.score(record.payload);
+            let score = self.score(part.records.terms_of(row, record.payload));
             if score.is_match() {
                 top.offer(row, score.0);
             }
@@ -171,6 +172,11 @@ fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
     }
 }
 
+/// How many records have a clue, in either of its forms.
+fn frequency(query: &TextQuery, counts: &WordCounts, clue: usize) -> usize {
+    counts.holders(clue) + query.other_form(clue).map_or(0, |other| counts.holders(other))
+}
+
 fn bonus(query: &TextQuery, counts: &WordCounts, clue: usize) -> u32 {
     let rare = RARE_RECORDS.max(counts.records / RARE_ONE_IN);
     let (most_holders, bonus) = match query.roles.get(clue) {
@@ -179,5 +185,5 @@ fn bonus(query: &TextQuery, counts: &WordCounts, clue: usize) -> u32 {
         Some(Role::InnerCode) => (rare, INNER_CODE_BONUS),
         None => (CORRECTIONS_PER_TYPO * rare, TYPO_BONUS),
     };
-    if (1..=most_holders).contains(&counts.holders(clue)) { bonus } else { 0 }
+    if (1..=most_holders).contains(&frequency(query, counts, clue)) { bonus } else { 0 }
 }

@@ -119,6 +119,12 @@ impl<'a> Span<'a> {
         }
     }
 
+    /// The terms that a query looks for: its own, and if it may be an inner code, that one too.
+    pub fn forms(self) -> impl Iterator<Item = Term> + use<> {
+        let has_digit = self.text().contains(char::is_numeric);
+        [self.term()].into_iter().chain(has_digit.then(|| self.term().embedded()))
+    }
+
     pub fn text(self) -> &'a str {
         str::from_utf8(&self.onward[..self.len]).expect("pieces are whole characters")
     }
@@ -209,15 +215,15 @@ impl<'a> Word<'a> {
 /// Visits the terms by which a payload's string is found. Some may come twice.
 pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
     Split::with(text, |split| {
-        let (mut visit, mut before) = (|span: Span<'_>| visit(span.term()), None::<Word<'_>>);
+        let mut before = None::<Word<'_>>;
         for word in split.words() {
-            word.whole().map(&mut visit);
+            word.whole().inspect(|whole| visit(whole.term()));
             if word.pieces.len() > 1 {
-                word.parts().chain(word.pairs()).for_each(&mut visit);
-                word.for_each_inner_code(&mut visit);
+                word.parts().chain(word.pairs()).for_each(|span| visit(span.term()));
+                word.for_each_inner_code(|code| visit(code.term().embedded()));
             }
             if let Some(label) = before.replace(word).filter(|label| label.is_code_with(word)) {
-                visit(label.through(word));
+                visit(label.through(word).term());
             }
         }
     });

@@ -64,6 +64,15 @@ impl Term {
         Term::of(&[BREVITY, bit as u8])
     }
 
+    /// The term for the same text inside a longer word. No other sorts between the two.
+    pub fn embedded(mut self) -> Term {
+        let len = self.len();
+        if let Some(part) = self.0.get_mut(len / 8) {
+            *part |= 1 << (56 - len % 8 * 8);
+        }
+        self
+    }
+
     fn hashed(mark: u8, text: &[u8]) -> Term {
         let hash = xxh3_64(text);
         Term([u64::from(mark) << 56 | hash >> 8, hash << 56, 0])

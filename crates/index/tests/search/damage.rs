@@ -58,6 +58,7 @@ fn an_unreadable_page_has_the_leaves_checked_again() {
         id: id.to_string(),
         payload: String::new(),
         point: point.clone(),
+        terms: Default::default(),
     };
     let mut change = index.begin();
     change.upsert_originals(&Vec::from_iter(model.points.iter().map(original)), &|_| None).unwrap();

@@ -11,7 +11,7 @@ use crate::model::{faults, open, random_point, rng, settle, space};
 type Points = BTreeMap<String, Vec<f32>>;
 
 fn original(id: impl ToString, point: Vec<f32>) -> Original {
-    Original { id: id.to_string(), payload: String::new(), point }
+    Original { id: id.to_string(), payload: String::new(), point, terms: Default::default() }
 }
 
 fn upsert(index: &mut Index, points: &mut Points, originals: &[Original]) {

@@ -162,6 +162,13 @@ fn a_rare_code_beats_rare_words_which_beat_common_ones_and_then_the_shorter_reco
 }
 
 #[test]
+fn a_whole_code_beats_a_longer_one_that_contains_it() {
+    let index =
+        notes(&["ARR-7613A", "ARR-7613-02", "ARR-7613 and a great many other things", "ARR-7614"]);
+    assert_eq!(found(&index, "arr7613"), [2, 0, 1]);
+}
+
+#[test]
 fn one_typo_in_a_code_still_finds_it() {
     let index = notes(&["ARR-1000 BRK-7614", "ARR-7613", "P/N 17424-580", "ТП-1234"]);
     let typos = ["ARR-7614", "ARR-7163", "ARR-763", "arr76133", "AR-7613", "QRR 7613", "ARR-76I3"];

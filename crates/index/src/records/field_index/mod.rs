@@ -21,6 +21,7 @@ use bytes::Bytes;
 use super::{Records, Row, kind};
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore, Check, Trust};
+use crate::words::{PayloadTerms, TermCache};
 pub(crate) use dictionary::{Dictionary, push_varint, take_varint};
 pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
@@ -44,14 +45,22 @@ pub(super) struct FieldIndex {
     words: BTreeMap<Row, Bytes>,
     /// The rows from here on are not indexed.
     pub end: Row,
+    /// For each of the rows from `end` on.
+    waiting_terms: Arc<[TermCache]>,
 }
 
 impl FieldIndex {
     pub fn load(store: &BlobStore, end: Row) -> FieldIndex {
         let words = store.blobs(kind::WORDS).map(|(first, blob)| (first, blob.unchecked().clone()));
-        let mut index = FieldIndex { end, words: words.collect(), ..FieldIndex::default() };
+        let mut index = FieldIndex { words: words.collect(), ..FieldIndex::default() };
+        index.set_end(end);
         store.blobs(kind::SHARD).for_each(|(first, blob)| index.moved(first, blob));
         index
+    }
+
+    fn set_end(&mut self, end: Row) {
+        self.end = end;
+        self.waiting_terms = (0..WORD_ROWS).map(|_| TermCache::default()).collect();
     }
 
     pub fn moved(&mut self, first: Row, blob: Blob) {
@@ -101,6 +110,13 @@ impl Records {
         self.field_index.words.get(&shard.rows().start).map_or(&[], |bytes| bytes)
     }
 
+    /// The terms of a row that has this payload.
+    pub fn terms_of<'a>(&'a self, row: Row, payload: &'a str) -> PayloadTerms<'a> {
+        let FieldIndex { end, waiting_terms, .. } = &self.field_index;
+        let cache = row.checked_sub(*end).and_then(|at| waiting_terms.get(at as usize));
+        PayloadTerms { payload, cache }
+    }
+
     /// The live rows that no shard covers, in order.
     pub fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
         self.field_index.gaps(self.end()).flat_map(|gap| self.live_among(gap))
@@ -116,7 +132,7 @@ impl Records {
                 start = rows.start;
             }
         }
-        self.field_index.end = end;
+        self.field_index.set_end(end);
         self.index(start..end, store)
     }
 

@@ -15,9 +15,10 @@ use crate::{DistanceScale, PayloadTerms, Ranker, TextQuery, WordCounts, WordScor
 /// Beside a vector, each index gives at least this many matches of the words. Many records tie on
 /// their words, and the vector must choose among those.
 const LEAST_MATCHES: usize = 256;
-/// At least this many of the nearest records are tried against the words. That finds the near ones
-/// among more ties than [`LEAST_MATCHES`].
-const LEAST_NEAREST: usize = 40;
+/// If even more tie, this many of the nearest records are tried against the words. That takes twice
+/// as long as a plain search, so otherwise only those are that the scale of distances needs.
+const NEAREST_AMONG_TIES: usize = 40;
+const LEAST_NEAREST: usize = 11;
 
 /// A row that has some of the words.
 struct Match {
@@ -46,8 +47,14 @@ impl Plan<'_> {
         ranker: &Ranker<'_>,
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
-        let mut best = self.nearest_by_relevance(round, indexes, ranker, unindexed);
-        let mut matches = self.matches(round, indexes, ranker);
+        let rows = self.best_rows(round, indexes, ranker);
+        let is_tied = |rows: &Vec<(Row, WordScore)>| {
+            rows.len() >= LEAST_MATCHES && rows[LEAST_NEAREST].1.ties_with(rows[rows.len() - 1].1)
+        };
+        let depth = if rows.iter().any(is_tied) { NEAREST_AMONG_TIES } else { LEAST_NEAREST };
+        let deeper = round.with_k(round.k.max(depth));
+        let mut best = self.nearest_by_relevance(&deeper, indexes, ranker, unindexed);
+        let mut matches = self.matches(rows, indexes, ranker);
         matches.retain(|one| best.get(round.k - 1).is_none_or(|worst| one.rank < worst.rank));
         matches.sort_by_key(|one| one.rank);
 
@@ -79,8 +86,7 @@ impl Plan<'_> {
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
         let Some(point) = &self.point else { return Vec::new() };
-        let deeper = round.with_k(round.k.max(LEAST_NEAREST));
-        let mut nearest = self.nearest(&deeper, indexes, point);
+        let mut nearest = self.nearest(round, indexes, point);
         if self.cursor.scale.get().is_none() {
             let mut all = nearest[..nearest.len().min(LEAST_NEAREST)].to_vec();
             self.add_unindexed(&round.with_k(LEAST_NEAREST), None, unindexed, &mut all);
@@ -101,13 +107,29 @@ impl Plan<'_> {
         self.cursor.scale.get_or_init(|| DistanceScale::of(&distances));
     }
 
-    /// Each index's best matches of the words. It reads their codes, and none of their payloads.
-    fn matches(&self, round: &Round, indexes: Indexes<'_>, ranker: &Ranker<'_>) -> Vec<Match> {
+    /// Each index's best matches of the words.
+    fn best_rows(
+        &self,
+        round: &Round,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+    ) -> Vec<Vec<(Row, WordScore)>> {
         let wanted = if self.point.is_some() { round.k.max(LEAST_MATCHES) } else { round.k };
-        let mut matches = Vec::new();
-        for (index, (_, snapshot)) in indexes.iter().enumerate() {
+        Vec::from_iter(indexes.iter().enumerate().map(|(index, (_, snapshot))| {
             let selection = round.filter(self).map(|filter| filter.select(&snapshot.records));
-            let best = ranker.best(index, selection.as_ref(), wanted);
+            ranker.best(index, selection.as_ref(), wanted)
+        }))
+    }
+
+    /// Ranks each index's best `rows`. It reads their codes, and none of their payloads.
+    fn matches(
+        &self,
+        rows: Vec<Vec<(Row, WordScore)>>,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+    ) -> Vec<Match> {
+        let mut matches = Vec::new();
+        for (index, ((_, snapshot), best)) in indexes.iter().zip(rows).enumerate() {
             let distances = self.distances(&snapshot.records, &best);
             let sound =
                 best.into_iter().zip(distances).filter(|(_, distance)| distance.is_finite());

@@ -40,6 +40,11 @@ impl WordScore {
     pub fn is_match(self) -> bool {
         self.0 >> BREVITY_BITS > 0
     }
+
+    /// Whether its words weigh as much as another's, however long the two records are.
+    pub(crate) fn ties_with(self, other: WordScore) -> bool {
+        self.0 >> BREVITY_BITS == other.0 >> BREVITY_BITS
+    }
 }
 
 /// A query whose words have been weighed.

@@ -8,7 +8,7 @@ use cellsync_codec::{
     Anchors, Cell, CellSum, Encoded, Key, Member, Metric, Record, Space, encode_group,
 };
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Filter, Index, MAX_K, Query, Result, Snapshot, search};
+use cellsync_index::{Filter, Index, MAX_K, Plan, Query, Result, SearchRequest, Snapshot, search};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -200,6 +200,19 @@ impl Model {
             search(&[snapshot], Query { point: &point, k: MAX_K, filter: Some(&filter) }).hits;
         let matches = self.records.values().filter(|stored| filter.matches(&stored.payload));
         assert_eq!(hits.len(), matches.count());
+        self.check_words(snapshot);
+    }
+
+    /// Asserts that a search for a word finds just the records that have it.
+    #[track_caller]
+    fn check_words(&self, snapshot: &Snapshot) {
+        let request = SearchRequest::default().text("EEEEEEE").k(MAX_K);
+        let plan = Plan::new(request, snapshot.anchors().space(), None).unwrap();
+        let hits = plan.search(&[(&"".into(), snapshot)], |_| {}).hits;
+        let holders =
+            self.records.iter().filter(|(_, stored)| stored.payload.contains(r#""ééééééé""#));
+        let found = BTreeSet::from_iter(hits.iter().map(|(_, hit)| &hit.id));
+        assert_eq!(found, holders.map(|(id, _)| id).collect());
     }
 }
 

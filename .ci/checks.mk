@@ -6,7 +6,7 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios python kotlin swift demo
+CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python kotlin swift demo
 SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
@@ -107,6 +107,10 @@ no-fma: debug-build packages
 arm: packages
 	$(begin)
 	nice tools/test-arm.sh
+
+c: debug-build
+	$(begin)
+	bindings/c/test.sh
 
 release-build:
 	$(begin)

@@ -1,10 +1,11 @@
 #!/bin/sh
 # Runs a tablet's program against a real cloud, and checks that its capture arrives.
 # The arguments are the program's command, to which the tablet's folder is added.
+# CELLSYNC_BIN may name a `cellsync` command that is already built.
 set -eu
 cd "$(dirname "$0")/../.."
-cargo build --release --locked -p cellsync-cli
-cellsync=${CARGO_TARGET_DIR:-target}/release/cellsync
+[ -n "${CELLSYNC_BIN:-}" ] || cargo build --release --locked -p cellsync-cli
+cellsync=${CELLSYNC_BIN:-${CARGO_TARGET_DIR:-target}/release/cellsync}
 work=$(mktemp -d)
 
 export CELLSYNC_ADMIN_KEY="key-of-$work"

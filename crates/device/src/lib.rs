@@ -27,6 +27,7 @@ mod error;
 mod files;
 mod identity;
 mod journal;
+mod json_requests;
 mod log;
 mod options;
 mod payload;
@@ -55,6 +56,7 @@ pub use cellsync_sync::{Body, HttpTransport, Progress, SyncOptions, Transport, W
 pub use device::Device;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};
+pub use json_requests::{ListRequest, SyncRequest};
 pub use options::{Options, Tuning};
 pub use requests::{Capture, List, MAX_LIST, Scope, Search};
 pub use tokio_util::sync::CancellationToken;

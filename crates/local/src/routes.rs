@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
 use cellsync::{
-    Capture, Counted, Device, ErrorKind, Filter, List, Page, Record, Scope, Status, SyncOptions,
+    Capture, Counted, Device, ErrorKind, ListRequest, Page, Record, Status, SyncRequest,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -35,8 +35,6 @@ const LEAST_WRITE_BYTES: u32 = WRITE_BYTES / 64;
 /// What a write with no `Content-Length` counts for.
 const UNDECLARED_WRITE_BYTES: u32 = WRITE_BYTES / 4;
 const MAX_SYNC_BYTES: usize = 1 << 10;
-const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
-const MAX_SYNC_TIMEOUT_S: f64 = 7.0 * 86_400.0;
 
 type Answer<T> = Result<Json<T>, ApiError>;
 
@@ -101,36 +99,10 @@ async fn search(Allowed(local, request): Allowed) -> Result<Response, ApiError> 
     Ok(search_response(hits, &found.next, &found.versions, found.complete, took))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ListRequest {
-    filter: Option<Filter>,
-    limit: Option<usize>,
-    after: Option<String>,
-    region: Option<String>,
-    // Off by default, as the whole region is usually wanted. It keeps to this device's own ids; no
-    // gain was measured. Turn it on to show a technician their own captures. It has no journal
-    // entry.
-    #[serde(default)]
-    own_captures: bool,
-    // Off by default, as a list usually covers what a search does. It keeps to the captures that
-    // the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be uploaded.
-    // See journal/pending-list-left-out-unreadable.md.
-    #[serde(default)]
-    pending: bool,
-}
-
 async fn list(Allowed(local, request): Allowed) -> Answer<Page> {
     let asked: ListRequest = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
     off_thread(&local, move |device| {
-        let list = List {
-            filter: asked.filter.as_ref(),
-            scope: Scope::of(asked.region.as_deref(), asked.own_captures).map_err(api_error)?,
-            pending: asked.pending,
-            after: asked.after.as_deref(),
-            limit: asked.limit.unwrap_or(List::default().limit),
-        };
-        device.list(list).map_err(api_error)
+        asked.as_list().and_then(|list| device.list(list)).map_err(api_error)
     })
     .await
 }
@@ -212,23 +184,10 @@ async fn off_thread<T: Send + 'static>(
     tokio::task::spawn_blocking(move || work(&device)).await.map_err(ApiError::internal)?.map(Json)
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SyncRequest {
-    timeout_s: Option<f64>,
-    max_bytes: Option<u64>,
-}
-
 async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {
-    let SyncRequest { timeout_s, max_bytes } =
+    let asked: SyncRequest =
         parse_optional(&read_body(request.into_body(), MAX_SYNC_BYTES).await?)?;
-    let seconds = timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S);
-    if !(0.0..=MAX_SYNC_TIMEOUT_S).contains(&seconds) {
-        let rule = format!("timeout_s is {seconds:?}, but must be from 0 to {MAX_SYNC_TIMEOUT_S}");
-        return Err(ApiError::invalid(rule));
-    }
-    let options =
-        SyncOptions { max_bytes, ..SyncOptions::within(Duration::from_secs_f64(seconds)) };
+    let options = asked.options().map_err(api_error)?;
     Ok(Json(local.device.sync_async(options).await.map_err(api_error)?))
 }
 

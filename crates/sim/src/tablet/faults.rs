@@ -79,12 +79,7 @@ impl Tablet {
         {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(sim.seed()), self.acknowledged.clone());
-            self.backup = Some(Backup {
-                disk,
-                taken,
-                acknowledged,
-                has_flipped_journal: self.has_flipped_journal,
-            });
+            self.backup = Some(Backup { disk, taken, acknowledged });
         }
         if sim.chance(0.02) { self.crash() } else { Ok(()) }
     }
@@ -118,7 +113,7 @@ impl Tablet {
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
             (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
-            (self.was_complete, self.has_flipped_journal) = (false, backup.has_flipped_journal);
+            self.was_complete = false;
             self.damaged_indexes.clear();
             self.rolled_back_at = Some(sim.elapsed());
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
@@ -157,24 +152,15 @@ impl Tablet {
             return Ok(());
         }
         self.stop();
-        let is_journal =
-            |path: &str| JOURNAL_FILES.contains(&path) && !self.is_last_sound_journal(path);
+        let is_journal = |path: &str| JOURNAL_FILES.contains(&path);
         let Some((path, bit)) = world.pick_bit(&self.disk, is_journal) else { return Ok(()) };
         world.sim.record(Fault::JournalFileDamaged);
         match world.sim.range(0..3) {
             0 => self.disk.remove_file(&path)?,
             1 => self.disk.open(&path)?.set_size(bit / 8)?,
-            _ => {
-                self.disk.flip_bit(&path, bit)?;
-                self.has_flipped_journal |= path == Path::new(JOURNAL_FILES[1]);
-            }
+            _ => self.disk.flip_bit(&path, bit)?,
         }
         Ok(())
-    }
-
-    /// Whether this file may have the only copy of a part of the journal, whose loss no tablet survives.
-    pub(super) fn is_last_sound_journal(&self, path: &str) -> bool {
-        self.has_flipped_journal && path == JOURNAL_FILES[0]
     }
 
     /// Flips a bit in the capture log's folder, or makes a sector there unreadable.
@@ -185,11 +171,8 @@ impl Tablet {
             *size > 0 && JOURNAL_FILES.iter().any(|it| path == Path::new(it))
         };
         let has_both = self.disk.files().into_iter().filter(is_half).count() == JOURNAL_FILES.len();
-        let is_target = |path: &str| {
-            path.starts_with(LOG_FOLDER)
-                && !self.is_last_sound_journal(path)
-                && (has_both || is_segment(path.as_ref()))
-        };
+        let is_target =
+            |path: &str| path.starts_with(LOG_FOLDER) && (has_both || is_segment(path.as_ref()));
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(()) };
         let length = if fault == Fault::LogBitFlipped { 1 } else { PAGE_BYTES };
         let (file, start) = (self.disk.open(&path)?, bit / 8 / length * length);
@@ -243,7 +226,6 @@ impl Tablet {
         self.forget_writes([Batch::FIRST; _]);
         (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
         self.acknowledged.clear();
-        self.has_flipped_journal = false;
         (self.has_opened, self.was_complete, self.outage) = (false, false, None);
         self.log_damage.iter_mut().for_each(|damage| damage.is_unreadable = false);
     }

@@ -52,8 +52,6 @@ pub(crate) struct Tablet {
     /// The indexes in these folders may have damage that no check has reached yet.
     damaged_indexes: BTreeSet<PathBuf>,
     log_damage: Option<LogDamage>,
-    /// The journal's second file may have a flipped bit, which only the daily check is sure to mend.
-    has_flipped_journal: bool,
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
     may_miss_log: bool,
@@ -109,7 +107,6 @@ struct Backup {
     /// In each of the regions.
     taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,
-    has_flipped_journal: bool,
 }
 
 impl Tablet {
@@ -129,7 +126,6 @@ impl Tablet {
             acknowledged: BTreeMap::new(),
             damaged_indexes: BTreeSet::new(),
             log_damage: None,
-            has_flipped_journal: false,
             outage: None,
             may_miss_log: false,
             has_opened_in_outage: false,

@@ -67,7 +67,7 @@ impl Tablet {
         let is_target = |path: &str| match is_away {
             true if fault == Fault::LogOutage => is_closed(path),
             true => path.ends_with(".log"),
-            false => path.starts_with(LOG_FOLDER) && !self.is_last_sound_journal(path),
+            false => path.starts_with(LOG_FOLDER),
         };
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(false) };
         world.sim.record(fault);

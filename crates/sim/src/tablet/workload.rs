@@ -244,7 +244,6 @@ impl Tablet {
             while !engine.scrub(4096)? {}
         }
         self.finish_upkeep(engine)?;
-        self.has_flipped_journal = false;
         self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
         if !matches!(self.outage, Some(Outage::LooseContact)) {
             self.damaged_indexes.clear();

@@ -162,7 +162,7 @@ impl Tablet {
     }
 
     /// Pages through a list, in which each record must come once. The result is by region and id,
-    /// unless the tablet has died. A list that lacks a capture fails in place of its last, empty page.
+    /// unless the disk refused a part of it. After an outage, only the last, empty page may fail.
     fn list_all(&self, engine: &Engine, list: List<'_>) -> Result<Option<Listed>> {
         let (mut listed, mut after) = (BTreeMap::new(), None);
         loop {
@@ -174,9 +174,10 @@ impl Tablet {
                 Err(error)
                     if error.kind() == ErrorKind::Storage
                         && (self.has_opened_in_outage || !self.missed_captures().is_empty())
-                        && !engine.status().complete =>
+                        // Only a search notices that it can't read a capture which is in no index.
+                        && !(engine.status().complete && self.contents(engine)?.1.complete) =>
                 {
-                    return Ok(Some(listed));
+                    return Ok(Some(listed).filter(|_| !self.has_unreadable_log()));
                 }
                 page => page?,
             };

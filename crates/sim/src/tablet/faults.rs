@@ -16,7 +16,8 @@ use crate::world::REGIONS;
 
 pub(super) const LOG_FOLDER: &str = "/tablet/captures";
 pub(super) const INDEX_FOLDER: &str = "/tablet/index";
-const JOURNAL_FILES: [&str; 2] = ["/tablet/captures/@journal.a", "/tablet/captures/@journal.b"];
+pub(super) const JOURNAL_FILES: [&str; 2] =
+    ["/tablet/captures/@journal.a", "/tablet/captures/@journal.b"];
 /// What one unreadable sector takes with it.
 const PAGE_BYTES: u64 = 4096;
 /// More than an entry of the capture log has beside its vector and its payload.

@@ -169,8 +169,10 @@ impl Tablet {
                     // A folder that was never set up has nothing to search or to send.
                     let has_no_room = error.kind() == ErrorKind::DiskFull && !self.has_opened;
                     let is_loose = matches!(self.outage, Some(Outage::LooseContact));
-                    let is_excused =
-                        has_no_room || is_loose || self.disk.counters().faults > faults;
+                    let is_excused = has_no_room
+                        || is_loose
+                        || self.refuses_unwritten_journal()
+                        || self.disk.counters().faults > faults;
                     ensure!(is_excused, "{} doesn't open: {error}", self.name);
                 }
             }

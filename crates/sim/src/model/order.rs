@@ -69,6 +69,12 @@ impl Order {
         (0..self.0.len()).filter(|&write| !self.0[write].regions.is_empty()).collect()
     }
 
+    /// The writes that any of these `regions` has logged.
+    pub fn logged_in(&self, regions: &[&str]) -> WriteSet {
+        let is_in = |write: &Write| regions.iter().any(|it| write.regions.contains_key(it));
+        (0..self.0.len()).filter(|&write| is_in(&self.0[write])).collect()
+    }
+
     /// Whether a write to the same id has been logged that `write` needn't beat.
     pub fn has_rival(&self, write: usize) -> bool {
         let Write { id, beats, .. } = &self.0[write];

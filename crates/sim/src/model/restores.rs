@@ -79,6 +79,11 @@ impl Model {
         Ok(doubtful)
     }
 
+    /// Whether a rollback may have been logged after the store was copied at `backup`.
+    pub fn has_rollbacks_after(&self, backup: &Backup) -> bool {
+        self.rollbacks.iter().any(|batch| !backup.rollbacks.contains(batch))
+    }
+
     /// What is known of a copy of the store that is taken now.
     pub fn backup(&self) -> Backup {
         let is_logged = |batch: &Batch| self.outcomes[batch.0].is_settled();

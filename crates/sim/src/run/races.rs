@@ -26,8 +26,10 @@ const KEYS: u64 = 3;
 struct Folder {
     /// Its own writes, each add with its home.
     writes: BTreeMap<usize, Option<&'static str>>,
-    /// Those, and all that the cloud had logged at its last sync.
+    /// Those, and all that the cloud had logged at its last survey, or its regions at its last sync.
     known: WriteSet,
+    /// The write regions as of its last sync. A new one calls for a survey.
+    write_regions: BTreeSet<&'static str>,
     /// Whether it has synced since it was opened, and so has made a survey.
     has_surveyed: bool,
     /// Its writes that came before their open's survey, which lifts them above all that is logged.
@@ -221,7 +223,9 @@ impl Race<'_> {
                 }
             }
         }
-        (folder.known, folder.has_surveyed) = (self.order.logged(), true);
+        let surveys = !folder.has_surveyed || folder.write_regions != self.write_regions;
+        folder.known.extend(self.order.logged_in(if surveys { &REGIONS } else { &tablet.regions }));
+        (folder.write_regions, folder.has_surveyed) = (self.write_regions.clone(), true);
         folder.overruled = status.overruled_writes;
 
         let (cloud, mut lost) = (self.check_cloud().await?, BTreeSet::new());

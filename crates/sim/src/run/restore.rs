@@ -33,6 +33,8 @@ struct Fork {
     backup_time: Duration,
     /// Tablets had had all their writes confirmed by then.
     time: Duration,
+    /// Whether nodes ran on the backup for a while before it was restored.
+    has_served: bool,
     /// Every write after the fork has a higher tag.
     last_tag: Tag,
     /// The writes that the backup has replaced, less those that a rollback which was carried over
@@ -67,7 +69,8 @@ impl Run {
         let mut fork = Fork { backup_time, time, last_tag, ..Fork::default() };
         world.is_unrestored.store(true, Relaxed);
         self.cluster.heal().await?;
-        if sim.chance(0.6) {
+        fork.has_served = sim.chance(0.6);
+        if fork.has_served {
             self.meet_old_store(fork.time).await?;
         }
         let versions = self.tablets.iter().flat_map(|tablet| tablet.acknowledged.values());
@@ -188,25 +191,33 @@ impl Run {
     }
 
     /// Holds each region to all of the lost history's removals, except those that the restore says
-    /// it couldn't carry over. Only a backup that has outlived the logs' retention excuses those.
+    /// it couldn't carry over. Only a retention that has passed excuses those.
     fn note_carried(&self, fork: &mut Fork, backup: &StoreBackup, carried: &Carried) -> Result<()> {
-        let (world, faults) = (&self.world, &carried.faults);
+        let (world, mut faults) = (&self.world, carried.faults.clone());
         let has_expired = world.has_expired(backup.taken_at, world.sim.elapsed());
         let was_deleted = world.sim.has_injected(Fault::RegionDeleted);
         let is_too_old = |fault: &String| {
             let is_deletion = was_deleted && fault.ends_with("deleted in the time that is gone");
             has_expired && (is_deletion || fault.ends_with("the logs' retention"))
         };
-        ensure!(faults.iter().all(is_too_old), "a restore lost {faults:?}");
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let model = world.model(region);
+            let is_rollback = |fault: &mut String| {
+                // A node on the snapshot drops the versions that have left the window for rollbacks.
+                let lacks_version = fork.has_served && fault.ends_with("damaged or gone");
+                fault.starts_with(&format!("the rollbacks of {region} "))
+                    && model.has_rollbacks_after(backup)
+                    && (has_expired || lacks_version)
+            };
+            let lacks_rollback = faults.extract_if(.., is_rollback).count() > 0;
             fork.ended.extend(model.still_replaced(backup));
             if !faults.iter().any(|fault| fault.contains(&format!(" {region} can't"))) {
-                let deleted = model.deleted().into_iter().chain(model.removed_by_rollbacks());
+                let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
                 fork.whole.insert(region);
-                fork.deleted.insert(region, deleted.collect());
+                fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
             }
         }
+        ensure!(faults.iter().all(is_too_old), "a restore lost {faults:?}");
         Ok(())
     }
 

@@ -237,3 +237,24 @@ async fn writes_that_the_tablet_or_the_back_office_replaces_later_are_not_counte
         assert_eq!(tablet.found(), set((0..50).chain(104..107)), "{mode}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the held capture is no longer searched")]
+async fn a_backup_from_before_a_lift_keeps_a_held_capture_that_followed_a_delete_of_its_key() {
+    let site = Site::new("hold").await;
+    let (first_image, _) = start_on(site.tablet().await, TODAY);
+    let (tablet, _) = start_on(first_image.copy(1), 1);
+    first_image.add([99]);
+    first_image.sync().await;
+
+    tablet.add([100]);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 200).unwrap();
+    let backup = tablet.copy(2);
+    tablet.sync().await;
+    assert!(tablet.found().contains(&200));
+    backup.sync().await;
+    assert_eq!(site.feed("r").await, [99, 100, 200]);
+    assert_eq!(backup.engine.status().overruled_writes > 0, !backup.found().contains(&200));
+    assert!(backup.found().contains(&200), "the held capture is no longer searched");
+}

@@ -42,7 +42,7 @@ def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
     if given is None:
         return [None] * rows
     # These can be iterated, but give letters, column names, or an order of their own.
-    if isinstance(given, str | bytes | Mapping | set | frozenset) or _is_table(given):
+    if isinstance(given, str | bytes | Mapping | set | frozenset) or is_table(given):
         kind = type(given).__name__
         raise InvalidError(f"{name} must be a list with one item for each vector, not {kind}")
     items = list(islice(given, rows + 1))
@@ -53,12 +53,12 @@ def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
 
 def as_names(one_or_many: str | Iterable[str]) -> list[str]:
     """Ids, regions or URLs."""
-    if _is_table(one_or_many):
+    if is_table(one_or_many):
         raise InvalidError("a table would give the names of its columns: pass one column")
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
-def _is_table(given: object) -> bool:
+def is_table(given: object) -> bool:
     # A series has an attribute for each of its labels.
     return hasattr(type(given), "columns")
 

@@ -88,8 +88,10 @@ class Connection:
         if not is_from_node:
             raise CloudError(f"what answered at {self.url} is not a cellsync node")
 
-    def call_with(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
-        return self._decode(self._send(method, path, body))
+    def call_with(
+        self, method: str, path: str, body: bytes | None, *, request_key: str | None = None
+    ) -> dict[str, Any]:
+        return self._decode(self._send(method, path, body, request_key=request_key))
 
     def stream(self, path: str) -> urllib3.BaseHTTPResponse:
         response = self._send("GET", path, None, stream=True)
@@ -116,10 +118,16 @@ class Connection:
         raise _ERRORS.get(response.status, CloudError)(message)
 
     def _send(
-        self, method: str, path: str, body: bytes | None, *, stream: bool = False
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        *,
+        stream: bool = False,
+        request_key: str | None = None,
     ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
-        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
+        headers = self._headers | {"Idempotency-Key": request_key or uuid.uuid4().hex}
         headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         while True:

@@ -1,11 +1,13 @@
 """A small client of the cloud's admin API."""
 
 import base64
+import hashlib
 import os
 import stat
 import tempfile
 import threading
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import datetime
@@ -17,8 +19,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._convert import as_column, as_matrix, as_names, as_vector, to_json
+from ._enrolments import Roster, enrolment_requests
 from ._http import LAYOUT, Connection, save_stream
-from .errors import CloudError, InvalidError
+from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
@@ -252,6 +255,8 @@ class Cloud:
 
     def export(self, region: str, file: str | os.PathLike[str]) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made."""
+        if Path(file).suffix.lower() in (".parquet", ".pq", ".csv", ".tsv", ".npy", ".npz"):
+            warnings.warn(f"{file} gets JSON Lines: `cellsync export` writes Parquet", stacklevel=2)
         with _whole_file(file) as out:
             if not save_stream(self._http.stream(_path("regions", region, "export")), out):
                 raise CloudError("the export broke off")
@@ -292,6 +297,38 @@ class Cloud:
         options = {} if first is None else {"first": first}
         device = {"name": name, "regions": as_names(regions), "replace": replace, **options}
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
+
+    def enroll_many(
+        self,
+        devices: Roster,
+        *,
+        request_key: str,
+        replace: bool = False,
+        first: Mapping[str, Any] | None = None,
+    ) -> dict[str, str]:
+        """Enrol any number of devices, as `enroll` does one, and return their tokens by name.
+
+        `devices` maps names to regions, or lists such pairs. `request_key` is any text that names
+        this job. If the call fails or its result is lost, repeat it with the same arguments and
+        admin key within seven days: it returns the same tokens, and enrols the rest.
+        """
+        if not request_key:
+            raise InvalidError("request_key must not be empty")
+        key = hashlib.sha256(request_key.encode()).hexdigest()  # A header can't hold every text.
+        tokens: dict[str, str] = {}
+        for names, body in enrolment_requests(devices, replace, first):
+            try:
+                answer = self._http.call_with("POST", "devices", body, request_key=key)
+            except Error as error:
+                if not tokens:
+                    raise
+                # A refusal's own class would say that nothing has changed.
+                raise CloudError(
+                    f"{error}. The first {len(tokens)} devices are enrolled: for their tokens, "
+                    "repeat the call with those unchanged, and the same request_key"
+                ) from error
+            tokens.update(zip(names, answer["tokens"], strict=True))
+        return tokens
 
     def reassign(
         self,

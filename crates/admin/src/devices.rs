@@ -1,8 +1,38 @@
 //! Enrolling and reassigning devices.
 
 use cellsync_index::Filter;
+use cellsync_protocol::check_name;
 use cellsync_server::{Counted, counted};
 use serde::{Deserialize, Deserializer, Serialize};
+
+/// The most regions that one device searches.
+const MAX_DEVICE_REGIONS: usize = 64;
+/// The longest `first` filter. It crosses a device's link with each poll of a first download.
+const MAX_FIRST_BYTES: usize = 8 << 10;
+
+/// Says why no device can be given these regions, if so.
+pub fn check_regions(regions: &[String]) -> Result<(), String> {
+    if !(1..=MAX_DEVICE_REGIONS).contains(&regions.len()) {
+        return Err(format!("a device has 1 to {MAX_DEVICE_REGIONS} regions"));
+    }
+    for (at, region) in regions.iter().enumerate() {
+        check_name(region).map_err(|error| error.to_string())?;
+        if regions[..at].contains(region) {
+            return Err(format!("the region {region} is named twice"));
+        }
+    }
+    Ok(())
+}
+
+/// A `first` filter as a device is sent it, or why it can't be. An empty one counts as none.
+pub fn first_filter_json(filter: Option<&Filter>) -> Result<Option<String>, String> {
+    let json = filter.filter(|filter| !filter.is_empty()).map(serde_json::to_string);
+    let json = json.transpose().map_err(|error| error.to_string())?;
+    if json.as_ref().is_some_and(|json| json.len() > MAX_FIRST_BYTES) {
+        return Err(format!("first may have {MAX_FIRST_BYTES} bytes at most"));
+    }
+    Ok(json)
+}
 
 /// It bounds the parsing alone. A device may have far fewer regions.
 fn region_names<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {

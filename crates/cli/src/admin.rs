@@ -2,43 +2,10 @@
 
 use anyhow::{Result, bail};
 use cellsync::Filter;
-use cellsync_cloud::Client;
-use cellsync_cloud::api::{Assignment, Enrolment, Retrained, Role};
+use cellsync_cloud::api::{Assignment, Retrained, Role};
 
 use crate::connect::{Connection, ask};
 use crate::console::{note, print, table, waiting};
-
-#[derive(clap::Args)]
-pub struct Enroll {
-    /// The device's name: letters, digits, '-', '_' and '.'
-    name: String,
-    /// A region that it searches; it writes to the first
-    #[arg(long = "region", value_name = "R", required_unless_present = "replace")]
-    regions: Vec<String>,
-    /// Issue a new token to a device that has one; its pending captures survive
-    // Off by default, so that a mistyped name can't lock a working tablet out. It gives the name a
-    // new token and keeps its pending captures; no gain was measured. Turn it on for a tablet that
-    // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
-    #[arg(long)]
-    replace: bool,
-    /// A filter, as JSON: a new region's matching records are downloaded before the rest
-    #[arg(long, value_name = "FILTER", value_parser = parse_filter)]
-    first: Option<Filter>,
-    #[command(flatten)]
-    cloud: Connection,
-}
-
-impl Enroll {
-    pub async fn run(self) -> Result<()> {
-        let Enroll { name, regions, replace, first, cloud } = self;
-        let cloud = cloud.client()?;
-        let tokens =
-            ask(cloud.enroll(vec![Enrolment { name, regions: regions.clone(), replace, first }]));
-        print(tokens.await?.concat())?;
-        note_absent(&cloud, &regions).await;
-        Ok(())
-    }
-}
 
 #[derive(clap::Args)]
 pub struct Reassign {
@@ -65,18 +32,8 @@ impl Reassign {
     }
 }
 
-fn parse_filter(json: &str) -> serde_json::Result<Filter> {
+pub fn parse_filter(json: &str) -> serde_json::Result<Filter> {
     serde_json::from_str(json)
-}
-
-/// A new device may be given a region before its first write, but the name is more often mistyped.
-async fn note_absent(cloud: &Client, regions: &[String]) {
-    for region in regions {
-        let status = ask(cloud.region(region)).await.err().and_then(|error| error.status());
-        if status.is_some_and(|status| status == 404) {
-            note(format_args!("there is no region {region} yet, so the device will find it empty"));
-        }
-    }
 }
 
 #[derive(clap::Args)]

@@ -9,6 +9,7 @@ mod cloud;
 mod cluster;
 mod connect;
 mod download;
+mod enroll;
 mod eval;
 mod export;
 mod import;
@@ -62,8 +63,8 @@ enum Command {
     Promote(records::Promote),
     /// Let the captures before a cursor expire
     Ack(records::Ack),
-    /// Enrol a device, and print its token
-    Enroll(admin::Enroll),
+    /// Enrol a device and print its token, or enrol all those of a CSV file
+    Enroll(enroll::Args),
     /// Give a device other regions
     Reassign(admin::Reassign),
     /// Revoke a device's token, or wipe the device

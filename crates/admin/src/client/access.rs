@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqwest::Method;
 
-use super::{Result, done, escape};
+use super::{Result, decode, done, escape};
 use crate::*;
 
 impl Client {
@@ -11,6 +11,13 @@ impl Client {
     pub async fn enroll(&self, devices: Vec<Enrolment>) -> Result<Vec<String>> {
         let tokens: Tokens = self.post("devices", &Enrolments { devices }).await?;
         Ok(tokens.tokens)
+    }
+
+    /// Enrols the devices of `body`, which is [`Enrolments`] as JSON, under the caller's own
+    /// `Idempotency-Key`. A later process gets the same tokens with the same keys and body.
+    pub async fn enroll_repeatably(&self, request_key: &str, body: String) -> Result<Vec<String>> {
+        let answer = self.send_as(request_key, Method::POST, "devices", body.into()).await?;
+        Ok(decode::<Tokens>(answer).await?.tokens)
     }
 
     /// Gives a device other regions.

@@ -14,6 +14,7 @@ use super::parallel::map_ahead;
 use super::quotes::{SEVERAL_ROWS, lines_of};
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
+pub const DELIMITERS: &[u8] = b",|;\t";
 /// The first line's start shows the delimiter.
 const SAMPLE_BYTES: u64 = 64 << 10;
 const SAMPLE_ROWS: usize = 1024;
@@ -308,7 +309,7 @@ fn delimiter(text: &Text) -> Result<u8> {
     let count = |delimiter: &u8| bare.bytes().filter(|byte| byte == delimiter).count();
     // With decimal commas, a line of numbers has one comma more than it has delimiters.
     let score = |delimiter: &u8| count(delimiter) + usize::from(*delimiter != b',');
-    let commonest = b",|;\t".iter().copied().filter(|one| count(one) > 0).max_by_key(score);
+    let commonest = DELIMITERS.iter().copied().filter(|one| count(one) > 0).max_by_key(score);
     let is_matrix = line.split_whitespace().next().is_some_and(|cell| parse_float(cell).is_ok());
     Ok(commonest.unwrap_or(if is_matrix { b' ' } else { b',' }))
 }

@@ -14,6 +14,7 @@ mod npz;
 mod parallel;
 mod parquet;
 mod quotes;
+mod roster;
 mod text;
 mod totals;
 mod vecs;
@@ -34,6 +35,7 @@ pub use format::{Format, extension};
 use ids::Ids;
 pub use jsonl::JsonValues;
 pub use parquet::EXPORT_MARK;
+pub use roster::Roster;
 use text::Text;
 use totals::Totals;
 

@@ -42,7 +42,7 @@ impl Totals {
         );
         let is_exact = is_telling && is_near(1, EXACT) || is_mean(EXACT);
         self.is_varied = self.is_varied || self.rows > 0 && !is_near(self.rows, ROUNDED);
-        self.ends_in_total = is_one_of(&row.id, &TOTALS) || is_exact || is_labelled_mean;
+        self.ends_in_total = is_total(&row.id) || is_exact || is_labelled_mean;
 
         if self.rows == 0 {
             self.sums = vec![0.0; row.vector.len()];
@@ -86,8 +86,12 @@ impl Totals {
     }
 }
 
+pub fn is_total(label: &str) -> bool {
+    is_one_of(label, &TOTALS)
+}
+
 fn has_label(row: &Row) -> bool {
-    let is_label = |text: &str| is_one_of(text, &TOTALS) || is_one_of(text, &SUMMARIES);
+    let is_label = |text: &str| is_total(text) || is_one_of(text, &SUMMARIES);
     // Between two quotes is a string, which is a field's name if a colon follows.
     let pieces = || row.payload.split('"');
     let mut strings = pieces().skip(1).zip(pieces().skip(2)).step_by(2);

@@ -6,6 +6,7 @@ mod back_office;
 mod cloud;
 mod connections;
 mod device;
+mod enroll;
 mod export;
 mod harness;
 mod import;

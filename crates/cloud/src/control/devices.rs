@@ -1,6 +1,6 @@
 //! Devices: their regions, their tokens, and the tokens that they used to have.
 
-use cellsync_admin::Enrolment;
+use cellsync_admin::{Enrolment, check_regions};
 use cellsync_protocol::{Digest, Token, check_name};
 use serde::{Deserialize, Serialize};
 
@@ -8,8 +8,6 @@ use super::adopt::Decided;
 use super::{Control, Edit};
 use crate::{Error, Result};
 
-/// The most regions that one device searches.
-const MAX_DEVICE_REGIONS: usize = 64;
 /// Ends the secret of a token that was issued while no node ran that forgets retired ones.
 const REMEMBERED: &[u8; 4] = b"kept";
 /// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
@@ -53,15 +51,7 @@ impl Device {
     }
 
     fn assign(&mut self, regions: &[String]) -> Result<()> {
-        if !(1..=MAX_DEVICE_REGIONS).contains(&regions.len()) {
-            return Err(Error::Invalid(format!("a device has 1 to {MAX_DEVICE_REGIONS} regions")));
-        }
-        for (at, region) in regions.iter().enumerate() {
-            check_name(region).map_err(Error::invalid)?;
-            if regions[..at].contains(region) {
-                return Err(Error::Invalid(format!("the region {region} is named twice")));
-            }
-        }
+        check_regions(regions).map_err(Error::Invalid)?;
         if !self.writes(&regions[0]) {
             self.write_regions.push(regions[0].clone());
         }

@@ -1,0 +1,17 @@
+# Enrolling in bulk
+
+A fleet of 40,000 tablets needs four requests, and the cloud keeps only hashes of the tokens. A run that dies between the cloud's
+commit and its own save leaves 10,000 devices enrolled with tokens that nobody has.
+
+| Option | Outcome |
+| --- | --- |
+| A repeat replaces the tokens that its file lacks | Not built. It can't tell its own lost answer from a working tablet of the same name, which it would lock out. |
+| An `Idempotency-Key` made from the roster | Not built. It needs no file, but an edit of the roster loses the answer, a refusal stands for seven days, and a second `--replace` replaces nothing. |
+| Save a random key and the body before sending them | Chosen for the command. The cloud derives the tokens from the admin key, that key and the body, so a repeat gets them again, whatever has become of the roster. |
+| The caller names the key | Chosen for Python, where the caller stores the tokens. It is a required argument, since a call without one couldn't be repeated after a kill. |
+
+The saved request is dropped only on a refusal that the run which made it has heard. A repeat that is refused keeps it: under
+another admin key the cloud says that the devices are enrolled already, and the right key still gets their tokens.
+
+A repeat passes over the names in the file of tokens. With `--replace` that would leave old tokens working in silence, so it is
+allowed only while the pending file shows that such a run is unfinished.

@@ -31,7 +31,24 @@ microseconds a record, and adding one to its cell from 2.8 to 3.1 ms. The batch 
 
 Two ideas were dropped untried. Running the batch check on a cell would read originals from all over the store. Bounding a long record's error by its group's median length would waste bits wherever lengths vary.
 
+## Shells that trickle into many cells
+
+Under l2, a shell that overlaps other records, falls into many cells and comes ten records at a time showed nowhere. The batch check did look at small writes together, but only at every 1,024th record, which
+300 records never reached. It now looks at the latest 64, 256 and 1,024 records whenever half of such a window is new. A find in a short window only calls for the long one. That raises fewer false
+alarms, and measures the shell's loss among all its recent members, where a few alone would seem to lose nothing.
+
+| 300 such records, in a region of 31 cells | Recall |
+| --- | ---: |
+| Ten at a time, before | 0.928 |
+| Ten at a time, with the windows | 0.986 |
+| Ten among every 30 new records | 0.976 |
+| Twenty among every 1,000 | 0.940 |
+
+On 30,720 real texts and as many photos under l2, none of 118 long windows raised an alarm, so no code grew. Three of 1,918 windows of 64 did. In one run on a busy machine, the three windows together cost small
+writes 1.1 ms of processor time for each text and 0.7 for each photo, of which the single window had cost about a third. The other metrics pay nothing.
+
+Bounding a code's error by the gaps among its own nearest neighbours was not tried. Those gaps are ordinary in a shell. Only a query near the centre, where no record lies, sees the small ones.
+
 ## What is left
 
-Under l2, a shell that overlaps other records, falls into many cells and comes a few records at a time shows nowhere. 300 such records in a region of 31 cells got 0.928, where they got 0.902.
-`a_shell_that_trickles_into_many_cells_under_l2_keeps_recall` is expected to fail.
+The last row has under 32 members in any window, and `a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall` is expected to fail. A longer window, which was not tried, would only move that limit.

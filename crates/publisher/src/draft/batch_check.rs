@@ -19,6 +19,9 @@ use crate::storage::{Entry, decode};
 
 /// The most records that are looked at together.
 const BATCH_RECORDS: usize = 1024;
+/// Small writes are looked at together, in windows of so many of the latest records. Each is due when
+/// half of it is new.
+const WINDOWS: [u64; 3] = [64, 256, BATCH_RECORDS as u64];
 /// In a large write, a whole batch takes longer to look at than to encode. So it is passed over if an even
 /// sample of this size shows nothing.
 const SCREENED: usize = 128;
@@ -50,9 +53,16 @@ impl Draft<'_> {
         }
         let (end, batch) = (self.snapshot.next_serial, BATCH_RECORDS as u64);
         self.check_from(first, region_check).await?;
-        // Small writes are looked at again, together, each time that they add up to a whole batch.
-        if end - first < batch && first / batch < end / batch {
-            self.check_from(first - first % batch, region_check).await?;
+        if end - first >= batch {
+            return Ok(());
+        }
+        for window in WINDOWS.into_iter().filter(|window| first / (window / 2) < end / (window / 2))
+        {
+            // A short window only calls for the long one, which raises far fewer false alarms.
+            let start = end.saturating_sub(window);
+            if window == batch || !self.find_odd_records(start, region_check).await?.is_empty() {
+                return self.check_from(end.saturating_sub(batch), region_check).await;
+            }
         }
         Ok(())
     }

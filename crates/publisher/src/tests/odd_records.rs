@@ -312,13 +312,38 @@ async fn one_write_of_a_shell_that_falls_into_many_cells_keeps_recall() {
     assert!(recall >= 0.95, "{recall}");
 }
 
-/// A known bug: neither a cell nor a batch has enough of the shell to show it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "recall is only")]
 async fn a_shell_that_trickles_into_many_cells_under_l2_keeps_recall() {
     let (mut region, shell) = with_overlapping_shell().await;
     region.trickle(&shell).await;
     let means = region.means(&shell);
     let recall = region.recall(&means).await;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+/// The recall of an overlapping shell that comes among `others` times as many ordinary records.
+async fn recall_of_shell_among(others: usize, shell_records_a_write: usize) -> f64 {
+    let (mut region, shell) = with_overlapping_shell().await;
+    let mut ordinary = region.ordinary(others * shell.len());
+    ordinary.shuffle(&mut region.world.rng);
+    let many = ordinary.chunks(others * shell_records_a_write);
+    for (few, many) in shell.chunks(shell_records_a_write).zip(many) {
+        region.write(&[few, many].concat()).await;
+    }
+    let means = region.means(&shell);
+    region.recall(&means).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shell_that_trickles_in_among_ordinary_records_under_l2_keeps_recall() {
+    let recall = recall_of_shell_among(2, 10).await;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+/// A known bug: neither a cell nor a window has enough of the shell to show it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "recall is only")]
+async fn a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall() {
+    let recall = recall_of_shell_among(49, 20).await;
     assert!(recall >= 0.95, "recall is only {recall}");
 }

@@ -15,7 +15,7 @@ use super::Publication;
 use super::draft::Draft;
 use super::import::Parts;
 use super::snapshot::{Link, Snapshot};
-use super::storage::{BlobId, BlobWriter, decode, unless_damaged};
+use super::storage::{BlobId, BlobWriter, Tree, decode, unless_damaged};
 
 /// The most that one collection commits to get past stray blobs. The next goes on from there.
 const MOST_EMPTY_SNAPSHOTS: u64 = 4096;
@@ -231,9 +231,11 @@ impl Publication {
         let (mut copy, mut writer) =
             (Snapshot::clone(&earlier), BlobWriter::for_later(&self.blobs, part));
         let turn = shared.context.jobs.large_publishes.acquire().await;
+        copy.trees.originals = Tree::default();
         for tree in copy.every_tree_mut().into_values() {
             tree.rewrite(&mut writer).await?;
         }
+        copy.trees.originals = Box::pin(rewritten_originals(&earlier, &mut writer)).await?;
         writer.flush().await?;
         drop(turn);
 
@@ -272,4 +274,16 @@ impl Publication {
         }
         Ok(snapshot.manifest.version)
     }
+}
+
+/// A copy of a snapshot's originals. It still names any that can't be read, so that a backup can mend them.
+async fn rewritten_originals(snapshot: &Snapshot, writer: &mut BlobWriter) -> Result<Tree> {
+    let mut originals = snapshot.trees.originals.clone();
+    if unless_damaged(originals.rewrite(writer).await)?.is_some() {
+        return Ok(originals);
+    }
+    // What the failed copy has written goes to blobs that nothing needs.
+    writer.close();
+    let serials = snapshot.live_serials(writer.blobs()).await?;
+    originals.rewritten_around_damage(writer, &serials).await
 }

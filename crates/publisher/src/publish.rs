@@ -289,7 +289,7 @@ impl Publication {
         tracing::error!(region = self.name, version, %cause, "a rollback or an import can't be made");
         let mut draft = Draft::new(self, parent, version).await?;
         draft.snapshot.slot = slot;
-        draft.replace_losses().await?;
+        draft.replace_losses(history).await?;
         draft.skip_version();
         self.commit(parent, draft).await
     }

@@ -1,6 +1,6 @@
 //! All that a region has published, as one small value that names its trees, and what they hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
@@ -124,6 +124,18 @@ impl Snapshot {
         let serials = Vec::from_iter(by_serial.keys().copied());
         let originals = trees.originals.get_many(blobs, &serials).await?;
         Ok(originals.into_iter().map(|(serial, original)| (by_serial[&serial], original)).collect())
+    }
+
+    /// The serial number of each record's original. It reads the whole catalog.
+    pub async fn live_serials(&self, blobs: &Blobs) -> Result<BTreeSet<u128>> {
+        let mut scan = self.trees.catalog.scan(0, blobs.tuning.blob_bytes);
+        let mut serials = BTreeSet::new();
+        while let Some(entries) = scan.next(blobs).await? {
+            for (_, entry) in entries {
+                serials.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial));
+            }
+        }
+        Ok(serials)
     }
 
     /// Takes in the `savings` of the pack that is about to lead on from this version.

@@ -15,7 +15,7 @@ use cellsync_store::{Error, Result};
 use super::merged_packs::Span;
 use super::snapshot::{Link, Rollback, Snapshot};
 use super::storage::decode;
-use super::{Publication, receipts};
+use super::{Publication, receipts, receipts_v1};
 
 /// How many blocks of the list of links one step looks ahead.
 const LINK_BLOCKS: usize = 16;
@@ -143,9 +143,12 @@ impl Publication {
             _ => (newest.clone(), Route::Compare),
         };
         let after = if restored { 0 } else { poll.receipts_through };
-        let due =
-            |tree| receipts::entries(&self.blobs, tree, Key::of(device), after, target.version);
-        let (receipts, receipts_v1) = tokio::try_join!(biased; due(&snapshot.trees.receipts), due(&snapshot.trees.receipts_v1))?;
+        let (blobs, trees) = (&self.blobs, &snapshot.trees);
+        let (receipts, receipts_v1) = tokio::try_join!(
+            biased;
+            receipts::entries(blobs, &trees.receipts, Key::of(device), after, target.version),
+            receipts_v1::due(blobs, &trees.receipts_v1, device, after, target.version),
+        )?;
         let receipts_after = (!receipts.is_empty() || !receipts_v1.is_empty()).then_some(after);
         if route == Route::Stay && receipts_after.is_none() {
             return Ok(Next::InStep);

@@ -147,6 +147,9 @@ pub trait History: Send + Sync {
         commits.ok_or_else(|| Error::Damaged("the log ends before what was published of it".into()))
     }
 
+    /// Every device that has ever uploaded in sync format 1.
+    async fn devices_of_format_1(&self) -> Result<Vec<String>>;
+
     /// The first slot that the store still has, whatever this node remembers.
     async fn floor(&self) -> Result<u64>;
 }

@@ -233,7 +233,8 @@ impl Layout for RegionState {
     fn from_old(old: OldState) -> RegionState {
         let device = |(name, OldDevice { marks, archive_slot })| -> (String, _) {
             let recent = marks.into_iter().map(|(id, mark)| (id, Stream::of_mark(mark))).collect();
-            (name, Arc::new(DeviceState { recent, archive_slot, ..DeviceState::default() }))
+            let device = DeviceState { recent, archive_slot, ..DeviceState::default() };
+            (name, Arc::new(DeviceState { has_used_format_1: true, ..device }))
         };
         RegionState {
             version: old.version,

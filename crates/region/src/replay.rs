@@ -36,6 +36,12 @@ pub struct Replay {
 
 #[async_trait::async_trait]
 impl History for Replay {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        let head = self.region.head().await?;
+        let devices = head.state.devices.iter().filter(|(_, device)| device.has_used_format_1);
+        Ok(devices.map(|(name, _)| name.clone()).collect())
+    }
+
     async fn floor(&self) -> Result<u64> {
         self.region.log.floor().await
     }

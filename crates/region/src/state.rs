@@ -67,6 +67,9 @@ pub struct DeviceState {
     pub recent: Vec<(StreamId, Stream)>,
     /// Names the archive that has the other streams. It is 0 if there are none.
     pub archive_slot: u64,
+    /// Whether any of its uploads was of sync format 1.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_used_format_1: bool,
     /// None of its own writes has a higher time.
     pub highest_own_time: u64,
     /// The highest time that the back office's writes to its ids have had.
@@ -199,6 +202,7 @@ impl RegionState {
             self.fences.note_upgrade(&upload.device);
         }
         let device = Arc::make_mut(self.devices.entry(upload.device.clone()).or_default());
+        device.has_used_format_1 |= upload.is_of_format_1();
         for (id, archived) in &upload.recalled {
             device.touch(*id).clone_from(archived);
         }

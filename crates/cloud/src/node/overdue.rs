@@ -14,6 +14,10 @@ struct LogUpTo<'a> {
 
 #[async_trait::async_trait]
 impl History for LogUpTo<'_> {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        self.replay.devices_of_format_1().await
+    }
+
     async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
         let mut commits = self.replay.after(slot).await?;
         commits.retain(|commit| commit.slot <= self.last);

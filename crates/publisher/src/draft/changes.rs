@@ -55,7 +55,7 @@ impl<'a> NetChanges<'a> {
 impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
-        self.replace_losses().await?;
+        self.replace_losses(history).await?;
         if has_empty_version(&self.snapshot, commits) {
             self.salvage_originals().await?;
         }

@@ -4,16 +4,17 @@
 //! tablets a download is dropped. Lost originals can't be made again, so a draft does without the work that
 //! would only read them to save bytes or recall.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cellsync_codec::Key;
 use cellsync_protocol::v2::Receipt;
+use cellsync_region::history::History;
 use cellsync_store::Result;
 
 use super::Draft;
 use super::batch_check::RegionCheck;
-use crate::snapshot::{CatalogEntry, Snapshot, Trees};
-use crate::storage::{Blobs, RunWriter, Tree, decode, decode_cbor};
+use crate::snapshot::{Snapshot, Trees};
+use crate::storage::{Blobs, RunWriter, Tree, decode_cbor};
 use crate::timestamps::{CaptureKey, IdState};
 use crate::{receipts, receipts_v1};
 
@@ -67,7 +68,7 @@ impl Losses {
 
 impl Draft<'_> {
     /// Replaces or drops what is lost, as far as a new version can. Devices compare cells to reach it.
-    pub async fn replace_losses(&mut self) -> Result<()> {
+    pub async fn replace_losses(&mut self, history: &dyn History) -> Result<()> {
         let Losses { originals, codes, centroids, packs, links, timestamps, receipts, .. } =
             self.losses;
         let parent = self.snapshot.manifest.version;
@@ -84,8 +85,8 @@ impl Draft<'_> {
             self.snapshot.trees.links.trim(parent.into());
         }
         if self.losses.receipts_v1 {
-            tracing::error!(region = self.region.name, "receipts for tablets of 0.2.0 are lost");
-            receipts_v1::salvage(&mut self.snapshot.trees.receipts_v1, &mut self.writer).await?;
+            let (snapshot, writer) = (&mut self.snapshot, &mut self.writer);
+            Box::pin(receipts_v1::remake(self.region, snapshot, writer, history)).await?;
         }
         if self.version == parent {
             return Ok(());
@@ -122,13 +123,8 @@ impl Draft<'_> {
             return Ok(());
         }
         self.flush().await?;
-        let (trees, bytes) = (&mut self.snapshot.trees, self.shared.tuning.blob_bytes);
-        let (mut scan, mut serials) = (trees.catalog.scan(0, bytes), BTreeSet::new());
-        while let Some(entries) = scan.next(&self.blobs).await? {
-            for (_, entry) in entries {
-                serials.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial));
-            }
-        }
+        let serials = self.snapshot.live_serials(&self.blobs).await?;
+        let trees = &mut self.snapshot.trees;
         let sound = trees.originals.sound_blocks(&mut self.writer).await?;
         let (serials, mut run) = (Vec::from_iter(serials), RunWriter::default());
         let batches = sound.batches(&self.blobs, &serials).await?;

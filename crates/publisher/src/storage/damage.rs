@@ -3,7 +3,8 @@
 //! A failed read makes its blob a *suspect*. The publisher examines suspects, and those that it can't
 //! make again are *lost*. Drafts and merges keep away from what is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellsync_store::{Error, Result};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{BlobId, BlobWriter, Blobs, Extent, SortedRun, Tree, encode};
+use super::{BlobId, BlobWriter, Blobs, Extent, RunWriter, SortedRun, Tree, encode};
 
 /// After so long a lost blob is tried again, since an operator may have put it back.
 const REMEMBERED: Duration = Duration::from_secs(3600);
@@ -136,6 +137,21 @@ impl Tree {
         Ok(false)
     }
 
+    /// The keys that its lost parts may have had.
+    pub async fn lost_ranges(&self, blobs: &Blobs) -> Result<Vec<RangeInclusive<u128>>> {
+        let mut ranges = Vec::new();
+        for run in self.runs() {
+            if blobs.damage.is_lost(&run.index) {
+                ranges.push(run.first..=run.last);
+                continue;
+            }
+            let blocks = run.blocks(blobs).await?;
+            let lost = blocks.iter().filter(|block| blobs.damage.is_lost(&block.extent));
+            ranges.extend(lost.map(|block| block.first..=block.last));
+        }
+        Ok(ranges)
+    }
+
     /// Its runs that have lost nothing. Entries that the others replaced or removed show again.
     pub async fn sound_runs(&self, blobs: &Blobs) -> Result<Tree> {
         let mut runs = Vec::new();
@@ -159,6 +175,54 @@ impl Tree {
         }
         writer.upload_all().await?;
         Ok(self.with_runs(runs))
+    }
+
+    /// [`Tree::rewrite`] for a tree that gives no key a second value, and whose `live` keys are known.
+    /// What can't be read stays where it is, under the copy, whose tombstones still apply to it.
+    pub async fn rewritten_around_damage(
+        &self,
+        writer: &mut BlobWriter,
+        live: &BTreeSet<u128>,
+    ) -> Result<Tree> {
+        let blobs = writer.blobs().clone();
+        let [mut runs, readable] = self.split_by_reading(writer).await?;
+        let mut scan = self.with_runs(readable).scan(0, blobs.tuning.blob_bytes);
+        let mut copy = RunWriter::default();
+        while let Some(entries) = scan.next_with_tombstones(&blobs).await? {
+            for (key, value) in entries {
+                copy.push(writer, key, value.as_deref().filter(|_| live.contains(&key)));
+            }
+            writer.upload_full().await?;
+        }
+        runs.extend(copy.finish(writer));
+        writer.close();
+        Ok(self.with_runs(runs))
+    }
+
+    /// Runs of the blocks that can't be read now, and runs of the others.
+    async fn split_by_reading(&self, writer: &mut BlobWriter) -> Result<[Vec<SortedRun>; 2]> {
+        let (blobs, mut runs) = (writer.blobs().clone(), [Vec::new(), Vec::new()]);
+        for run in self.runs() {
+            let Some(all) = unless_damaged(run.blocks(&blobs).await)? else {
+                runs[0].push(*run);
+                continue;
+            };
+            let mut blocks = [Vec::new(), Vec::new()];
+            for of_blob in Vec::from_iter(all.chunk_by(|a, b| a.extent.blob == b.extent.blob)) {
+                let extents = Vec::from_iter(of_blob.iter().map(|block| block.extent));
+                let is_whole = unless_damaged(blobs.read(&extents, false).await)?.is_some();
+                for block in of_blob {
+                    let is_readable =
+                        is_whole || unless_damaged(blobs.read_one(block.extent).await)?.is_some();
+                    blocks[usize::from(is_readable)].push(*block);
+                }
+            }
+            for (runs, blocks) in runs.iter_mut().zip(blocks).filter(|(_, it)| !it.is_empty()) {
+                runs.push(SortedRun { index: writer.add(&encode(&blocks)), ..*run });
+            }
+        }
+        writer.upload_all().await?;
+        Ok(runs)
     }
 }
 

@@ -161,6 +161,10 @@ struct CollectedUpTo<'a>(&'a ModelLog, u64);
 
 #[async_trait::async_trait]
 impl History for CollectedUpTo<'_> {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        self.0.devices_of_format_1().await
+    }
+
     async fn floor(&self) -> Result<u64> {
         Ok(self.1 + 1)
     }
@@ -216,8 +220,6 @@ async fn no_blob_that_is_lost_for_good_stops_its_region() {
             let log = CollectedUpTo(&world.model, published);
             region.publish(&log, Goal::Version(world.head())).await.unwrap();
         }
-        // Its receipts of format 1 have a test of their own.
-        (ada.name, ada.receipts) = ("cy".into(), Vec::new());
         for mut tablet in [ada, bo, Tablet::new("di")] {
             tablet.sync(&world, &node).await;
         }
@@ -286,16 +288,54 @@ async fn superseded_blobs_are_collected_though_an_index_of_originals_is_lost() {
     assert!(!collected.is_empty() && !collected.iter().any(|it| it.as_ref().ends_with("-part")));
 }
 
-/// A known bug: an erasure copies every original, and leaving the lost ones out would keep a backup from mending them.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "is no longer kept")]
-async fn a_region_that_has_lost_originals_is_erased() {
+/// Checks an erasure after some `harm` to the imported parts, and that putting those back mends the region.
+async fn check_erased_despite(harm: impl AsyncFn(&World)) {
     let (mut world, _) = written_region().await;
-    remove_parts(&world).await;
-    let region = world.node().region(REGION);
-    tokio::time::sleep(world.tuning.erase_every).await;
-    find_losses(&region).await;
-    region.collect().await.unwrap();
+    // The first is among the lost originals, and the second is not.
+    let deleted = ["0", "145"].map(|id| world.model.lock().records[id].clone());
+    world.log(deleted.iter().map(|record| Change::Delete(record.id.clone())));
+    let sound = world.node();
+    world.publish(&sound).await;
+    let backup = blobs(&world).await;
+    harm(&world).await;
+    for _ in 0..8 {
+        tokio::time::sleep(world.tuning.erase_every).await;
+        world.node().region(REGION).collect().await.unwrap();
+    }
+    for (path, bytes) in blobs(&world).await {
+        for payload in deleted.iter().map(|record| record.payload.as_bytes()) {
+            assert!(
+                !bytes.windows(payload.len()).any(|window| window == payload),
+                "{path} has a deleted record"
+            );
+        }
+    }
+
+    for (path, bytes) in backup.into_iter().filter(|(path, _)| path.as_ref().ends_with("-part")) {
+        world.objects.put(&path, bytes.into()).await.unwrap();
+    }
+    let exported: Vec<_> = world.node().region(REGION).export().try_concat().await.unwrap();
+    let exported = BTreeMap::from_iter(exported.into_iter().map(|it| (it.id.clone(), it)));
+    assert!(exported == world.model.lock().records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_has_lost_originals_is_erased() {
+    check_erased_despite(remove_parts).await;
+}
+
+/// A known bug: a blob that is only damaged stays whole, as its lost blocks are still named.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-part has a deleted record")]
+async fn deleted_records_that_share_a_blob_with_damaged_originals_are_erased() {
+    let cut_parts = async |world: &World| {
+        for (path, bytes) in blobs(world).await {
+            if path.as_ref().ends_with("-part") {
+                world.objects.put(&path, bytes.slice(..bytes.len() / 2).into()).await.unwrap();
+            }
+        }
+    };
+    check_erased_despite(cut_parts).await;
 }
 
 /// A node that knows the oldest index of each of some `trees` to be lost.
@@ -336,13 +376,47 @@ async fn a_tablet_goes_on_getting_receipts_of_format_1_after_those_that_it_has_a
     check_goes_on(&mut world, &node, tablet).await;
 }
 
-/// A known bug: no other tree has what those receipts say.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "ada at version")]
 async fn a_tablet_gets_the_receipts_of_format_1_that_were_lost_before_it_fetched_them() {
     let (mut world, tablet) = written_region().await;
     let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
     check_goes_on(&mut world, &node, tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_receipts_of_format_1_tell_again_of_deletes_imports_and_rollbacks() {
+    let (mut world, tablet) = written_region().await;
+    let (sound, good, imported) = (world.node(), world.head(), world.record("ada/1".into()));
+    world.log([Change::Delete("ada/0".into())]);
+    world.log([Change::Rollback(Undo::to(good))]);
+    world.publish(&sound).await;
+    world.log([logged("ada", 0, 9, false)]);
+    world.import(&sound, vec![imported]).await;
+    world.publish(&sound).await;
+    let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
+    check_goes_on(&mut world, &node, tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_tablet_that_lacks_receipts_which_are_gone_from_the_log_too_is_told_no_version() {
+    let ((mut world, behind), mut in_step) = (written_region().await, Tablet::new("ada"));
+    let sound = world.node();
+    in_step.sync(&world, &sound).await;
+    let collected = world.model.lock().commits.len() as u64 - 3;
+    world.log([Change::Delete("ada/0".into())]);
+    world.publish(&sound).await;
+    let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
+    world.log([Change::Delete("ada/1".into())]);
+    let (region, log) = (node.region(REGION), CollectedUpTo(&world.model, collected));
+    region.publish(&log, Goal::Version(world.head())).await.unwrap();
+
+    let refusal = region.next("ada", &behind.poll(), world.head()).await.unwrap_err();
+    assert!(refusal.to_string().contains("under a new name"), "{refusal}");
+    let after = behind.receipts_through;
+    let first_step = Resource::Receipts { after, through: after + 2 };
+    assert!(matches!(region.resource("ada", &first_step).await, Err(Error::Damaged(_))));
+    world.log([logged("bo", 0, 1, true)]);
+    check_goes_on(&mut world, &node, in_step).await;
 }
 
 /// A known bug: a patch reads its original before it is confirmed, and again to be published.
@@ -361,6 +435,10 @@ struct HangsOnce<'a>(&'a ModelLog, AtomicBool);
 
 #[async_trait::async_trait]
 impl History for HangsOnce<'_> {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        self.0.devices_of_format_1().await
+    }
+
     async fn floor(&self) -> Result<u64> {
         self.0.floor().await
     }

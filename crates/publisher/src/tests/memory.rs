@@ -14,6 +14,10 @@ struct Counted<'a>(&'a ModelLog, AtomicUsize);
 
 #[async_trait::async_trait]
 impl History for Counted<'_> {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        self.0.devices_of_format_1().await
+    }
+
     async fn floor(&self) -> Result<u64> {
         self.0.floor().await
     }

@@ -66,6 +66,10 @@ impl ModelLog {
 
 #[async_trait::async_trait]
 impl History for ModelLog {
+    async fn devices_of_format_1(&self) -> Result<Vec<String>> {
+        Ok(self.lock().receipts.keys().cloned().collect())
+    }
+
     async fn floor(&self) -> Result<u64> {
         Ok(self.lock().floor)
     }

@@ -3,6 +3,8 @@
 //! Only those receipts tell what became of such uploads. This module, its tree and the draft's
 //! `receipts_v1` go when 0.2.0's tablets are no longer served.
 
+mod remake;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -10,19 +12,46 @@ use bytes::Bytes;
 use cellsync_codec::Key;
 use cellsync_protocol::v1::{Receipt, Receipts};
 use cellsync_protocol::{seal, split_capture_id};
-use cellsync_region::history::{Change, LoggedChange, PackedRecord, RawRecord};
-use cellsync_store::Result;
+use cellsync_region::history::{Change, LoggedChange, RawRecord};
+use cellsync_store::{Error, Result};
 
+pub use self::remake::remake;
 use super::Publication;
 use super::publish::Latest;
 use super::receipts::{entries, entry};
 use super::snapshot::{IdHash, Trees};
-use super::storage::{BlobWriter, Blobs, Edits, Tree, decode, encode};
+use super::storage::{Blobs, Edits, Entry, Tree, decode, encode};
 
 /// The version under which an empty entry says that a device has logged writes.
 const KNOWN: u64 = 0;
-/// This device is known once entries have been lost. Any device may then have logged writes.
-const ANY_DEVICE: Key = Key(0);
+
+/// An empty entry. Under any version but [`KNOWN`] it is a gap: receipts up to there are lost for good.
+fn no_receipts() -> Bytes {
+    encode(&Vec::<Receipt>::new())
+}
+
+/// A device's entries of the versions above `after`, up to `through`. It fails if any may be lost.
+pub async fn due(
+    blobs: &Blobs,
+    tree: &Tree,
+    device: &str,
+    after: u64,
+    through: u64,
+) -> Result<Vec<Entry>> {
+    // A gap's entry stands at its end, which may lie beyond `through`.
+    let end = if after < through { u64::MAX } else { through };
+    let mut due = entries(blobs, tree, Key::of(device), after, end).await?;
+    let empty = no_receipts();
+    if let Some(&(gap, _)) = due.iter().rfind(|(_, entry)| *entry == empty) {
+        return Err(Error::Damaged(format!(
+            "the receipts of {device:?} up to version {} are lost: once that tablet has uploaded \
+             its captures, enroll it under a new name, in an empty folder",
+            gap as u64
+        )));
+    }
+    due.retain(|&(key, _)| key as u64 <= through);
+    Ok(due)
+}
 
 /// A device's receipts of the versions above `after`, up to `through`.
 pub async fn read(
@@ -33,7 +62,7 @@ pub async fn read(
     through: u64,
 ) -> Result<Vec<Receipt>> {
     let mut receipts = Vec::new();
-    for (_, entry) in entries(blobs, tree, Key::of(device), after, through).await? {
+    for (_, entry) in due(blobs, tree, device, after, through).await? {
         decode::<Vec<Receipt>>(&entry)?.into_iter().for_each(|one| append(&mut receipts, one));
     }
     Ok(receipts)
@@ -116,10 +145,6 @@ fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
     )
 }
 
-fn is_among(known: &BTreeSet<Key>, device: Key) -> bool {
-    known.contains(&device) || known.contains(&ANY_DEVICE)
-}
-
 fn shared_id(change: &Change) -> Option<&str> {
     change.id().filter(|_| matches!(change, Change::Share(_) | Change::PackedShare(_)))
 }
@@ -150,33 +175,46 @@ impl NewReceipts {
         let published = parent.catalog.get_many(blobs, &shared).await?;
         let mut records = BTreeSet::from_iter(published.into_iter().map(|(id, _)| IdHash(id)));
         for logged in changes {
+            let replaces =
+                shared_id(&logged.change).is_some_and(|id| !records.insert(IdHash::of(id)));
+            self.take_in(logged, version, replaces);
             match &logged.change {
-                // The record may be the capture of another copy of the device, which has to hear of it.
-                Change::Share(RawRecord { id, .. })
-                | Change::PackedShare(PackedRecord { id, .. }) => {
-                    let replaces = !records.insert(IdHash::of(id));
-                    replaces.then(|| self.touched(id, version));
-                }
                 Change::Upsert(RawRecord { id, .. }) => {
                     records.extend(split_capture_id(id).map(|_| IdHash::of(id)));
-                    self.touched(id, version);
                 }
-                Change::Delete(id) | Change::DeviceDelete(id) => {
+                Change::Delete(id) | Change::DeviceDelete(id) | Change::Remove { id, .. } => {
                     records.remove(&IdHash::of(id));
-                    self.touched(id, version);
                 }
-                Change::Remove { id, .. } => _ = records.remove(&IdHash::of(id)),
-                Change::EndCapture(id) => self.touched(id, version),
-                &Change::Logged { ref device, upto, shared } => {
-                    // No device stops between published versions, but a held capture's is later.
-                    let version = version.max(logged.version);
-                    self.logged(device, version, Receipt::Logged { upto, shared });
+                Change::Clear { .. } => {
+                    let mut devices = self.writers.clone();
+                    devices.extend(with_entries(blobs, &parent.receipts_v1, KNOWN..=KNOWN).await?);
+                    self.cleared(devices, version);
                 }
-                Change::Clear { .. } => self.cleared(blobs, &parent.receipts_v1, version).await?,
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Takes in a change to one id or stream, which may be a shared capture that `replaces` a record.
+    fn take_in(&mut self, logged: &LoggedChange, version: u64, replaces: bool) {
+        match &logged.change {
+            Change::Upsert(RawRecord { id, .. })
+            | Change::Delete(id)
+            | Change::DeviceDelete(id)
+            | Change::EndCapture(id) => self.touched(id, version),
+            &Change::Logged { ref device, upto, shared } => {
+                // No device stops between published versions, but a held capture's is later.
+                let version = version.max(logged.version);
+                self.logged(device, version, Receipt::Logged { upto, shared });
+            }
+            // The record may be the capture of another copy of the device, which has to hear of it.
+            change => {
+                if let Some(id) = shared_id(change).filter(|_| replaces) {
+                    self.touched(id, version);
+                }
+            }
+        }
     }
 
     fn logged(&mut self, device: &str, version: u64, receipt: Receipt) {
@@ -198,10 +236,14 @@ impl NewReceipts {
 
     /// Notes that a rollback writes `id`. The devices must have been looked up.
     pub fn note_rewritten(&mut self, id: &str) {
-        let device = split_capture_id(id).map(|(device, _)| Key::of(device));
-        if device.zip(self.known.as_ref()).is_some_and(|(it, known)| is_among(known, it)) {
+        if self.is_of_known_device(id) {
             self.rewritten.insert(IdHash::of(id), id.into());
         }
+    }
+
+    fn is_of_known_device(&self, id: &str) -> bool {
+        let device = split_capture_id(id).map(|(device, _)| Key::of(device));
+        device.zip(self.known.as_ref()).is_some_and(|(device, known)| known.contains(&device))
     }
 
     /// Gives a receipt for each id that a rollback has written, if the catalog has it `now` and
@@ -227,39 +269,32 @@ impl NewReceipts {
 
     fn tell_owner(&mut self, id: &str, key: Key, version: u64) {
         let Some(device) = split_capture_id(id).map(|(device, _)| Key::of(device)) else { return };
-        let is_unknown = self.known.as_ref().is_some_and(|known| !is_among(known, device));
+        let is_unknown = self.known.as_ref().is_some_and(|known| !known.contains(&device));
         if !is_unknown || self.writers.contains(&device) {
             self.receipts.entry((device, version)).or_default().push(Receipt::Touched(key));
         }
     }
 
-    /// Tells every device that has logged writes that the region was deleted.
-    async fn cleared(&mut self, blobs: &Blobs, tree: &Tree, version: u64) -> Result<()> {
-        let mut devices = BTreeSet::from_iter(with_entries(blobs, tree, KNOWN..=KNOWN).await?);
-        devices.extend(&self.writers);
+    /// Tells `devices` that the region was deleted.
+    fn cleared(&mut self, devices: BTreeSet<Key>, version: u64) {
         for device in devices {
             let receipts = self.receipts.entry((device, version)).or_default();
             receipts.push(Receipt::Touched(Receipt::whole_region()));
         }
-        Ok(())
     }
 
     /// Adds them to `edits`, but only for devices that have logged writes.
     pub async fn post(self, blobs: &Blobs, tree: &Tree, edits: &mut Edits) -> Result<()> {
-        let entries = |&(device, version)| {
-            [entry(ANY_DEVICE, KNOWN), entry(device, KNOWN), entry(device, version)]
-        };
+        let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];
         let keys: BTreeSet<u128> = self.receipts.keys().flat_map(entries).collect();
         let stored = tree.get_many(blobs, &Vec::from_iter(keys)).await?;
         let stored = BTreeMap::from_iter(stored);
         for ((device, version), later) in self.receipts {
             if !stored.contains_key(&entry(device, KNOWN)) {
-                if !self.writers.contains(&device)
-                    && !stored.contains_key(&entry(ANY_DEVICE, KNOWN))
-                {
+                if !self.writers.contains(&device) {
                     continue;
                 }
-                edits.insert(entry(device, KNOWN), Some(encode(&Vec::<Receipt>::new())));
+                edits.insert(entry(device, KNOWN), Some(no_receipts()));
             }
             // Held captures' receipts wait under the next version, where more may join them.
             let earlier = stored.get(&entry(device, version)).map(|entry| decode(entry));
@@ -269,15 +304,6 @@ impl NewReceipts {
         }
         Ok(())
     }
-}
-
-/// Writes `tree` anew without its lost part. Every device then counts as known.
-pub async fn salvage(tree: &mut Tree, writer: &mut BlobWriter) -> Result<()> {
-    *tree = tree.sound_blocks(writer).await?;
-    tree.rewrite(writer).await?;
-    let known = (entry(ANY_DEVICE, KNOWN), Some(encode(&Vec::<Receipt>::new())));
-    tree.append(writer, [known].into()).await?;
-    writer.upload_all().await
 }
 
 /// Removes the entries up to `through` that only say less than the entry after them. That delays

@@ -214,7 +214,11 @@ async fn a_starved_writer_loses_its_regions_unless_all_are_starved() {
 
 /// Checks writes on a store that delays each node's reads, writes and transfers by so many milliseconds.
 async fn assert_no_region_moves(tuning: Tuning, case: (u64, u64, u64)) {
-    let (nodes, (read_ms, write_ms, wire_ms)) = (writer_first(&Cluster::new(tuning)).await, case);
+    assert_no_region_moves_among(writer_first(&Cluster::new(tuning)).await, case).await;
+}
+
+async fn assert_no_region_moves_among(nodes: [Member; 3], case: (u64, u64, u64)) {
+    let (read_ms, write_ms, wire_ms) = case;
     for node in &nodes {
         *node.link.read_delay.lock() = Duration::from_millis(read_ms);
         *node.link.write_delay.lock() = Duration::from_millis(write_ms);
@@ -242,7 +246,15 @@ async fn a_store_at_500_bytes_a_second_moves_no_region_if_no_call_times_out() {
     assert_no_region_moves(patient, (0, 0, 1000)).await;
 }
 
-/// A known bug: format 4's objects are larger than format 3's, and some now outlast the timeout.
+#[tokio::test(start_paused = true)]
+async fn a_store_at_500_bytes_a_second_moves_no_region_if_its_writes_show_progress() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    nodes.iter().for_each(|node| *node.link.shows_progress.lock() = true);
+    assert_no_region_moves_among(nodes, (0, 0, 1000)).await;
+}
+
+/// A known bug: a slot shares the wire with a publish's two blobs, and with the repeats of writes that
+/// show no progress, and so outlasts the timeout.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "gave no answer in 30s")]
 async fn a_store_at_500_bytes_a_second_moves_no_region_on_default_settings() {

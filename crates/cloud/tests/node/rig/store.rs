@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use cellsync_host::Clock;
+use cellsync_store::Activity;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::client::{HttpError, HttpErrorKind};
@@ -112,6 +113,8 @@ pub struct Link {
     pub contended: Mutex<Option<Path>>,
     /// How long 500 bytes take to write. Writes under way share that fairly.
     pub wire: tokio::sync::Mutex<Duration>,
+    /// Whether a write on that wire shows that it is moving, as those of the S3 client do.
+    pub shows_progress: Mutex<bool>,
 }
 
 impl Link {
@@ -164,9 +167,12 @@ impl ObjectStore for Link {
         };
         let tail = self.tail.lock().as_mut().map(|tail| tail.delay(path, bytes.content_length()));
         tokio::time::sleep(delay + tail.unwrap_or_default()).await;
-        for _ in 0..bytes.content_length() / 500 {
+        for slices in 1..=bytes.content_length() as u64 / 500 {
             let slice = self.wire.lock().await;
             tokio::time::sleep(*slice).await;
+            if let Some(call) = Activity::current().filter(|_| *self.shows_progress.lock()) {
+                call.note_moved(500 * slices);
+            }
         }
         if self.ignores_conditions {
             options.mode = PutMode::Overwrite;

@@ -272,30 +272,41 @@ paths:
                 filter: {type: object, description: "Any of the forms in filters.md."}
             example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
       responses:
-        "200":
-          description: Best first.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [hits, next, versions, complete, took_us]
-                properties:
-                  hits:
-                    type: array
-                    items:
-                      type: object
-                      additionalProperties: false
-                      required: [id, region, score, payload]
-                      properties:
-                        id: {type: string}
-                        region: {type: string}
-                        score: {type: number}
-                        payload: {}
-                  versions: {$ref: "#/components/schemas/Versions"}
-                  complete: {type: boolean}
-                  took_us: {type: integer}
-                  next: {type: string, description: "The cursor of the next page, for up to 10,000 hits in all."}
+        "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/search:
+    post:
+      summary: Searches all regions as one, or the named ones
+      description: >-
+        The answer covers every confirmed write. If a region couldn't be searched, `complete` is false and `versions` lacks it.
+        `text` is refused, since it ranks within one region.
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              oneOf: [{required: [vector]}, {required: [like]}]
+              properties:
+                vector: {$ref: "#/components/schemas/Vector"}
+                k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                filter: {type: object, description: "Any of the forms in filters.md."}
+                regions:
+                  type: [array, "null"]
+                  minItems: 1
+                  items: {type: string}
+                  description: All regions by default. One that doesn't exist is 400.
+                like:
+                  description: A record whose vector is the query. It needs `region` unless one region is searched. An absent one is 404.
+                  type: object
+                  additionalProperties: false
+                  required: [id]
+                  properties: {id: {type: string}, region: {type: [string, "null"]}}
+                group_by: {type: [string, "null"], description: "A field or a path. No two hits then share a value of it, even in two regions."}
+                after: {type: [string, "null"], description: The `next` of the page before. Only `k` may change between pages.}
+            example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, regions: [north, south]}
+      responses:
+        "200": {$ref: "#/components/responses/Found"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/parts:
     parameters: [{$ref: "#/components/parameters/region"}]
@@ -718,6 +729,30 @@ components:
       description: With an `Idempotency-Key`, this asks for 202 while the command runs.
       schema: {enum: [respond-async]}
   responses:
+    Found:
+      description: Best first.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [hits, next, versions, complete, took_us]
+            properties:
+              hits:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [id, region, score, payload]
+                  properties:
+                    id: {type: string}
+                    region: {type: string}
+                    score: {type: number}
+                    payload: {}
+              versions: {$ref: "#/components/schemas/Versions"}
+              complete: {type: boolean}
+              took_us: {type: integer}
+              next: {type: string, description: "The cursor of the next page, for up to 10,000 hits in all."}
     Running:
       description: The command goes on. Send the same request again, with the same `Idempotency-Key`.
       content: {application/json: {schema: {type: object, properties: {state: {enum: [running]}}}}}

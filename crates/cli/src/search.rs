@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cellsync::{CountRequest, Filter, Like, SearchRequest};
 use cellsync_cloud::{Client, ClientError};
 use serde::Serialize;
@@ -18,9 +18,9 @@ const LOCAL_KEY: &str = "CELLSYNC_LOCAL_KEY";
 #[derive(clap::Args)]
 #[command(after_help = "It prints the answer of the HTTP API, as JSON.")]
 pub struct Search {
-    /// The region to search, in the cloud unless --device is given
-    #[arg(long, value_name = "R", required_unless_present = "device")]
-    region: Option<String>,
+    /// A region to search; the cloud takes several [default: all]
+    #[arg(long, value_name = "R")]
+    region: Vec<String>,
     /// Search the tablet that `cellsync device` serves here; its key is CELLSYNC_LOCAL_KEY
     #[arg(long, value_name = "URL")]
     device: Option<String>,
@@ -33,7 +33,7 @@ pub struct Search {
     /// Take this record's vector as the query, and leave the record out
     #[arg(long, value_name = "ID")]
     like: Option<String>,
-    /// That record's region, if two of a tablet's regions have its id
+    /// That record's region, if the cloud searches several, or two of a tablet's have its id
     #[arg(long, value_name = "R", requires = "like")]
     like_region: Option<String>,
     /// How many hits [default: 10]
@@ -66,14 +66,21 @@ impl Search {
             filter: self.filter.map(Cow::Owned),
             group_by: self.group_by.map(Cow::from),
             after: self.after.map(Cow::from),
-            region: self.region.map(Cow::from),
+            region: None,
             own_captures: self.own_captures,
         };
         request.check()?;
-        match (&self.device, request.region.as_deref().unwrap_or_default()) {
-            (Some(url), _) => print(ask_device(url, "search", &request).await?),
-            (None, region) => print(ask(self.cloud.client()?.search_raw(region, &request)).await?),
+        if let Some(url) = &self.device {
+            ensure!(self.region.len() <= 1, "a tablet takes one --region, or none to search all");
+            let request = SearchRequest { region: self.region.first().map(Cow::from), ..request };
+            return print(ask_device(url, "search", &request).await?);
         }
+        let client = self.cloud.client()?;
+        print(match &self.region[..] {
+            [] => ask(client.search_regions(None, &request)).await?,
+            [region] => ask(client.search_raw(region, &request)).await?,
+            regions => ask(client.search_regions(Some(regions), &request)).await?,
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_codec::Anchors;
-use cellsync_index::{HitPage, Plan, Rounds, SearchRequest, Stretch, Survey};
+use cellsync_index::{Candidate, HitPage, Plan, Round, Rounds, SearchRequest, Stretch, Survey};
 use cellsync_store::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -82,15 +82,23 @@ impl Publication {
         }
         let (survey, mut rounds) = (Arc::new(survey), Rounds::new(plan));
         while let Some(round) = rounds.next_round() {
-            let best_of = {
-                let (plan, round, survey) = (plan.clone(), round.clone(), survey.clone());
-                move |stretch: Stretch<'_>| plan.best_of(&round, &survey, stretch)
-            };
-            let mut best = Vec::new();
-            store.pass(best_of, |more| plan.merge(round, &mut best, more)).await?;
-            rounds.take(best);
+            rounds.take(store.best_of(plan, round, &survey).await?);
         }
         Ok((snapshot.manifest.version, rounds.finish()))
+    }
+
+    /// One round's candidates in the store, for a plan without `text`, and their version.
+    pub(super) async fn scan_round(
+        &self,
+        snapshot: Latest,
+        plan: &Arc<Plan<'static>>,
+        round: &Round,
+        region: &Arc<str>,
+    ) -> Result<(u64, Vec<Candidate>)> {
+        let anchors =
+            &RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?.anchors;
+        let store = StoredRegion { publication: self, snapshot: &snapshot, region, anchors };
+        Ok((snapshot.manifest.version, store.best_of(plan, round, &Arc::default()).await?))
     }
 }
 
@@ -114,6 +122,22 @@ struct StoredRegion<'a> {
 }
 
 impl StoredRegion<'_> {
+    /// A round's candidates, best first.
+    async fn best_of(
+        &self,
+        plan: &Arc<Plan<'static>>,
+        round: &Round,
+        survey: &Arc<Survey>,
+    ) -> Result<Vec<Candidate>> {
+        let best_of = {
+            let (plan, round, survey) = (plan.clone(), round.clone(), survey.clone());
+            move |stretch: Stretch<'_>| plan.best_of(&round, &survey, stretch)
+        };
+        let mut best = Vec::new();
+        self.pass(best_of, |more| plan.merge(round, &mut best, more)).await?;
+        Ok(best)
+    }
+
     /// Reads every record. It does `work` on several stretches at once, and `gather`s each outcome.
     async fn pass<T: Send + 'static>(
         &self,

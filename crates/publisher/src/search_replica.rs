@@ -15,10 +15,12 @@ use cellsync_store::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Publication;
+use super::{Publication, Shared};
 
-/// What even an empty replica counts as, which bounds their number.
-const REPLICA_BYTES: u64 = 32 << 20;
+/// What even an empty replica counts as.
+const REPLICA_BYTES: u64 = 8 << 20;
+/// Each replica keeps a few files open.
+const MOST_REPLICAS: usize = 128;
 /// A replica has leaves beside its records, and rewrites some of both.
 const DISK_BYTES_PER_RECORD_BYTE: u64 = 2;
 /// How long a search waits for a replica that is only behind.
@@ -70,33 +72,71 @@ impl SearchReplica {
     }
 }
 
-impl Publication {
-    /// This region's place among the replicas. Those searched longest ago make room for it.
-    pub(super) fn search_replica(&self, record_bytes: u64) -> Arc<SearchReplica> {
-        let shared = &self.shared;
-        let mut replicas = shared.replicas.lock();
-        let replica = match replicas.iter().position(|(replica, _)| replica.region == self.name) {
-            Some(place) => replicas.remove(place).0,
-            None => {
-                let name = format!("{:016x}", u64::from_le_bytes(shared.context.host.random()));
-                let dir = shared.dir.join("search").join(name);
-                let disk = shared.context.host.disk.clone();
-                let (state, changed) = Default::default();
-                Arc::new(SearchReplica { region: self.name.clone(), dir, disk, state, changed })
+impl Shared {
+    /// The replicas for one search of some `regions`, each given with the size of its records. Those
+    /// searched longest ago make room, and at least one region gets a replica.
+    ///
+    /// No region displaces another of the same search, or a search of more than fit would make every
+    /// replica anew each time.
+    pub(super) fn search_replicas(
+        &self,
+        regions: &[(&str, u64)],
+    ) -> Vec<Option<Arc<SearchReplica>>> {
+        let mut replicas = self.replicas.lock();
+        let has_replica = |name| replicas.iter().any(|(replica, _)| replica.region == name);
+        let lacks_any = regions.iter().any(|&(name, _)| !has_replica(name));
+        let room = if lacks_any { self.room_for_records(&replicas) } else { u64::MAX };
+        let fits = |kept: &[(_, u64)], record_bytes: u64| {
+            let sizes = kept.iter().skip(1).map(|(_, bytes)| *bytes).chain([record_bytes]);
+            let bytes: u64 = sizes.map(|bytes| bytes + REPLICA_BYTES).sum();
+            kept.is_empty() || (kept.len() < MOST_REPLICAS && bytes <= room)
+        };
+        let (mut others, mut places) = (std::mem::take(&mut *replicas), Vec::new());
+        for &(name, record_bytes) in regions {
+            let known = others.extract_if(.., |(replica, _)| replica.region == name).next();
+            replicas.extend(known.iter().map(|(replica, _)| (replica.clone(), record_bytes)));
+            places.push(known.map(|(replica, _)| replica));
+        }
+        for (place, &(name, record_bytes)) in places.iter_mut().zip(regions) {
+            if place.is_none() && fits(&replicas, record_bytes) {
+                replicas.push((place.insert(self.new_replica(name)).clone(), record_bytes));
             }
-        };
-        let mut bytes = 0;
-        let fits = |(_, record_bytes): &&(_, u64)| {
-            bytes += record_bytes + REPLICA_BYTES;
-            bytes <= shared.tuning.searched_bytes
-        };
-        let kept = replicas.iter().take_while(fits).count();
-        let evicted = replicas.split_off(kept);
-        evicted.iter().for_each(|(replica, _)| replica.state.lock().is_evicted = true);
-        replicas.insert(0, (replica.clone(), record_bytes));
-        // Their folders are removed outside the lock.
-        drop((replicas, evicted));
-        replica
+        }
+        for (replica, record_bytes) in &others {
+            match fits(&replicas, *record_bytes) {
+                true => replicas.push((replica.clone(), *record_bytes)),
+                false => replica.state.lock().is_evicted = true,
+            }
+        }
+        // The folders of the evicted are removed outside the lock.
+        drop((replicas, others));
+        places
+    }
+
+    /// The size of the records that may have replicas. They leave a quarter of the disk's room.
+    fn room_for_records(&self, replicas: &[(Arc<SearchReplica>, u64)]) -> u64 {
+        let disk = &self.context.host.disk;
+        // The folder itself is made only once it is needed.
+        let free = self.dir.ancestors().find_map(|dir| disk.free_bytes(dir).ok()).unwrap_or(0);
+        let filled = replicas.iter().filter(|(replica, _)| replica.state.lock().ready.is_some());
+        let held: u64 = filled.map(|(_, record_bytes)| record_bytes).sum();
+        self.tuning.searched_bytes.min((free / DISK_BYTES_PER_RECORD_BYTE + held) / 4 * 3)
+    }
+
+    fn new_replica(&self, region: &str) -> Arc<SearchReplica> {
+        let host = &self.context.host;
+        let name = format!("{:016x}", u64::from_le_bytes(host.random()));
+        let (dir, disk) = (self.dir.join(super::SEARCH_DIR).join(name), host.disk.clone());
+        let (state, changed) = Default::default();
+        Arc::new(SearchReplica { region: region.into(), dir, disk, state, changed })
+    }
+}
+
+impl Publication {
+    /// This region's place among the replicas.
+    pub(super) fn search_replica(&self, record_bytes: u64) -> Arc<SearchReplica> {
+        let mut places = self.shared.search_replicas(&[(&self.name, record_bytes)]);
+        places.pop().flatten().expect("one region always gets a replica")
     }
 
     /// Sets `replica` on its way to `version`, and waits a moment if that is likely to do.

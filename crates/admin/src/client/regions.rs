@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::{Result, done, escape, region_path};
@@ -83,6 +84,22 @@ impl Client {
         request: &impl Serialize,
     ) -> Result<Box<RawValue>> {
         self.post(&region_path(region, "/search"), request).await
+    }
+
+    /// Searches some `regions` as one, or all of them. The request and the answer are as on a device,
+    /// but there is no `text`. An answer of type `Box<RawValue>` keeps the digits of long numbers.
+    pub async fn search_regions<T: DeserializeOwned>(
+        &self,
+        regions: Option<&[String]>,
+        request: &impl Serialize,
+    ) -> Result<T> {
+        #[derive(Serialize)]
+        struct InRegions<'a, R> {
+            regions: Option<&'a [String]>,
+            #[serde(flatten)]
+            request: R,
+        }
+        self.post("search", &InRegions { regions, request }).await
     }
 
     /// Searches a region. The request and the answer are as on a device.

@@ -43,6 +43,23 @@ fn the_search_and_count_commands_print_the_answers() {
 }
 
 #[test]
+fn the_search_command_covers_the_named_regions_or_else_all() {
+    let site = Site::with_cloud();
+    for (n, region) in ["north", "east", "south"].into_iter().enumerate() {
+        let changes = json!({"upsert": [{"id": "pole", "vector": [2, n]}]});
+        site.cloud().call(&format!("POST /v1/regions/{region}/changes"), changes);
+    }
+    let regions = |line: &str| {
+        let found: Value = serde_json::from_str(&site.run(line)).unwrap();
+        Vec::from_iter(found["hits"].as_array().unwrap().iter().map(|hit| hit["region"].clone()))
+    };
+    assert_eq!(regions("search --vector [1,0]"), ["north", "east", "south"]);
+    assert_eq!(regions("search --vector [1,0] --region south --region east"), ["east", "south"]);
+    assert_eq!(regions("search --like pole --like-region south"), ["east", "north"]);
+    site.refuses("search --text leak", &["within one region"]);
+}
+
+#[test]
 fn a_bad_search_or_count_is_refused_with_its_cause() {
     let (site, tablet) = site_with_assets();
     for (server, route) in

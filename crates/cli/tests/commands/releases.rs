@@ -95,6 +95,23 @@ impl<'a> Node<'a> {
     }
 }
 
+#[test]
+#[ignore = "it needs the binary of the release before"]
+fn a_search_of_all_regions_covers_those_that_a_node_of_the_earlier_release_writes() {
+    let site = Site::offline();
+    let old = Node::start(&site, Release::Old, "a");
+    let new = Node::start(&site, Release::New, "b");
+    for n in 0..40 {
+        let changes = json!({"upsert": [{"id": "pole", "vector": [2, n]}]});
+        old.server.call(&format!("POST /v1/regions/r{n}/changes"), changes);
+        let found = new.server.call("POST /v1/search", json!({"vector": [1, 0], "k": 100}));
+        assert_eq!(found["hits"].as_array().unwrap().len(), n + 1);
+        assert_eq!(found["complete"], true);
+        // The nodes take a few heartbeats to trust each other.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
 struct Tablet {
     release: Release,
     name: String,

@@ -81,10 +81,25 @@ enum Fault {
 impl Cluster {
     /// Passes a request to `region`'s writer, or to the next if that is lost.
     pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Forwarded {
+        self.forward_while(|| self.writer(region), request).await
+    }
+
+    /// Passes a request to the node at `url`, and to no other.
+    pub async fn forward_to(&self, url: &str, request: &Request<Bytes>) -> Forwarded {
+        let node = || self.peers().into_iter().find(|it| it.url() == url && it.takes_requests());
+        self.forward_while(node, request).await
+    }
+
+    /// Passes a request to the `chosen` node, which is chosen again whenever one is lost.
+    async fn forward_while(
+        &self,
+        chosen: impl Fn() -> Option<Arc<Peer>>,
+        request: &Request<Bytes>,
+    ) -> Forwarded {
         let (work, number) = (Work::of(request), self.next_relay.fetch_add(1, Relaxed));
         let (mut request, mut unanswered) = (request.clone(), 0);
         request.headers_mut().insert(NUMBER, number.into());
-        while let Some(peer) = self.writer(region) {
+        while let Some(peer) = chosen() {
             let waiting = peer.relays.begin(number, work.hold());
             let outcome = tokio::select! {
                 biased;

@@ -108,6 +108,10 @@ struct Liveness {
 }
 
 impl Peer {
+    pub fn url(&self) -> &str {
+        &self.info.url
+    }
+
     fn is_alive(&self) -> bool {
         self.liveness.lock().missed_beats < BEATS_TO_DEATH
     }

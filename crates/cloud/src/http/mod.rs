@@ -20,6 +20,7 @@ mod relay;
 mod release_0_2;
 mod replies;
 mod routes;
+mod search;
 mod standing;
 mod streams;
 mod sync;

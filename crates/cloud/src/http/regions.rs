@@ -9,13 +9,14 @@ use axum::extract::State;
 use axum::response::Response;
 use cellsync_admin::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use cellsync_codec::Space;
+use cellsync_index::HitPage;
 use cellsync_protocol::Manifest;
 use cellsync_region::{Batch, Head, Write, fault};
 use cellsync_server::{
     ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Query, check_count, parse,
     parse_search, read_body, search_response,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -25,6 +26,7 @@ use super::relay::Repeats;
 use super::replies::ReplyRoom;
 use super::{Answer, RegionName, Shared};
 use crate::Error;
+use crate::admission::Reservation;
 use crate::control::Control;
 use crate::node::{Cloud, Served};
 use crate::requests::{Attempt, Once, Scope};
@@ -45,7 +47,7 @@ pub(super) fn existing(
 }
 
 /// A region that exists, with every confirmed write published.
-async fn caught_up(
+pub(super) async fn caught_up(
     cloud: &Cloud,
     control: &Control,
     region: &str,
@@ -187,9 +189,7 @@ pub(super) async fn search(
     body: Body,
 ) -> Answer<Response> {
     let body = read_body(body, MAX_SEARCH_BYTES).await?;
-    let dim = access.control().collection().map_or(0, |collection| collection.dim);
-    let values = body.iter().filter(|byte| b",:".contains(byte)).count().saturating_sub(dim);
-    let _filter = room.take(values * FILTER_VALUE_BYTES)?;
+    let _filter = hold_filter(&room, access.control(), &body)?;
     let request = parse_search(&body)?;
     let mut named = request.region.iter().chain(request.like.iter().flat_map(|like| &like.region));
     if request.own_captures || named.any(|other| *other != region) {
@@ -204,12 +204,31 @@ pub(super) async fn search(
         }
         (None, None) => (head.state.version, Default::default()),
     };
+    Ok(page_response(&page, &BTreeMap::from([(&region, version)]), true, started))
+}
+
+/// Counts the memory that the filter in a search's `body` will take.
+pub(super) fn hold_filter(
+    room: &ReplyRoom,
+    control: &Control,
+    body: &[u8],
+) -> Answer<Option<Reservation>> {
+    let dim = control.collection().map_or(0, |collection| collection.dim);
+    let values = body.iter().filter(|byte| b",:".contains(byte)).count().saturating_sub(dim);
+    room.take(values * FILTER_VALUE_BYTES)
+}
+
+pub(super) fn page_response(
+    page: &HitPage,
+    versions: &impl Serialize,
+    is_complete: bool,
+    started: Instant,
+) -> Response {
     let hits = page.hits.iter().map(|(score, hit)| HitView {
         id: &hit.id,
-        region: &region,
+        region: &hit.region,
         score: *score,
         payload: &hit.payload,
     });
-    let versions = BTreeMap::from([(&region, version)]);
-    Ok(search_response(hits, &page.next, &versions, true, started.elapsed()))
+    search_response(hits, &page.next, versions, is_complete, started.elapsed())
 }

@@ -19,6 +19,7 @@ mod regions;
 mod restore;
 mod rig;
 mod rollbacks;
+mod search;
 mod shared_objects;
 mod slow_store;
 mod storage;

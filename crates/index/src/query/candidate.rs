@@ -3,8 +3,10 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 /// A record that may be a hit.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Candidate {
     /// Its place among the hits.
     pub rank: Rank,
@@ -17,7 +19,7 @@ pub struct Candidate {
 }
 
 /// Sorts the best first: by relevance, and then by distance.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rank {
     /// Higher is better. It is 0 in a search with no text.
     pub relevance: f32,

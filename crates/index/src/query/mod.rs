@@ -21,6 +21,6 @@ pub use count::{CountRequest, MAX_COUNT_GROUPS, Tally};
 pub use cursor::MAX_PAGED_HITS;
 pub use plan::Plan;
 pub use request::{DEFAULT_K, Like, MAX_K, RequestError, SearchRequest};
-pub use rounds::{HitPage, Round, Rounds};
+pub use rounds::{HitPage, PackedRound, Round, Rounds};
 pub use sources::{Indexes, VisitUnindexed};
 pub use streamed::{Stretch, Survey};

@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use super::groups::{Group, groups_of};
 use super::plan::record_hash;
 use super::{Candidate, Plan};
 use crate::Filter;
+use crate::records::field_index::Kind;
 
 /// How many records a round asks for, for each group that it needs, until it knows better.
 const LEAST_RECORDS_PER_GROUP: usize = 3;
@@ -35,11 +37,47 @@ pub struct Round {
     pub(super) k: usize,
     /// The plan's filter without the settled groups, once there are any.
     narrowed: Option<Arc<Filter>>,
+    /// The values of those groups.
+    left_out: Arc<[GroupValue]>,
+}
+
+type GroupValue = (Kind, Vec<u8>);
+
+/// A [`Round`] on its way to another node that has the same plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PackedRound {
+    k: usize,
+    left_out: Vec<GroupValue>,
+}
+
+impl PackedRound {
+    /// The round that was packed.
+    pub fn unpack(self, plan: &Plan<'_>) -> Round {
+        let PackedRound { k, left_out } = self;
+        let narrowed = plan.group_by.as_deref().filter(|_| !left_out.is_empty()).map(|field| {
+            let filter = plan.filter.as_deref().cloned().unwrap_or_default();
+            Arc::new(filter.without_values(field, left_out.iter().cloned()))
+        });
+        Round { k, narrowed, left_out: left_out.into() }
+    }
 }
 
 impl Round {
+    /// What another node needs to run this round.
+    pub fn pack(&self) -> PackedRound {
+        PackedRound { k: self.k, left_out: self.left_out.to_vec() }
+    }
+
+    /// Adds this round's candidates in some `more` regions to the `best` so far. Ties go by region,
+    /// whichever is joined first.
+    pub fn join(&self, best: &mut Vec<Candidate>, more: Vec<Candidate>) {
+        best.extend(more);
+        best.sort_by(|a, b| (a.rank, &a.region).cmp(&(b.rank, &b.region)));
+        best.truncate(self.k);
+    }
+
     pub(super) fn with_k(&self, k: usize) -> Round {
-        Round { k, narrowed: self.narrowed.clone() }
+        Round { k, ..self.clone() }
     }
 
     pub(super) fn filter<'a>(&'a self, plan: &'a Plan<'_>) -> Option<&'a Filter> {
@@ -75,7 +113,8 @@ impl<'a> Rounds<'a> {
             Some(_) => (wanted * LEAST_RECORDS_PER_GROUP).min(MOST_ROUND_RECORDS),
             None => wanted,
         };
-        let next = Some(Round { k: records + plan.liked_in.len(), narrowed: None });
+        let k = records + plan.liked_in.len();
+        let next = Some(Round { k, narrowed: None, left_out: Arc::default() });
         let (hits, shown) = (Vec::with_capacity(plan.k), Vec::with_capacity(plan.k));
         Rounds { plan, next, hits, shown, settled: FxHashSet::default() }
     }
@@ -145,14 +184,15 @@ impl<'a> Rounds<'a> {
         let wanted = unmet.max(plan.k - self.hits.len());
         let filter = last.filter(plan).cloned().unwrap_or_default();
         let (matches, groups) = (count(&filter), settled.len().max(1));
-        let values = settled.into_iter().map(|group| (group.kind, group.key));
+        let values = Vec::from_iter(settled.into_iter().map(|group| (group.kind, group.key)));
+        let left_out = last.left_out.iter().chain(&values).cloned().collect();
         let narrowed = filter.without_values(plan.group_by.as_deref().unwrap_or_default(), values);
         let records_per_group = match matches.saturating_sub(count(&narrowed)) / groups {
             size @ ..=MOST_RECORDS_PER_GROUP => size.max(LEAST_RECORDS_PER_GROUP),
             _ => LEAST_RECORDS_PER_GROUP,
         };
         let fresh = (wanted * records_per_group).min(MOST_ROUND_RECORDS);
-        Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()) }
+        Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()), left_out }
     }
 
     /// The page, once no round is left.

@@ -21,11 +21,9 @@ impl Plan<'_> {
         let ranker = self.text.as_ref().map(|text| text::weigh(text, indexes, &mut unindexed));
         let mut rounds = Rounds::new(self);
         while let Some(round) = rounds.next_round() {
-            let mut best = match (&ranker, &self.point) {
-                (Some(ranker), _) => self.most_relevant(round, indexes, ranker, &mut unindexed),
-                (None, point) => {
-                    self.nearest(round, indexes, point.as_ref().expect("like is resolved"))
-                }
+            let mut best = match &ranker {
+                Some(ranker) => self.most_relevant(round, indexes, ranker, &mut unindexed),
+                None => self.nearest_in(round, indexes),
             };
             self.add_unindexed(round, ranker.as_ref(), &mut unindexed, &mut best);
             rounds.take_and_count(best, |filter| {
@@ -33,6 +31,11 @@ impl Plan<'_> {
             });
         }
         rounds.finish()
+    }
+
+    /// A round's candidates among some indexes, best first, for a plan without `text`.
+    pub fn nearest_in(&self, round: &Round, indexes: Indexes<'_>) -> Vec<Candidate> {
+        self.nearest(round, indexes, self.point.as_ref().expect("like is resolved"))
     }
 
     pub(super) fn nearest(

@@ -60,7 +60,7 @@ impl Admin {
         let sent = Sent { method: method.into(), path: path.into(), body, id };
         let reply = self.deliver(&sent, false).await;
         let answer = match &reply {
-            _ if method == "GET" || path.ends_with("/search") || path.ends_with("/parts") => {
+            _ if method == "GET" || path.ends_with("search") || path.ends_with("/parts") => {
                 return reply;
             }
             Reply::Unknown(_) | Reply::Refused(StatusCode::TOO_MANY_REQUESTS, _) => return reply,
@@ -193,7 +193,10 @@ impl Admin {
                 0..13 => self.change(region).await?,
                 13 => self.import(region, sim.range(1..30)).await?,
                 14..17 => _ = self.info(region).await?.or_none()?,
-                17..19 => drop(self.everything(region).await?.or_none()?),
+                17..19 => {
+                    self.everything(region).await?.or_none()?;
+                    self.search_all_regions().await?;
+                }
                 19 if sim.plans(Fault::Retrained, 0.7) => drop(self.retrain().await.or_none()?),
                 20 if sim.plans(Fault::OperatorMistake, 0.7) => self.make_mistake(region).await?,
                 21 if sim.plans(Fault::FeedBrowsed, 0.7) => self.browse(region).await,

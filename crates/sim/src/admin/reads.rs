@@ -14,7 +14,7 @@ use crate::model::Tag;
 use crate::pages::Pages;
 use crate::payload::{Payload, tags_of};
 use crate::words::WordSearch;
-use crate::world::EVERYTHING;
+use crate::world::{EVERYTHING, REGIONS};
 
 #[derive(Deserialize)]
 pub(super) struct RawRecord {
@@ -58,6 +58,33 @@ impl Admin {
             model.saw_all(None, *version, tags, &doubtful).context("the cloud's search")?;
         }
         Ok(reply)
+    }
+
+    /// Checks one search of the whole cloud, and returns the regions that it covered.
+    pub async fn search_all_regions(&self) -> Result<Vec<&'static str>> {
+        let (sent, query) = (REGIONS.map(|region| self.0.model(region).sent()), self.0.query());
+        let body = json!({"vector": query, "k": EVERYTHING});
+        let Some(found) = self.call::<Found>("POST", "search", body).await.or_none()? else {
+            return Ok(Vec::new());
+        };
+        self.0.check_scores(&query, &found.hits)?;
+        let mut covered = Vec::new();
+        for (region, sent) in REGIONS.into_iter().zip(sent) {
+            let (tags, mut model) = (tags_of(&found.hits, region)?, self.0.model(region));
+            let Some(&version) = found.versions.get(region) else {
+                ensure!(tags.is_empty(), "a search of all regions has no version of {region}");
+                continue;
+            };
+            covered.push(region);
+            model.covers(sent, version)?;
+            if found.hits.len() < EVERYTHING {
+                let doubtful = model.saw_doubtful(None, Some(version), &tags)?;
+                model
+                    .saw_all(None, version, &tags, &doubtful)
+                    .context("a search of all regions")?;
+            }
+        }
+        Ok(covered)
     }
 
     /// Checks a search by words and the pages of another, for as long as the region stays at one version.

@@ -145,6 +145,8 @@ impl Run {
             }
             let (version, tags) = self.admin.everything(region).await?.required()?;
             self.admin.check_pages(region).await?;
+            let searched = self.admin.search_all_regions().await?;
+            ensure!(searched.contains(&region), "a healthy cloud's search leaves out {region}");
             let info = self.admin.info(region).await?.required()?;
             let is_miscounted = info.version == version && info.count != tags.len() as u64;
             ensure!(!is_miscounted, "{region} counts {} of {} records", info.count, tags.len());

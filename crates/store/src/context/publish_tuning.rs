@@ -13,7 +13,7 @@ pub struct PublishTuning {
     /// How much of a region one job works on at a time.
     pub batch_bytes: usize,
     /// The size of the records that have search replicas in the cache folder, besides those of
-    /// the region searched last.
+    /// the region searched last. A small disk lowers it.
     pub searched_bytes: u64,
     /// The unit in which stored trees are read.
     pub block_bytes: usize,
@@ -55,7 +55,7 @@ impl Default for PublishTuning {
         PublishTuning {
             cache_bytes: 512 << 20,
             batch_bytes: 96 << 20,
-            searched_bytes: 2 << 30,
+            searched_bytes: 96 << 30,
             block_bytes: 64 << 10,
             blob_bytes: 8 << 20,
             step_bytes: 4 << 20,

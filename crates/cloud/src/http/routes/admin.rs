@@ -4,7 +4,7 @@ use axum::middleware::from_fn;
 use axum::routing::{delete, get, post, put};
 
 use super::{ADMIN, READ, RouteBuilder, Table};
-use crate::http::{devices, feed, keys, operate, page, regions};
+use crate::http::{devices, feed, keys, operate, page, regions, search};
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let captures = serve.here(READ, get(feed::captures));
@@ -30,6 +30,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/v1/regions/{region}/captures?after&skip&limit&encoding", serve.large("feed", captures)),
         ("/v1/regions/{region}/records/{*id}", serve.at_writer(READ, get(regions::record))),
         ("/v1/regions/{region}/search", serve.large("search", search)),
+        ("/v1/search", serve.large("search", serve.here(READ, post(search::search)))),
         ("/v1/devices", serve.here(ADMIN, post(devices::enroll))),
         ("/v1/devices/{name}", serve.here(READ, get(devices::status))),
         ("/v1/devices/{name}", serve.here(ADMIN, put(devices::reassign))),

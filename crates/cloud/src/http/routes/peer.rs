@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{defer, features, operate, regions, relay, release_0_2, upload};
+use crate::http::{defer, features, operate, regions, relay, release_0_2, search, upload};
 use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
@@ -18,6 +18,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/peer/v1/regions/{region}/upload", post(release_0_2::log_reference)),
         ("/peer/v2/regions/{region}/upload", post(upload::serve_writer_call)),
         ("/peer/v2/regions/{region}/streams", post(upload::serve_writer_call)),
+        ("/peer/v2/search", serve.here(Need::Peer, post(search::serve_share))),
         (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),

@@ -25,11 +25,12 @@ const FAULTS: [(&str, Fault); 10] = [
     ("only pings", |node| _ = node.takes_only_pings.send_replace(true)),
 ];
 
-const CALLS: [&str; 10] = [
+const CALLS: [&str; 11] = [
     "change",
     "patch",
     "read",
     "search",
+    "search of all",
     "promote",
     "rollback",
     "retrain",
@@ -53,6 +54,11 @@ async fn make(call: &str, node: &Member, tablet: &Tablet) -> u16 {
         }
         "read" => node.ask("GET /v1/regions/north/records/1", Value::Null).await.0,
         "search" => ask("regions/north/search", json!({"vector": vector("a")})).await,
+        "search of all" => {
+            let (status, found) = node.ask("POST /v1/search", json!({"vector": vector("a")})).await;
+            assert_eq!(found["complete"], true);
+            status
+        }
         "promote" => ask("regions/north/promote", json!({"ids": ["t/1"]})).await,
         "rollback" => ask("regions/north/rollback", json!({"version": 1})).await,
         "retrain" => ask("retrain", json!({})).await,

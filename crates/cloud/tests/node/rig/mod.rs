@@ -14,7 +14,7 @@ use axum::http::{HeaderValue, Request, Response, request};
 use bytes::Bytes;
 pub use calendar::Calendar;
 use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
-use cellsync_host::{Host, MemoryDisk};
+use cellsync_host::{Disk, Host, MemoryDisk};
 use cellsync_protocol::routes::FEATURES_HEADER;
 use cellsync_protocol::v1::Features;
 use cellsync_protocol::{Deferred, open};
@@ -346,6 +346,11 @@ impl Member {
     pub async fn promote_newest(&self, ids: impl serde::Serialize) -> Value {
         let end = self.get("/v1/regions/north/captures?skip=1000000").await["next"].take();
         self.ok("POST /v1/regions/north/promote", json!({"ids": ids, "cursor": end})).await
+    }
+
+    /// The folders of the node's search replicas.
+    pub fn search_replicas(&self) -> Vec<String> {
+        self.disk.list("/cache/regions/search".as_ref()).unwrap()
     }
 
     /// The value of a metric, with its labels if it has any.

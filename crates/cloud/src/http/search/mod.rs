@@ -1,0 +1,123 @@
+//! `POST /v1/search`: one search over many regions.
+//!
+//! The node that is asked runs the search's [rounds](Rounds). It [spreads](spread) each over the
+//! regions' writers, so that a region's search replica lives on one node, and joins their candidates.
+
+mod request;
+mod share;
+mod spread;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response;
+use bytes::Bytes;
+use cellsync_index::{HitPage, Like, Plan, Rounds};
+use cellsync_server::{ApiError, MAX_SEARCH_BYTES, read_body};
+use tokio::time::Instant;
+
+use self::request::parse_request;
+pub(super) use self::share::serve_share;
+use self::share::{Coverage, Liked, Question, catch_up_all};
+use super::auth::Access;
+use super::regions::{caught_up, hold_filter, page_response};
+use super::replies::ReplyRoom;
+use super::{Answer, Shared};
+use crate::Error;
+use crate::control::Control;
+use crate::node::Cloud;
+
+/// A search under way, on any of its nodes.
+struct Search<'a> {
+    cloud: &'a Cloud,
+    control: &'a Control,
+    question: Question,
+    plan: Arc<Plan<'static>>,
+}
+
+pub(super) async fn search(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    Extension(room): Extension<ReplyRoom>,
+    body: Body,
+) -> Answer<Response> {
+    let (body, control) = (read_body(body, MAX_SEARCH_BYTES).await?, access.control());
+    let (_filter, started) = (hold_filter(&room, control, &body)?, Instant::now());
+    let (page, coverage) = Box::pin(find(&cloud, control, body)).await?;
+    let versions = coverage.iter().filter_map(|(region, coverage)| match coverage {
+        Coverage::Version(version) => Some((region, version)),
+        Coverage::Failed | Coverage::Absent => None,
+    });
+    let is_complete = coverage.values().all(|&coverage| coverage != Coverage::Failed);
+    Ok(page_response(&page, &BTreeMap::from_iter(versions), is_complete, started))
+}
+
+/// The hits for a request's `body`, and how they cover each region.
+async fn find(
+    cloud: &Cloud,
+    control: &Control,
+    body: Bytes,
+) -> Answer<(HitPage, BTreeMap<String, Coverage>)> {
+    let (request, named) = parse_request(&body)?;
+    refuse_absent(&named, |region| !control.regions.contains(region))?;
+    let regions = match &named {
+        Some(named) => Vec::from_iter(named.iter().cloned()),
+        None => Vec::from_iter(control.regions.iter().cloned()),
+    };
+    let liked = match &request.like {
+        Some(like) => Some(look_up(cloud, control, like, &regions).await?),
+        None => None,
+    };
+    let (page, coverage) = if control.collection().is_some() {
+        let question = Question { body: body.into(), liked };
+        Search::new(cloud, control, question, request)?.run(regions).await
+    } else {
+        (HitPage::default(), catch_up_all(cloud, control, regions).await.0)
+    };
+    refuse_absent(&named, |region| coverage.get(region) == Some(&Coverage::Absent))?;
+    Ok((page, coverage))
+}
+
+impl Search<'_> {
+    async fn run(&self, mut regions: Vec<String>) -> (HitPage, BTreeMap<String, Coverage>) {
+        let (mut rounds, mut coverage) = (Rounds::new(&self.plan), BTreeMap::new());
+        while let Some(round) = rounds.next_round() {
+            let findings = self.spread(round, regions.clone(), Vec::new()).await;
+            for (region, now) in findings.coverage {
+                let least = coverage.entry(region).or_insert(now);
+                *least = now.min(*least);
+            }
+            regions.retain(|region| matches!(coverage.get(region), Some(Coverage::Version(_))));
+            rounds.take(findings.best);
+        }
+        (rounds.finish(), coverage)
+    }
+}
+
+fn refuse_absent(named: &Option<BTreeSet<String>>, is_absent: impl Fn(&str) -> bool) -> Answer<()> {
+    match named.iter().flatten().find(|region| is_absent(region)) {
+        Some(region) => Err(ApiError::invalid(format!("regions: {}", Error::no_region(region)))),
+        None => Ok(()),
+    }
+}
+
+/// The record of `like`, in a search of `regions`.
+async fn look_up(
+    cloud: &Cloud,
+    control: &Control,
+    Like { id, region }: &Like<'_>,
+    regions: &[String],
+) -> Answer<Liked> {
+    let region = match (region, regions) {
+        (Some(region), _) => region.to_string(),
+        (None, [only]) => only.clone(),
+        (None, _) => return Err(ApiError::invalid("like needs the region of its record")),
+    };
+    let absent = || ApiError::not_found(format!("like: {region} has no record {id:?}"));
+    let (served, _) = caught_up(cloud, control, &region).await?.1.ok_or_else(absent)?;
+    let record = served.publication.record(id).await?.ok_or_else(absent)?;
+    Ok(Liked { vector: record.vector, region })
+}

@@ -80,3 +80,30 @@ async fn a_tablets_delete_is_published_though_two_blobs_that_stand_in_for_each_o
     wait(10).await;
     node.region("north").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_of_0_2_gets_no_step_without_its_receipts_whichever_blob_is_lost() {
+    let sound = Cluster::new(Tuning::tiny());
+    let node = sound.start().await;
+    let tablet = crate::rig::Tablet::enroll(&node, "old", "north").await;
+    node.ok("PUT /v1/regions/north", json!({"captures": "share"})).await;
+    tablet.capture(&node, 1).await;
+    node.upsert("north", &["a", "b", "c"]).await;
+    wait(400).await;
+    sound.kill(&node);
+    for blob in sound.stored(BLOBS).await.keys() {
+        let (node, poll) = (without(&sound, [blob]).await.start().await, Default::default());
+        _ = tablet.poll(&node, &poll).await;
+        wait(10).await;
+        let renamed = crate::rig::Tablet::enroll(&node, "new", "north").await;
+        renamed.capture(&node, 1).await;
+        _ = renamed.poll(&node, &poll).await;
+        wait(10).await;
+        assert!(matches!(renamed.poll(&node, &poll).await.unwrap().next, Next::Step(_)), "{blob}");
+
+        let next = tablet.poll(&node, &poll).await.map(|reply| reply.next);
+        let has_receipts = matches!(&next, Ok(Next::Step(step)) if step.receipts_after == Some(0));
+        assert!(has_receipts || matches!(next, Err(500)), "{blob}: {next:?}");
+        tablet.capture(&node, 2).await;
+    }
+}

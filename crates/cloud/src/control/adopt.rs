@@ -60,6 +60,11 @@ impl Edited {
         }
     }
 
+    pub fn keep_settings_of(&mut self, control: &Control) {
+        control.devices.keys().for_each(|name| self.device(name).regions = true);
+        self.default_captures |= control.default_captures.is_some();
+    }
+
     pub fn note(&mut self, entry: &Entry) {
         match &entry.subject {
             Some(Subject::Assignment(device)) => return self.device(device).regions = true,

@@ -14,6 +14,10 @@ pub(crate) struct History {
     /// Every device's highest time is at least this, so that a write which a restore has lost, and
     /// which is sent again, beats nothing that is written afterwards.
     pub time_floor: u64,
+    /// The version at which the newest history began that a restore has merged rather than grafted.
+    /// The logs don't show what operators chose in such a history.
+    #[serde(default)]
+    pub merged_version: u64,
     /// The key of its witnesses' signatures.
     pub(super) secret: [u8; 32],
 }
@@ -22,7 +26,7 @@ impl History {
     /// A history with a new random name, whose regions' versions start at `version`.
     pub fn new(host: &Host, version: u64, time_floor: u64) -> History {
         let id = HistoryId { version, random: u64::from_le_bytes(host.random()) };
-        History { id, time_floor, secret: host.random() }
+        History { id, time_floor, merged_version: 0, secret: host.random() }
     }
 
     /// A store's first history follows from its identity. So a snapshot from before the switch to
@@ -34,13 +38,13 @@ impl History {
         let secret = blake3::derive_key("cellsync first history's secret", &identity);
         let name = blake3::derive_key("cellsync first history's name", &identity);
         let random = u64::from_le_bytes(*name.first_chunk().expect("it is longer"));
-        History { id: HistoryId { version: 0, random }, time_floor: 0, secret }
+        History { id: HistoryId { version: 0, random }, time_floor: 0, merged_version: 0, secret }
     }
 }
 
 impl std::fmt::Debug for History {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let History { id, time_floor, secret: _ } = self;
+        let History { id, time_floor, .. } = self;
         f.debug_struct("History").field("id", id).field("time_floor", time_floor).finish()
     }
 }
@@ -54,6 +58,11 @@ impl Control {
     /// The present history, unless that is the store's first, which has no name before format 4.
     pub fn restored_history(&self) -> Option<HistoryId> {
         self.history.map(|history| history.id).filter(|id| id.version > 0)
+    }
+
+    /// [`History::merged_version`], or 0 if there is no history.
+    pub fn merged_version(&self) -> u64 {
+        self.history.map_or(0, |history| history.merged_version)
     }
 
     /// The version that the last restore moved every region up to, or 0 if no history names one.

@@ -27,13 +27,16 @@ impl Cloud {
         author: Author,
         version: u64,
         time_floor: u64,
+        merged_version: u64,
         other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
         self.require_history().await?;
         let edits = |control: &Control| {
             let time_floor = time_floor.max(control.history().map_or(0, |last| last.time_floor));
             let mut edits = other_edits(control)?;
-            edits.push(Edit::History(History::new(&self.context.host, version, time_floor)));
+            let mut history = History::new(&self.context.host, version, time_floor);
+            history.merged_version = merged_version.max(control.merged_version());
+            edits.push(Edit::History(history));
             Ok(edits)
         };
         self.edit(Some(author), edits).await

@@ -34,6 +34,12 @@ pub(super) struct LostRegion {
     graft: Option<Graft>,
 }
 
+impl LostRegion {
+    pub fn needs_salvage(&self) -> bool {
+        self.first_salvaged <= self.head.slot
+    }
+}
+
 struct Graft {
     backup: Head,
     end: Head,

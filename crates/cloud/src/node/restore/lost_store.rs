@@ -16,6 +16,7 @@ use cellsync_store::{AUTHORITY, Format, overtaken};
 use object_store::path::Path;
 
 use super::Issued;
+use super::lost_region::LostRegion;
 use crate::audit::Copied;
 use crate::control::{Control, Edit, Edited, Entry};
 use crate::node::Cloud;
@@ -29,6 +30,10 @@ pub(super) struct LostStore<'a> {
     /// How far its audit has read each log.
     pub audited: Copied,
     pub restored: RestoredStore,
+    /// Whether a later history has been merged into the restored store, whose settings then stay.
+    pub is_superseded: bool,
+    /// Whether each store's control log has slots that the other lacks.
+    has_forked: bool,
 }
 
 /// What the writes are that only the restored store has.
@@ -102,17 +107,18 @@ impl Cloud {
         }
     }
 
-    /// Reads and checks all of the lost logs before it writes anything.
+    /// Reads and checks all of the lost logs before it writes anything. It also returns the
+    /// version at which the lost history began, or 0 if all of that could be grafted.
     pub(super) async fn carry_over(
         &self,
         lost: &Cloud,
         accepts_loss: bool,
         author: Author,
         issued: &mut Issued,
-    ) -> Result<Carried> {
+    ) -> Result<(Carried, u64)> {
         let mut report = Report { carried: Carried::default(), accepts_loss };
         let own = self.control.refresh().await?;
-        let lost = self.examine_control(&own.state, lost, &mut report).await?;
+        let lost = self.examine_control(&own, lost, &mut report).await?;
         let authority =
             report.unless_lost("the certificates", self.newer_authority(&lost).await)?;
         let theirs = &lost.control.state;
@@ -127,6 +133,7 @@ impl Cloud {
             regions.extend(Box::pin(self.examine_region(name, &lost, &mut report)).await?);
         }
 
+        let is_merged = lost.has_forked || regions.iter().any(LostRegion::needs_salvage);
         if lost.restored == RestoredStore::Snapshot {
             self.context.store.mark_snapshot_unrestored().await?;
         }
@@ -150,12 +157,12 @@ impl Cloud {
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
             self.check_rollbacks_were_made(&control, name, version, &mut report).await?;
         }
-        Ok(report.carried)
+        Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }))
     }
 
     async fn examine_control<'a>(
         &self,
-        own: &Control,
+        Tip { slot, state: own, .. }: &Tip<Control>,
         lost: &'a Cloud,
         report: &mut Report,
     ) -> Result<LostStore<'a>> {
@@ -178,7 +185,9 @@ impl Cloud {
         } else {
             RestoredStore::Snapshot
         };
-        Ok(LostStore { cloud: lost, control: tip, audited, restored })
+        let is_superseded = own.merged_version() > tip.state.restored_version();
+        let has_forked = common != Some(tip.slot.min(*slot));
+        Ok(LostStore { cloud: lost, control: tip, audited, restored, is_superseded, has_forked })
     }
 
     /// Takes the lost store's devices, keys and settings, and names its `regions`.
@@ -193,7 +202,11 @@ impl Cloud {
         for _ in 0..ATTEMPTS {
             let own = self.control.refresh().await?;
             let common = self.control.compare(log).await.map_err(overtaken)?.common;
-            let edited = self.edited_since(common, &own, lost.restored).await.map_err(overtaken)?;
+            let mut edited =
+                self.edited_since(common, &own, lost.restored).await.map_err(overtaken)?;
+            if lost.is_superseded {
+                edited.keep_settings_of(&own.state);
+            }
             let edits = own.state.adopt(theirs, &edited);
             if common == Some(own.slot) {
                 let end = log.leads_on_from(own.clone(), lost.control.slot).await?;
@@ -210,6 +223,9 @@ impl Cloud {
             }
             if lost.restored == RestoredStore::Snapshot {
                 carried.kept.extend(edited.devices().map(|name| format!("the device {name}")));
+            }
+            if lost.is_superseded {
+                carried.kept.push("the settings and assignments of a later lost store".into());
             }
             let merge = |own: &Control| {
                 let unnamed = regions.keys().filter(|name| !own.regions.contains(*name));

@@ -82,13 +82,14 @@ impl Cloud {
         let restore = async {
             let mut issued =
                 Issued { version: above.max(self.doubted_history_version().await?), time: 0 };
-            let carried = match lost {
+            let outcome = match lost {
                 Some(lost) => Some(
                     Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))
                         .await?,
                 ),
                 None => None,
             };
+            let (carried, merged_version) = outcome.unzip();
             self.require_history().await?;
             let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
             // Nothing says whether the lost feeds had readers.
@@ -102,7 +103,14 @@ impl Cloud {
                 edits.extend(accept_loss.then_some(Edit::MayLackTokens));
                 Ok(edits)
             };
-            self.begin_history(command.author, version, time_floor, last_edits).await?;
+            self.begin_history(
+                command.author,
+                version,
+                time_floor,
+                merged_version.unwrap_or(0),
+                last_edits,
+            )
+            .await?;
             store.mark_restored().await?;
             Ok(Restored { versions, carried })
         };

@@ -58,7 +58,7 @@ impl WriteSet {
 }
 
 /// One write to one id.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct OwnWrite {
     /// There is none for the back office's, which the lost store can't have.
     name: Option<WriteId>,
@@ -150,16 +150,17 @@ impl OwnWrites {
         while let Some(slot) = slots.try_next().await? {
             let mut captures = 0;
             for LoggedAct { act, origin, version, timestamps } in slot.acts {
+                let office = |kind| Some(OfficeWrite { kind, slot: slot.number, version });
+                let unstamped = |kind| OwnWrite { office: office(kind), ..OwnWrite::default() };
                 let by_office = |kind, id: &str| {
                     let timestamp = timestamps.of(id);
                     // A promoted capture keeps its device's timestamp.
                     let is_stamped_here =
                         origin.is_none() && timestamp == Timestamp::of_cloud(timestamp.time);
-                    let office = OfficeWrite { kind, slot: slot.number, version };
                     OwnWrite {
                         name: origin.map(WriteId::Origin),
                         time: timestamp.time,
-                        office: is_stamped_here.then_some(office),
+                        office: office(kind).filter(|_| is_stamped_here),
                         ..OwnWrite::default()
                     }
                 };
@@ -182,16 +183,10 @@ impl OwnWrites {
                         }
                     }
                     Act::Upsert(it) => self.note(&it.id, by_office(OfficeKind::Upsert, &it.id)),
-                    Act::Patch { id, .. } => {
-                        let office =
-                            OfficeWrite { kind: OfficeKind::Patch, slot: slot.number, version };
-                        self.note(&id, OwnWrite { office: Some(office), ..OwnWrite::default() })
-                    }
+                    Act::Patch { id, .. } => self.note(&id, unstamped(OfficeKind::Patch)),
                     Act::Remove(it) => self.note(&it.id, by_office(OfficeKind::Delete, &it.id)),
                     Act::Import(parts) => {
-                        let office =
-                            OfficeWrite { kind: OfficeKind::Import, slot: slot.number, version };
-                        self.note_import(&parts, office, served).await?
+                        self.note_import(&parts, unstamped(OfficeKind::Import), served).await?
                     }
                     Act::Rollback { to, until } if to < until => {
                         self.note_rollback(version, Undo { to, until }, origin)
@@ -228,7 +223,7 @@ impl OwnWrites {
     async fn note_import(
         &mut self,
         parts: &[cellsync_protocol::Digest],
-        office: OfficeWrite,
+        write: OwnWrite,
         served: Option<&Served>,
     ) -> Result<()> {
         let Some(served) = served else { return Ok(()) };
@@ -237,10 +232,7 @@ impl OwnWrites {
             return Err(Error::Gone("the ids of a later import are no longer known".into()));
         }
         for id in ids {
-            self.by_key
-                .entry(id.key())
-                .or_default()
-                .push(OwnWrite { office: Some(office), ..OwnWrite::default() });
+            self.by_key.entry(id.key()).or_default().push(write.clone());
         }
         Ok(())
     }
@@ -248,7 +240,7 @@ impl OwnWrites {
     /// The writes to `id` that come after the lost writes which have been `passed` so far. If the
     /// next lost write `has_time`, its timestamp orders it among the devices' own.
     pub fn later(&self, id: &str, passed: &WriteSet, has_time: bool) -> Later {
-        let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
+        let writes = self.writes_to(id).iter();
         let later =
             writes.filter(|it| self.outlasts(it, passed) && !(has_time && it.has_device_time));
         match later.map(|write| write.is_held || !write.is_new_to(&self.held_by_lost)).min() {
@@ -303,16 +295,14 @@ impl OwnWrites {
 
     /// Whether the back office has deleted `id`. That ends a held capture even if it is rolled back.
     pub fn has_deleted(&self, id: &str) -> bool {
-        let writes = self.by_key.get(&Key::of(id)).into_iter().flatten();
+        let writes = self.writes_to(id).iter();
         writes.filter_map(|it| it.office).any(|it| it.kind == OfficeKind::Delete)
     }
 
     /// The time of the restored store's copy of this add of `run`, if that has to take the run's mode.
     pub fn time_in_other_mode(&self, run: &SentRun, add: &SentWrite) -> Option<u64> {
-        let name = Some(WriteId::of(run, add));
-        let mut writes = self.by_key.get(&Key::of(&add.id)).into_iter().flatten();
         let is_first_mode = run.effect == Effect::InFirstMode;
-        let Some(copy) = writes.rfind(|it| it.name == name) else {
+        let Some(copy) = self.copies(run, add).next_back() else {
             // The copy is in the commit that is being made.
             return is_first_mode.then_some(add.timestamp.time);
         };
@@ -322,9 +312,20 @@ impl OwnWrites {
 
     /// A version before the restored store logged its copy of this `write` of `run`.
     pub fn version_before(&self, run: &SentRun, write: &SentWrite) -> Option<u64> {
+        Some(self.copies(run, write).next()?.version.saturating_sub(1))
+    }
+
+    fn copies(
+        &self,
+        run: &SentRun,
+        write: &SentWrite,
+    ) -> impl DoubleEndedIterator<Item = &OwnWrite> {
         let name = Some(WriteId::of(run, write));
-        let copy = self.by_key.get(&Key::of(&write.id))?.iter().find(|it| it.name == name)?;
-        Some(copy.version.saturating_sub(1))
+        self.writes_to(&write.id).iter().filter(move |it| it.name == name)
+    }
+
+    fn writes_to(&self, id: &str) -> &[OwnWrite] {
+        self.by_key.get(&Key::of(id)).map_or(&[], Vec::as_slice)
     }
 
     /// Whether a write that is none of the `lost` ones has made or removed a record or a capture.

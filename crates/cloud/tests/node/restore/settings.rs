@@ -103,3 +103,40 @@ async fn captures_that_are_sent_again_keep_the_mode_that_they_were_confirmed_in(
         assert_eq!(present(&restored, asked).await, live);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_an_earlier_lost_store_puts_back_no_setting_of_a_later_one() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    let choose = async |node: &Member, mode: &str, region: &str| {
+        node.ok(NORTH, json!({"captures": mode})).await;
+        node.ok("PUT /v1/collection", json!({"captures": mode})).await;
+        node.ok("PUT /v1/devices/t", json!({"regions": [region]})).await;
+    };
+    for region in ["north", "south", "west"] {
+        node.upsert(region, &["a"]).await;
+    }
+    Tablet::enroll(&node, "t", "north").await;
+    let (second, third) = (first.backup(), first.backup().start_idle().await);
+    choose(&node, "share", "south").await;
+    for region in ["north", "west"] {
+        node.upsert(region, &["b"]).await;
+        third.ok(&format!("PUT /v1/regions/{region}"), json!({"keep_captures": 5})).await;
+    }
+    third.ok("PUT /v1/regions/east", json!({})).await;
+    let node = second.start_idle().await;
+    restore(&node, &first, false).await.unwrap();
+    choose(&node, "hold", "north").await;
+    node.ok("DELETE /v1/regions/west", Value::Null).await;
+
+    for lost in [&second, &first, &first] {
+        restore(&third, lost, false).await.unwrap();
+        let found = json!([
+            mode(&third, "north").await,
+            third.get("/v1/collection").await["captures"],
+            third.get("/v1/devices/t").await["regions"],
+            third.ask("GET /v1/regions/west", Value::Null).await.0,
+        ]);
+        assert_eq!(found, json!(["hold", "hold", ["north"], 404]));
+    }
+}

@@ -49,6 +49,8 @@ struct Salvage<'a> {
     awaited: BTreeSet<&'a String>,
     /// Whether the restored store's own writes came before any restore in the lost log.
     is_older: bool,
+    /// As in [`LostStore`].
+    is_superseded: bool,
     /// Whether it only finds out what can't be salvaged, and logs nothing.
     is_rehearsal: bool,
     /// The ids of the region's records, which all attempts to commit one deletion share.
@@ -81,7 +83,7 @@ impl Cloud {
     ) -> Result<()> {
         let (name, log) = (&region.name, self.region(&region.name));
         let is_snapshot = lost.restored == RestoredStore::Snapshot;
-        if region.first_salvaged > region.head.slot && !is_snapshot {
+        if !region.needs_salvage() && !is_snapshot {
             return Ok(());
         }
         let fork = match region.common {
@@ -104,6 +106,7 @@ impl Cloud {
             own: OwnWrites::after(fork, region.held.clone()),
             awaited: awaited.map(|(name, _)| name).collect(),
             is_older: lost.restored == RestoredStore::Copy,
+            is_superseded: lost.is_superseded,
             is_rehearsal,
             published_ids: OnceCell::new(),
             progress: Progress::default(),
@@ -185,14 +188,15 @@ impl Salvage<'_> {
         for _ in 0..ATTEMPTS {
             let head = self.log.head().await?;
             self.own.catch_up(&self.log, head.slot, self.served.as_deref()).await?;
-            if self.own.has_deleted_region || self.lost.first_salvaged > self.lost.head.slot {
+            if self.own.has_deleted_region || !self.lost.needs_salvage() {
                 return Ok(());
             }
             let (mut commit, mut progress) = (
                 Salvaged::after(&head, &self.lost.head.state, self.lost.fork_version),
                 self.progress.clone(),
             );
-            if !self.lost.head.state.is_deleted() {
+            let keeps_settings = self.is_superseded && head.slot > 0;
+            if !self.lost.head.state.is_deleted() && !keeps_settings {
                 commit.set(self.settings());
             }
             for acts in

@@ -69,6 +69,7 @@ impl Layout for Snapshot {
             rewritten_unix_ms: old.rewritten_unix_ms,
             unerased: old.unerased,
             late_rewrite: None,
+            unshared_at: None,
             known_codes: old.known_codes,
             rollbacks: old.rollbacks,
         }

@@ -48,6 +48,9 @@ pub struct Snapshot {
     pub versions_from: u64,
     /// The version of the last restore, or 0.
     pub restored_at: u64,
+    /// The last version that unshared a capture, and so changed earlier receipts of sync format 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unshared_at: Option<u64>,
     /// The catalog at the end of each recent epoch, by its version.
     pub epoch_ends: Vec<(u64, Tree)>,
     /// Parts that were staged before this snapshot can no longer be imported.

@@ -111,7 +111,8 @@ impl Publication {
         // Only the manifest that came with them vouches for receipts, so those of a device that has
         // dropped its index, or taken a bundle, may be of a lost history. And an index may go back
         // to that history after its receipts have left it.
-        let lost_receipts = poll.receipts_through != held_version
+        let are_outdated = Some(poll.receipts_through) < snapshot.unshared_at;
+        let lost_receipts = (poll.receipts_through != held_version || are_outdated)
             && (1..snapshot.restored_at).contains(&poll.receipts_through);
         let lost_index =
             !is_ours && held_version < snapshot.restored_at && claimed <= newest.version;

@@ -79,6 +79,7 @@ impl Draft<'_> {
                     self.stamp_cleared(times);
                     self.clear().await?
                 }
+                Change::Unshare { .. } => self.snapshot.unshared_at = Some(self.version),
                 Change::Restore => self.snapshot.restored_at = self.version,
                 _ => net.add(change),
             }

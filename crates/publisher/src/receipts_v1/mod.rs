@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use cellsync_codec::Key;
-use cellsync_protocol::v1::{Receipt, Receipts};
+use cellsync_protocol::v1::{Position, Receipt, Receipts};
 use cellsync_protocol::{seal, split_capture_id};
 use cellsync_region::history::{Change, LoggedChange, RawRecord};
 use cellsync_store::{Error, Result};
@@ -159,6 +159,8 @@ pub struct NewReceipts {
     known: Option<BTreeSet<Key>>,
     /// Their ids that a rollback is writing, and so may bring back.
     rewritten: BTreeMap<IdHash, String>,
+    /// Each device's adds that a restore holds again.
+    unshared: BTreeMap<Key, BTreeSet<Position>>,
 }
 
 impl NewReceipts {
@@ -207,6 +209,12 @@ impl NewReceipts {
                 // No device stops between published versions, but a held capture's is later.
                 let version = version.max(logged.version);
                 self.logged(device, version, Receipt::Logged { upto, shared });
+            }
+            Change::Unshare { capture, .. } => {
+                if let Some(((device, _), add)) = split_capture_id(&capture.id).zip(logged.add) {
+                    let add = Position { stream: add.stream, seq: add.seq };
+                    self.unshared.entry(Key::of(device)).or_default().insert(add);
+                }
             }
             // The record may be the capture of another copy of the device, which has to hear of it.
             change => {
@@ -302,8 +310,54 @@ impl NewReceipts {
             later.into_iter().for_each(|receipt| append(&mut receipts, receipt));
             edits.insert(entry(device, version), Some(encode(&receipts)));
         }
+        for (device, adds) in self.unshared {
+            mark_held(blobs, tree, device, adds, edits).await?;
+        }
         Ok(())
     }
+}
+
+/// Splits the receipts that call these `adds` shared, so that they call them held. Their tablet
+/// then reads its receipts from the start, and believes the first that covers an add.
+async fn mark_held(
+    blobs: &Blobs,
+    tree: &Tree,
+    device: Key,
+    adds: BTreeSet<Position>,
+    edits: &mut Edits,
+) -> Result<()> {
+    let mut all = BTreeMap::from_iter(entries(blobs, tree, device, KNOWN, u64::MAX).await?);
+    let edited = edits.range(entry(device, KNOWN)..=entry(device, u64::MAX));
+    all.retain(|key, _| !edits.contains_key(key));
+    all.extend(edited.filter_map(|(key, value)| Some((*key, value.clone()?))));
+    let mut marks = BTreeMap::new();
+    for (key, value) in all {
+        let mut receipts = Vec::new();
+        for receipt in decode::<Vec<Receipt>>(&value)? {
+            let Receipt::Logged { upto, shared } = receipt else {
+                receipts.push(receipt);
+                continue;
+            };
+            let (mark, mut is_replaced) = (marks.entry(upto.stream).or_insert(0), false);
+            for &add in
+                adds.range(Position { seq: *mark + 1, ..upto }..).take_while(|it| **it <= upto)
+            {
+                if add.seq > *mark + 1 {
+                    receipts.push(Receipt::Logged {
+                        upto: Position { seq: add.seq - 1, ..add },
+                        shared,
+                    });
+                }
+                append(&mut receipts, Receipt::Logged { upto: add, shared: false });
+                (*mark, is_replaced) = (add.seq, add == upto);
+            }
+            receipts.extend((!is_replaced).then_some(receipt));
+            *mark = upto.seq.max(*mark);
+        }
+        let split = encode(&receipts);
+        edits.extend((split != value).then_some((key, Some(split))));
+    }
+    Ok(())
 }
 
 /// Removes the entries up to `through` that only say less than the entry after them. That delays

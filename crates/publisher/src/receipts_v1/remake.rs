@@ -12,7 +12,7 @@ use cellsync_region::history::{Change, Commit, History};
 use cellsync_store::Result;
 use futures::TryStreamExt;
 
-use super::{KNOWN, NewReceipts, no_receipts, shared_id};
+use super::{KNOWN, NewReceipts, mark_held, no_receipts, shared_id};
 use crate::Publication;
 use crate::import::read_staged;
 use crate::receipts::{entries, entry};
@@ -51,6 +51,9 @@ pub async fn remake(
         let remade = (device, unknown_through + 1)..=(device, u64::MAX);
         for (&(_, version), receipts) in replayed.new.receipts.range(remade) {
             edits.insert(entry(device, version), Some(encode(receipts)));
+        }
+        if let Some(adds) = replayed.new.unshared.remove(&device) {
+            mark_held(&blobs, &tree, device, adds, &mut edits).await?;
         }
         let gap = unknown_through.min(last_lost);
         if gap > KNOWN {

@@ -1,5 +1,8 @@
 //! A snapshot that has taken writes before its restore, of which the lost store had some too.
 
+use cellsync_protocol::v1::{Poll, Receipt, Receipts};
+use cellsync_protocol::{Next, Resource, open, routes, seal};
+
 use super::carrying::promoted;
 use super::*;
 
@@ -128,6 +131,43 @@ async fn a_capture_is_held_again_though_the_version_before_it_has_been_collected
     restore(&snapshot, &lost, false).await.unwrap();
     assert_eq!(present(&snapshot, "a t%2F1").await, "a");
     assert!(promoted(&snapshot, "t/1").await);
+}
+
+/// A 0.2.0 tablet searches no capture that its receipts call shared.
+#[tokio::test(start_paused = true)]
+async fn an_old_tablets_receipts_call_a_capture_held_once_a_restore_has_held_it_again() {
+    let (lost, node, tablet) = cloud("share").await;
+    let snapshot = lost.backup().start_idle().await;
+    for (seq, mode) in (1..).zip(["share", "hold", "hold", "share", "hold"]) {
+        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+        tablet.capture(&node, seq).await;
+    }
+    let frame = Tablet::frame((1, 1), None, &["1", "2", "3", "4"].map(add));
+    tablet.upload(&snapshot, &[], &[frame]).await;
+    snapshot.region("north").await;
+    tablet.capture(&snapshot, 5).await;
+    let step = async |poll| {
+        snapshot.region("north").await;
+        let Next::Step(step) = tablet.poll(&snapshot, &poll).await.unwrap().next else {
+            panic!("no step")
+        };
+        step
+    };
+    let held = step(Poll::default()).await.target.held();
+    restore(&snapshot, &lost, false).await.unwrap();
+    let next =
+        step(Poll { holds: Some(held), receipts_through: held.version, ..Poll::default() }).await;
+    assert_eq!((next.restored, next.receipts_after), (true, Some(0)), "it keeps its old receipts");
+
+    let all = seal(&Resource::Receipts { after: 0, through: snapshot.region("north").await.0 });
+    let fetch = format!("POST {}", routes::fetch("north", 0));
+    let answer = snapshot.with_key(&tablet.token).send_bytes(&fetch, all).await;
+    let Receipts(receipts) = open(answer.body()).unwrap();
+    let logged = receipts.into_iter().filter_map(|receipt| match receipt {
+        Receipt::Logged { upto, shared } => Some((upto.seq, shared)),
+        Receipt::Touched(_) => None,
+    });
+    assert_eq!(Vec::from_iter(logged), [(1, true), (3, false), (4, true), (5, false)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -69,6 +69,14 @@ The restore first held such a capture again by deleting its id, which lost the r
 The first two were weighed on paper. Without its delete, the random test then failed on its first seed: a lost deletion had spared an id because the snapshot's shared copy stood there, so the replay brought a deleted record back.
 Such a copy now counts as held from the start of the salvage.
 
+A real tablet of 0.2.0 still didn't find the capture, since its receipt said "shared", and no later receipt revives one. The publisher now splits that receipt. That alone changed nothing: a tablet that had synced with the
+snapshot held a true version, and so never read its receipts again. Its next step now starts them over.
+
+## An earlier lost store after a later one
+
+The simulator's seed 2008636 ran an old restore again on a store that had since merged a newer lost store. A merge logs settings as the restore's own, and those gave way to any lost store. So a region went back to sharing its captures.
+A direct test showed the same for the default mode, assignments and a deleted region. A history now names the newest one that was merged into it, and an older lost store changes no setting. The restore says so.
+
 ## A graft that a running node cut into
 
 A node that runs on a snapshot can take the first slot of a graft that was interrupted. The slots after that then break the chain. In the control log, this kept the `restore` command itself from starting, for good.
@@ -81,13 +89,25 @@ A sweep of pauses found it. A graft and its clean-up now check the log's floor.
 
 ## Could no design do better?
 
-**Taking back a capture that a snapshot has wrongly shared is not exact.** A 0.2.0 tablet has dropped its own copy from search by then, and finds it again only once it is promoted. The restore lists these ids.
+**A record that a wrongly shared capture replaced is gone** once the version before that capture is collected, after 8 days. The lost store may still have it, but nothing reads it there. The restore lists these ids.
 
 **A 0.2.0 tablet's resent capture can't always be told from a new one** once the lost store is gone. In one history, the lost store logs a capture and its reply is lost. After the restore the back office deletes the id, and the tablet sends the capture again.
 In the other, the tablet first makes the capture after that delete. Its frames have no time, its stream's id is random, and it has heard no confirmation in either, so the cloud gets the same bytes. One history needs the delete to win, and the other the capture.
 The capture wins, as a delete can be repeated.
 
-A design could know in some other histories, since a poll names the tablet's last confirmed write to that region. That says nothing of its earlier streams or its former regions, and the tablet uploads beside its polls, so the operator would have to repeat the deletes all the same. It was not built.
+A second reader tried to refute that against 0.2.0's source. Its stream ids and generated keys are random bytes, its generation is a counter, and none of its messages has a time.
+
+| Attempt | Result |
+| --- | --- |
+| Read a poll's last confirmed write, its count of pending writes, or its last error | That identifies some resends. A tablet that has heard nothing, and was offline until after the delete, sends the same in both histories. |
+| Hold its uploads until it has polled, or hand it a marker at the restore | It can have made the capture before it first hears from the restored cloud. |
+| Let a delete beat whatever the tablet first sends after the restore | This does stop the resend. But it drops a new capture that was confirmed, where a delete could have been repeated. |
+| Let a delete beat any capture whose key is 24 hex digits, as a generated one is | The back office can't know a random key before its capture exists, so this is right for all generated keys. But an app's own key may look the same, and an app corrects a capture by adding its key again. |
+| Have the back office say that the delete is a repeat, and name the content that it deletes | The two histories above then differ, as the second has no capture to name. It errs only if the app has added the very same content again. |
+
+So the argument proved less than it seemed to: in its second history the delete repeats nothing, and it overlooks what the back office knows. **A design could stop nearly every such resend.**
+What stands is that none is exact. Let the lost store have both the capture and its delete. A tablet that never heard of either sends the capture again, and one that was imaged again or has
+forgotten both may add the same key and content anew. The last two designs were not built. One guesses from a key's spelling, and the other is a new option that replaces one step of the operator with another.
 
 **The collection's id is not really gone** when a backup is older than a first write that a release before 0.2.0 took. The backup lacks it, but every tablet's token has it, and a restore could be given one. That was not built: the
 tablets refuse clearly, nothing is lost, and such a backup has no records. It is among the [steps of an upgrade](../docs/operations.md#upgrade).

@@ -6,7 +6,7 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python kotlin swift demo
+CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python install kotlin swift demo
 SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
@@ -119,6 +119,11 @@ release-build:
 python: release-build packages
 	$(begin)
 	tools/test-python.sh
+
+# After Python, since both have pip build in one folder.
+install: python
+	$(begin)
+	tools/test-install.sh
 
 demo: release-build
 	$(begin)

@@ -3,7 +3,6 @@
 The manual is the Python language reference, which comes with Python. The model is
 all-MiniLM-L6-v2, a 90 MB download from Hugging Face.
 
-    cargo install --path crates/cli
     pip install . -r examples/requirements.txt
     python examples/manual_search.py
 """

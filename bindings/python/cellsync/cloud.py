@@ -198,17 +198,30 @@ class Cloud:
 
         The answer is that of the HTTP API: `hits`, `next`, `versions`, `complete` and `took_us`.
         """
-        fields = {
-            "vector": None if query is None else as_vector(query).tolist(),
-            "like": {"id": like} if isinstance(like, str) else like,
-            "text": text,
-            "k": k,
-            "group_by": group_by,
-            "after": after,
-            "filter": filter,
-        }
-        given = {name: value for name, value in fields.items() if value is not None}
-        return self._http.call_for("hits", "POST", _path("regions", region, "search"), **given)
+        fields = _query(query, like, text=text, k=k, group_by=group_by, after=after, filter=filter)
+        return self._http.call_for("hits", "POST", _path("regions", region, "search"), **fields)
+
+    def search_regions(
+        self,
+        query: ArrayLike | None = None,
+        k: int = 10,
+        *,
+        regions: str | Iterable[str] | None = None,
+        like: str | Mapping[str, str | None] | None = None,
+        group_by: str | None = None,
+        after: str | None = None,
+        filter: Mapping[str, Any] | None = None,
+    ) -> dict[str, Any]:
+        """Search all regions as one, or those in `regions`.
+
+        The answer is as for `search`. If a region couldn't be searched, `complete` is false and
+        `versions` lacks it. With several regions, `like` is `{"id": ..., "region": ...}`.
+        """
+        names = None if regions is None else as_names(regions)
+        fields = _query(
+            query, like, regions=names, k=k, group_by=group_by, after=after, filter=filter
+        )
+        return self._http.call_for("hits", "POST", _path("search"), **fields)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
@@ -405,6 +418,17 @@ class Cloud:
         return int(
             self._http.call_with("POST", _path("regions", region, "changes"), body)["version"]
         )
+
+
+def _query(
+    query: ArrayLike | None, like: str | Mapping[str, str | None] | None, **others: Any
+) -> dict[str, Any]:
+    """The body of a search, without the fields that are `None`."""
+    fields = others | {
+        "vector": None if query is None else as_vector(query).tolist(),
+        "like": {"id": like} if isinstance(like, str) else like,
+    }
+    return {name: value for name, value in fields.items() if value is not None}
 
 
 def _path(*segments: str) -> str:

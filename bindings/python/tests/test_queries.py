@@ -65,6 +65,19 @@ def test_a_bad_search_raises_its_cause(search: Search) -> None:
         search(like="9")
 
 
+def test_search_regions_covers_the_named_regions_or_else_all(cloud: Cloud) -> None:
+    for n, region in enumerate(["north", "east", "south"]):
+        cloud.upsert(region, ["pole"], np.array([[2, n]]), [{"kind": n % 2}])
+
+    def regions(*query: Any, **options: Any) -> list[str]:
+        return [hit["region"] for hit in cloud.search_regions(*query, **options)["hits"]]
+
+    assert regions([1, 0]) == ["north", "east", "south"]
+    assert regions([1, 0], regions=["south", "east"], filter={"kind": 0}) == ["south"]
+    assert regions([1, 0], regions="east") == ["east"]
+    assert regions(like={"id": "pole", "region": "south"}, k=1) == ["east"]
+
+
 def test_a_count_gives_each_value_as_python_has_it(device: cellsync.Device) -> None:
     device.add([1, 1], payloads=[{"kind": "photo"}])
     counted = device.count(by="kind")

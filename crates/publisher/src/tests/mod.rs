@@ -7,6 +7,7 @@ mod memory;
 mod mending;
 mod odd_records;
 mod scenarios;
+mod several_regions;
 mod trees;
 mod undo;
 

@@ -15,3 +15,6 @@ another admin key the cloud says that the devices are enrolled already, and the 
 
 A repeat passes over the names in the file of tokens. With `--replace` that would leave old tokens working in silence, so it is
 allowed only while the pending file shows that such a run is unfinished.
+
+In three runs of a release build, 40,000 devices in 300 regions took 0.5 to 0.7 s by the command, and 0.5 to 0.6 s from Python. One run
+with a `first` filter took 1.6 s. The cloud was one local node with its store in memory, on 32 cores with a load of about 200.

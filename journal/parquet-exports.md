@@ -28,3 +28,14 @@ a region's vectors cross the network as text.
 
 A name such as `.csv` or `.npy` is refused. Release 0.2.0 promised "JSON Lines, which `import` reads", and its `import` took such a
 file for the format of its name. `.txt` and unknown extensions still get JSON Lines, and the closing message names the format.
+
+## Measured
+
+These are three runs in turn of a release build, on text embeddings of 384 values, with six parsing threads and all files in memory.
+The machine had 32 cores and a load of about 200, so the times are rough.
+
+| Source | JSON Lines | Parquet | The command's peak memory, for Parquet |
+| --- | --- | --- | --- |
+| A region of 300,000 | 6.6 to 9.0 s, 1,454 MB | 9.9 to 13.7 s, 485 MB | 83 MiB |
+| A feed of 50,000 | 1.9 to 3.0 s, 240 MB | 1.3 to 1.8 s, 79 MB | 80 MiB |
+| A tablet with 50,000 | 1.4 to 1.6 s, 238 MB | 2.8 to 3.1 s, 79 MB | 74 MiB |

@@ -22,6 +22,9 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
 | [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
 | [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |
+| [odd-records-in-the-encoder](odd-records-in-the-encoder.md) | The encoder finds odd records in their cell, however they arrive. |
+| [words](words.md) | Words and codes get a second blob in each shard of the field index. |
+| [groups-and-pages](groups-and-pages.md) | Groups, pages, similar records and counts lie above the scan. |
 
 ## A tablet's storage
 
@@ -53,6 +56,9 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [cacheable-downloads](cacheable-downloads.md) | A proxy can cache first downloads, while the cloud checks tokens. |
 | [sync-boundary](sync-boundary.md) | The sync decides apart from the data and the network. |
 | [frozen-formats](frozen-formats.md) | Each release's files and messages are kept, and tested against. |
+| [comparing-by-sketch](comparing-by-sketch.md) | A comparison fetches a sketch, which costs what differs. |
+| [first-records](first-records.md) | The same sketch finds the records that a crew needs first. |
+| [shared-backoff](shared-backoff.md) | Regions that fail alike share one backoff. |
 
 ## The cloud
 
@@ -77,6 +83,8 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [backups](backups.md) | How a restored store's versions get above a lost history's. |
 | [audit](audit.md) | Where each admin write is recorded, so that none is missed. |
 | [long-commands](long-commands.md) | A long command takes effect once behind a balancer. |
+| [cloud-crates](cloud-crates.md) | The cloud's layers are crates. |
+| [searching-all-regions](searching-all-regions.md) | A search of all regions is spread over the nodes that keep their replicas. |
 
 ## Interfaces, tests and benchmarks
 
@@ -93,6 +101,11 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
 | [year](year.md) | A year is run in fast motion. |
 | [baseline](baseline.md) | The commit that later versions are timed against. |
+| [windows](windows.md) | How a device runs on Windows. |
+| [c-interface](c-interface.md) | The C interface takes floats and JSON. |
+| [one-install](one-install.md) | One install gives the Python package and the command. |
+| [parquet-exports](parquet-exports.md) | How records and captures are written as Parquet. |
+| [enrolling-in-bulk](enrolling-in-bulk.md) | An interrupted enrolment can be repeated, and loses no token. |
 
 ## Bugs
 
@@ -232,6 +245,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
 - [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
 - [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
+- [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
+- [A cut file of the journal and one bad sector revived deleted captures](journal-copies.md)
+- [Four faults of the table of writes](table-of-writes-faults.md)
 
 ### Syncing, bundles and wipes
 
@@ -280,6 +296,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A pending download kept a wipe away](wipe-behind-a-download.md)
 - [A wipe showed wrongly in answers and in the status](wipe-in-the-status.md)
 - [A wipe left a forgotten region's records, or never ended](wipe-left-records.md)
+- [Reading receipts again took a tablet back to an old version](rereading-receipts-of-an-old-version.md)
+- [Dropping lost receipts left a 0.2.0 tablet showing a deleted capture](lost-receipts-of-format-1.md)
 
 ### Recall and codes
 

@@ -51,7 +51,7 @@ of 384 values on a tmpfs. The three release builds ran in turn, 41 times each, a
 | --- | --- | --- | --- | --- |
 | 0.2.0 | 23 ms | 31 ms | 102 ms | none |
 | CBOR rows | 49 ms | 67 ms | 216 ms | 9.8 MB |
-| Packed slots, [in two copies](journal-copies.md) | 32 ms | 48 ms | 112 ms | 10.7 MB |
+| Packed slots, [in two copies](bugs/journal-copies.md) | 32 ms | 48 ms | 112 ms | 10.7 MB |
 
 That wins back about half. The largest parts of what is left are building the table of keys and decoding the slots.
 

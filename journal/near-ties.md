@@ -2,8 +2,8 @@
 
 ## Problem
 
-Five kinds of query got a recall under 0.95: [crowded dimensions](crowded-dimensions.md), [weak directions](few-small-dimensions.md), [hidden hits and heavy weights](recall-behind-hidden-hits.md), and
-[lone near-duplicates in several regions](near-duplicates-in-several-indexes.md). Each had a test that was expected to fail, and more bits had only moved each. Nobody had measured how bad the wrong hits are.
+Five kinds of query got a recall under 0.95: [crowded dimensions](bugs/crowded-dimensions.md), [weak directions](bugs/few-small-dimensions.md), [hidden hits and heavy weights](bugs/recall-behind-hidden-hits.md), and
+[lone near-duplicates in several regions](bugs/near-duplicates-in-several-indexes.md). Each had a test that was expected to fail, and more bits had only moved each. Nobody had measured how bad the wrong hits are.
 
 ## How bad they are
 
@@ -45,7 +45,7 @@ takes about 13 more bits a value: 970 bytes, or 1.9 GB for a full tablet that ha
 
 ## Near-duplicates: coding with sight of other regions
 
-An encoder that sees the other regions [does mend these](near-duplicates-in-several-indexes.md#lone-near-duplicates-not-fixed), so for them the limit is one of cost. Seeing only the regions that share a tablet is cheaper than seeing all 300,
+An encoder that sees the other regions [does mend these](bugs/near-duplicates-in-several-indexes.md#lone-near-duplicates-not-fixed), so for them the limit is one of cost. Seeing only the regions that share a tablet is cheaper than seeing all 300,
 but it was not built, for these reasons.
 
 | Cost | Figure |

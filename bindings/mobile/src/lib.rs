@@ -122,7 +122,7 @@ impl Device {
         scope: Option<Scope>,
         // Off by default, as a list usually covers what a search does. It keeps to the captures
         // that the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be
-        // uploaded. See journal/pending-list-left-out-unreadable.md.
+        // uploaded. See journal/bugs/pending-list-left-out-unreadable.md.
         pending: bool,
     ) -> Result<Page> {
         let (filter, scope) =

@@ -294,7 +294,7 @@ class Cloud:
 
     # `replace`: Off by default, so that a mistyped name can't lock a working tablet out. It gives
     # the name a new token and keeps its pending captures; no gain was measured. Turn it on for a
-    # tablet that was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
+    # tablet that was revoked or has lost its token. See journal/bugs/new-token-after-a-wipe.md.
     def enroll(
         self,
         name: str,
@@ -362,7 +362,7 @@ class Cloud:
 
     # `wipe`: Off by default, as the tablet must download everything again if it returns to use. It
     # takes the records off a tablet, which is no gain to measure. Turn it on for one that is lost
-    # or stolen. See journal/wipe-misses-old-tokens.md.
+    # or stolen. See journal/bugs/wipe-misses-old-tokens.md.
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
         self._http.write("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))

@@ -81,8 +81,8 @@ impl Device {
         ca: Option<PathBuf>,
         // Off by default, as the network would see the keys and the data. It saves the handshakes
         // and certificates; that gain was not measured, though plain HTTP was the control in
-        // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
-        // ends TLS.
+        // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
+        // that ends TLS.
         plain_http: bool,
     ) -> PyResult<Device> {
         let urls = cloud.as_ref().map(strings).transpose()?.unwrap_or_default();
@@ -175,7 +175,7 @@ impl Device {
         own_captures: bool,
         // Off by default, as a list usually covers what a search does. It keeps to the captures
         // that the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be
-        // uploaded. See journal/pending-list-left-out-unreadable.md.
+        // uploaded. See journal/bugs/pending-list-left-out-unreadable.md.
         pending: bool,
     ) -> PyResult<Page> {
         let limit = usize::try_from(limit)

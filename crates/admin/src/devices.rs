@@ -51,7 +51,7 @@ pub struct Enrolment {
     /// Whether to replace the token of a device that is enrolled already.
     // Off by default, so that a mistyped name can't lock a working tablet out. It gives the name a
     // new token and keeps its pending captures; no gain was measured. Turn it on for a tablet that
-    // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
+    // was revoked or has lost its token. See journal/bugs/new-token-after-a-wipe.md.
     #[serde(default)]
     pub replace: bool,
     /// The records of a new region that it downloads before the rest.

@@ -43,7 +43,7 @@ pub struct Revoke {
     /// At its next contact, have it erase all but its unconfirmed captures
     // Off by default, as the tablet must download everything again if it returns to use. It takes
     // the records off a tablet, which is no gain to measure. Turn it on for one that is lost or
-    // stolen. See journal/wipe-misses-old-tokens.md.
+    // stolen. See journal/bugs/wipe-misses-old-tokens.md.
     #[arg(long)]
     wipe: bool,
     #[command(flatten)]

@@ -37,7 +37,7 @@ pub struct Args {
     /// Accept a bucket with versioning on, which keeps erased records until its own rules expire them
     // Off by default, as such a bucket keeps erased records past their erasure date. It lets a node
     // use a bucket that must have versioning, which is no gain to measure. Turn it on only with a
-    // lifecycle rule that expires old versions. See journal/suspended-versioning.md.
+    // lifecycle rule that expires old versions. See journal/bugs/suspended-versioning.md.
     #[arg(long)]
     allow_versioning: bool,
     /// Memory for writes under way; past it the node refuses more [default: 1536]
@@ -75,8 +75,8 @@ struct TlsArgs {
     /// Serve plain HTTP off loopback, for a private network behind a proxy that ends TLS
     // Off by default, as the network would see the keys and the data. It saves the handshakes and
     // certificates; that gain was not measured, though plain HTTP was the control in
-    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
-    // ends TLS.
+    // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
+    // that ends TLS.
     #[arg(long, conflicts_with_all = ["tls_name", "tls_cert"])]
     plain_http: bool,
 }

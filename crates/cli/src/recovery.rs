@@ -99,7 +99,7 @@ pub struct Restore {
     /// Accept that revoked tokens and keys work again, and that deleted records return
     // Off by default, as it gives up the writes and revocations since the backup. It lets a restore
     // finish without them, which is no gain to measure. Turn it on only if the lost store is gone
-    // or damaged. See journal/restore-from-a-damaged-store.md.
+    // or damaged. See journal/bugs/restore-from-a-damaged-store.md.
     #[arg(long)]
     accept_loss: bool,
     /// Rehearse: revoke every token too, so that no tablet in use can follow this copy

@@ -62,7 +62,7 @@ pub struct Region {
     /// Delete it and its records for good; refused while it has tablets or unacknowledged captures
     // Off by default, as no rollback undoes it. It frees the region's name and its space; that gain
     // was not measured. Turn it on for a region that no tablet will use again. See
-    // journal/deleted-region-came-back.md.
+    // journal/bugs/deleted-region-came-back.md.
     #[arg(long, conflicts_with_all = ["captures", "keep_captures"])]
     delete: bool,
     #[command(flatten)]

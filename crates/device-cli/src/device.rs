@@ -52,8 +52,8 @@ pub struct Args {
     /// Allow plain HTTP off loopback, to the cloud and on --listen; the network then sees the keys
     // Off by default, as the network would see the keys and the data. It saves the handshakes and
     // certificates; that gain was not measured, though plain HTTP was the control in
-    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
-    // ends TLS.
+    // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
+    // that ends TLS.
     #[arg(long)]
     plain_http: bool,
 }

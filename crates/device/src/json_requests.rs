@@ -24,7 +24,7 @@ pub struct ListRequest {
     own_captures: bool,
     // Off by default, as a list usually covers what a search does. It keeps to the captures that
     // the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be uploaded.
-    // See journal/pending-list-left-out-unreadable.md.
+    // See journal/bugs/pending-list-left-out-unreadable.md.
     #[serde(default)]
     pending: bool,
 }

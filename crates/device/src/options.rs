@@ -28,8 +28,8 @@ pub struct Options {
     /// Allows `http://` beyond loopback, which shows the token and the data to the network.
     // Off by default, as the network would see the keys and the data. It saves the handshakes and
     // certificates; that gain was not measured, though plain HTTP was the control in
-    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
-    // ends TLS.
+    // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
+    // that ends TLS.
     pub allow_http: bool,
     /// A file from `cellsync bundle`, installed unless the device is already as far.
     pub seed: Option<PathBuf>,

@@ -120,7 +120,7 @@ pub struct List<'a> {
     /// Whether to list only the captures that the cloud has yet to confirm, or has refused.
     // Off by default, as a list usually covers what a search does. It keeps to the captures that
     // the cloud lacks, which is no gain to measure. Turn it on to show what is yet to be uploaded.
-    // See journal/pending-list-left-out-unreadable.md.
+    // See journal/bugs/pending-list-left-out-unreadable.md.
     pub pending: bool,
     /// The [`crate::Page::next`] of the page before.
     pub after: Option<&'a str>,

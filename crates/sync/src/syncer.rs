@@ -44,8 +44,8 @@ pub struct Settings {
     /// Allows `http://` beyond loopback.
     // Off by default, as the network would see the keys and the data. It saves the handshakes and
     // certificates; that gain was not measured, though plain HTTP was the control in
-    // journal/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy that
-    // ends TLS.
+    // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
+    // that ends TLS.
     pub allow_http: bool,
     /// The mean time between polls, if the region never rests.
     pub poll_interval: Duration,

@@ -25,7 +25,7 @@ pub struct Args {
     /// Issue a new token to a device that has one; its pending captures survive
     // Off by default, so that a mistyped name can't lock a working tablet out. It gives the name a
     // new token and keeps its pending captures; no gain was measured. Turn it on for a tablet that
-    // was revoked or has lost its token. See journal/new-token-after-a-wipe.md.
+    // was revoked or has lost its token. See journal/bugs/new-token-after-a-wipe.md.
     #[arg(long)]
     replace: bool,
     /// A filter, as JSON: a new region's matching records are downloaded before the rest

@@ -182,7 +182,7 @@ fn device_in(edit: &Edit) -> Option<(&String, &Device)> {
 pub(super) struct Revocation {
     // Off by default, as the tablet must download everything again if it returns to use. It takes
     // the records off a tablet, which is no gain to measure. Turn it on for one that is lost or
-    // stolen. See journal/wipe-misses-old-tokens.md.
+    // stolen. See journal/bugs/wipe-misses-old-tokens.md.
     #[serde(default)]
     wipe: bool,
 }

@@ -17,7 +17,7 @@ pub struct Tuning {
     /// Whether a bucket with versioning will do, though it keeps what is erased.
     // Off by default, as such a bucket keeps erased records past their erasure date. It lets a node
     // use a bucket that must have versioning, which is no gain to measure. Turn it on only with a
-    // lifecycle rule that expires old versions. See journal/suspended-versioning.md.
+    // lifecycle rule that expires old versions. See journal/bugs/suspended-versioning.md.
     pub allow_versioning: bool,
     /// Whether the store dates its objects by a clock that no node shares.
     pub store_has_own_clock: bool,

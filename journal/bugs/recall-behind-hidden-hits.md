@@ -20,4 +20,4 @@ A larger `k` doesn't have the problem, since near misses then mostly trade place
 
 **Tests.** `a_filter_that_hides_the_best_hits_keeps_recall` and `a_query_that_weights_a_category_heavily_ranks_within_it` are expected to fail. The means of 5,000 have no test of their own.
 
-**Since then,** what was expected to fail here has become [a bound on near-ties](near-ties.md), which tests assert.
+**Since then,** what was expected to fail here has become [a bound on near-ties](../near-ties.md), which tests assert.

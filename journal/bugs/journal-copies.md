@@ -18,7 +18,7 @@ Only the last was built.
 | A second copy in each file's second half | It takes two more writes and no more syncs. |
 
 The second copy needs a fixed place, so each generation has a fixed size, and a full one is replaced by a snapshot. That removed the estimate of the table's size, the growing of files,
-and the batch that waited for room. The journal would have doubled on the disk, so its slots were [packed](device-journal.md#packed-slots).
+and the batch that waited for room. The journal would have doubled on the disk, so its slots were [packed](../device-journal.md#packed-slots).
 
 ## What failed
 

@@ -21,4 +21,4 @@ It waits for a sixteenth, and the case gets 0.978. That narrows the gap and does
 
 A region that grows or changes is read whole four times as often. That was not timed.
 
-**Since then,** [each batch of new records is checked](batch-check.md), and the test that was expected to fail passes as a test of recall.
+**Since then,** [each batch of new records is checked](../batch-check.md), and the test that was expected to fail passes as a test of recall.

@@ -63,4 +63,4 @@ It also gives shifted real text 0.974 to 0.981 with no extra bit, where the prob
 `means_of_small_shells_are_ranked_under_l2` got 0.83 before. Two tests of probes now use shells of clusters, since a plain shell no longer loses enough to show.
 Cosine and dot have no such moves, so `a_shell_is_probed_though_it_is_a_small_share_of_its_region` is kept as an expected failure.
 
-**Since then,** [each batch of new records is checked](batch-check.md), and the test that was expected to fail passes as a test of recall.
+**Since then,** [each batch of new records is checked](../batch-check.md), and the test that was expected to fail passes as a test of recall.

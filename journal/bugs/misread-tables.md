@@ -37,7 +37,7 @@ A second reader tried 60 more files, and found that several of those rules were 
 - Counting each line's cells refused a plain file of `text,vector`, if one text was like `Hello, Bob⏎bye`. A line is a whole row
   only if it has a list of numbers wherever the row has one: `texts_of_several_lines_beside_their_vectors_are_one_row_each`.
 - A label alone doesn't make a total: a table of word vectors has the id `total`. Nor does arithmetic alone: `[1,1]` follows
-  `[1,0]` and `[0,1]` in many a first trial. The [manual](../docs/import.md#rows-of-totals) has the rule. JSON Lines is never
+  `[1,0]` and `[0,1]` in many a first trial. The [manual](../../docs/import.md#rows-of-totals) has the rule. JSON Lines is never
   checked, so that every export imports.
 - A folder `country=NA` stays text, as Hive has its own name for null. So does a column of nothing but `none`.
 

@@ -32,4 +32,4 @@ One more bit would just mend those, and takes 386 bytes. No typed query was seen
 
 Such data gets the bits that its small part needs: 574 bytes for text with 32 small values. Real text gets no more. Old codes need an import.
 
-**Since then,** what was expected to fail here has become [a bound on near-ties](near-ties.md), which tests assert.
+**Since then,** what was expected to fail here has become [a bound on near-ties](../near-ties.md), which tests assert.

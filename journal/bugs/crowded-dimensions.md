@@ -26,4 +26,4 @@ so no fixed number of bits is enough. Only the originals would be, which take 1,
 
 Up to five more bits a value for such a region. Real text gets none.
 
-**Since then,** what was expected to fail here has become [a bound on near-ties](near-ties.md), which tests assert.
+**Since then,** what was expected to fail here has become [a bound on near-ties](../near-ties.md), which tests assert.

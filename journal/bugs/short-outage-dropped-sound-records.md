@@ -3,7 +3,7 @@
 **How it showed.** An independent tester of the tablet shortened a loop device for a second, while the tablet searched pages that had been evicted. Its records were gone once the disk
 was back, and after a restart, until they had been downloaded again. Answers said `complete: false`. Commit c35b7ec has it too.
 
-**Cause.** [The handler for `SIGBUS`](bad-sectors.md) puts zeros in a page's place for good. The repair read through the same mapping, so it dropped records that the file still had.
+**Cause.** [The handler for `SIGBUS`](../bad-sectors.md) puts zeros in a page's place for good. The repair read through the same mapping, so it dropped records that the file still had.
 
 **Fix.** Before any change, an index opens and maps anew each file that has failed, and takes its intact blobs from there. An outage may also last into a repair, or begin during one.
 So a change that drops records or anchors, and has met a refusal, is checked at its commit. It fails unless a new file can be written and read back, and each file that failed still can't be read whole.

@@ -13,7 +13,7 @@ which records they cover.
 ## Fix
 
 Provisional searches are gone. An index with no valid calibration is scanned whole, whatever it is waiting for. A larger fixed ceiling would
-be another guess, and [a third of the index](search-budget.md#what-went-away) had proved no quicker than all of it.
+be another guess, and [a third of the index](../search-budget.md#what-went-away) had proved no quicker than all of it.
 
 ## Test
 

@@ -57,4 +57,4 @@ sync message, and holds only from the sync after.
 
 A tablet's own captures now have four more bits, so they are told from near-duplicates 16 times as close.
 
-**Since then,** what was expected to fail here has become [a bound on near-ties](near-ties.md), which tests assert.
+**Since then,** what was expected to fail here has become [a bound on near-ties](../near-ties.md), which tests assert.

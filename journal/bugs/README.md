@@ -1,0 +1,342 @@
+# Bugs
+
+Each has how it showed, its cause, its fix, its test and what the fix cost.
+
+## A tablet's own writes
+
+- [Shared captures were evicted as if they were held](evicted-as-held.md)
+- [An add was lifted above its own delete](lifted-above-its-own-delete.md)
+- [A lifted delete ended its own correction](lifted-delete-ended-its-correction.md)
+- [A stray bit was taken for a lost batch](stray-bit-taken-for-a-lost-batch.md)
+- [A delete whose file was missing stopped hiding its record, or was never sent](absent-delete-was-undone.md)
+- [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
+- [A deleted capture was searched for good after two outages of its log file](add-in-doubt-missed-its-delete.md)
+- [An add waited for an earlier add that had been given up](add-waited-for-nothing.md)
+- [A CSV row of blank cells gave every later id the next row's vector](blank-row-shifted-ids.md)
+- [A node's bounds added up to more than its memory](bounds-beyond-the-memory.md)
+- [Other users could read the records in a node's cache](cache-open-to-others.md)
+- [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
+- [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
+- [A capture that a restore had carried over was logged again, and undid its delete](carried-capture-was-logged-again.md)
+- [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
+- [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
+- [A copy of a log became a former region](copy-of-a-log-became-a-region.md)
+- [A node often failed to start on MinIO](create-on-a-closed-connection.md)
+- [Queries of bounded or sparse small dimensions missed their neighbours](crowded-dimensions.md)
+- [One flipped bit undid a delete](damaged-delete.md)
+- [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [A delete missed a former region that the folder knew too little of](delete-missed-a-former-region.md)
+- [A delete missed a region that the tablet didn't know yet, or had only read](delete-missed-a-new-region.md)
+- [A tablet's delete made a deleted region exist again](delete-revived-a-region.md)
+- [A deleted region's captures were back in its feed after a restore](deleted-regions-feed-came-back.md)
+- [A destroyed write counted as out of reach again](destroyed-write-awaited-again.md)
+- [A ledger that went back, or was lost, never sent the writes that uploads had stepped over](disk-from-before-a-step-over.md)
+- [A capture was lost after two outages of its log file](doubt-outlived-a-step-over.md)
+- [An earlier release lost captures in a folder that was recovering](downgrade-lost-captures.md)
+- [A delete from before a restore came back in the next one](early-delete-came-back.md)
+- [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
+- [The first record of an empty region kept a delete off a nearly full disk](empty-index-kept-a-delete-out.md)
+- [An empty mount point passed for a log with no writes](empty-mount-point.md)
+- [A tablet's export took the older of two captures](export-took-the-older-capture.md)
+- [An export didn't warn of writes that an earlier open had missed](export-was-silent-on-absent-writes.md)
+- [A moment of 404s had a node destroy confirmed data](false-404-destroyed-data.md)
+- [A retry was called a conflict if its first try couldn't be read](false-conflict-on-a-read-error.md)
+- [A late upload got past the fence](fence-had-gaps.md)
+- [A few small dimensions were drowned by many huge ones](few-small-dimensions.md)
+- [The fixed counts in a device's code](fixed-counts.md)
+- [The CSV id `1.0` stayed `1.0` beside an id such as `12`](float-ids-among-integers.md)
+- [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
+- [A tablet with no replica missed that the store had gone back](fork-unseen-without-a-replica.md)
+- [Deletes never reached a former region whose folder was missing](former-log-missed-deletes.md)
+- [A sync succeeded while a full disk kept captures from being logged again](full-disk-hid-owed-captures.md)
+- [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
+- [`get` denied a capture whose file was missing](get-denied-an-absent-capture.md)
+- [`get` mixed two captures](get-of-two-captures.md)
+- [After a store went back, a tablet asked about one stream at a time](going-back-one-stream-at-a-time.md)
+- [A node that stood aside blamed the store](health-blamed-the-store.md)
+- [A held capture hid the record that another copy of its tablet had shared](held-capture-hid-another-copys-record.md)
+- [An import replaced a shared capture, though it was not to overwrite](import-overwrote-a-shared-capture.md)
+- [Importing a region again mended none of its old codes](importing-again-mended-no-code.md)
+- [An upgrade took a key's earlier capture for the one that was written off](inquiry-went-by-the-key.md)
+- [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
+- [One cut kept a tablet on a slow node](kept-on-a-slow-node.md)
+- [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
+- [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
+- [A deleted capture showed after a kill, while its delete's files were missing](kill-hid-a-delete-from-the-ledger.md)
+- [Records vanished from complete answers during a large add](large-add-hid-records.md)
+- [A capture that was sent late displaced a newer held one](late-capture-displaced-a-newer.md)
+- [Captures that were sent late kept a tablet polling](late-captures-kept-polls-short.md)
+- [A capture arrived twice if the cloud logged its upload late](late-upload-doubled.md)
+- [A write that came back undid a later one that was absent](later-write-was-absent.md)
+- [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
+- [A list and a get left out captures that they failed to read](list-left-out-unloaded-captures.md)
+- [A listing missed both a name that was replaced and its successor](listing-missed-both-names.md)
+- [Commands took a login page for the cloud's answer](login-page-taken-for-success.md)
+- [A filter on a 20-digit number matched its neighbours](long-integers-in-filters.md)
+- [Payloads that differed in a long number counted as the same](long-numbers.md)
+- [One misplaced string took 25 times its length](long-string-quoted-in-an-error.md)
+- [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)
+- [One failed open of a log file was reported as lost writes](loss-reported-for-one-failed-open.md)
+- [Missing objects passed for a history that never was](missing-objects-passed-for-no-history.md)
+- [A missing segment let its name and its numbers be used again](missing-segments.md)
+- [Near-ties at a score of zero were ranked by the codes' noise](near-ties-at-zero.md)
+- [A disk with no free inodes kept the cloud's deletes out](no-inodes-kept-deletes-out.md)
+- [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [An .npz file's boxes were imported in place of its embeddings](npz-imported-the-wrong-matrix.md)
+- [Numbers and JSON were imported as text](numbers-and-json-imported-as-text.md)
+- [Lists of numbers that NumPy had printed were imported as text](numpy-lists-imported-as-text.md)
+- [Python changed some values in silence](numpy-values-changed.md)
+- [A confirmed delete followed a moved tablet, and destroyed its correction](old-delete-ended-a-moved-correction.md)
+- [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
+- [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
+- [An open waited for the index of captures, at a low priority](open-waited-for-a-rebuild.md)
+- [Overlapping uploads made a lost node slow to notice](overlap-made-replies-late.md)
+- [A healthy cloud answered 503 to a write that many others had overtaken](overtaken-write-got-a-503.md)
+- [A delete that a backup owed ended a later capture](owed-delete-ended-a-later-capture.md)
+- [A tablet couldn't delete its capture once a region that it only reads had the id](own-delete-refused.md)
+- [Read errors that passed destroyed both copies of a ledger](passing-errors-lost-the-ledger.md)
+- [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
+- [`Cloud.patch` gave records each other's payloads if its ids were a set](patch-paired-a-set-with-payloads.md)
+- [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
+- [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
+- [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
+- [A node once stopped publishing an import](publication-that-stopped.md)
+- [A step finished with the receipts of another history](receipts-of-another-history.md)
+- [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
+- [An add that came back undid a delete that the ledger hadn't seen](recovered-add-undid-an-unseen-delete.md)
+- [One file that the system refused kept a tablet from opening](refused-files.md)
+- [A change of working directory took a device from its folder](relative-folder.md)
+- [A capture that was sent again undid a write to the restored store](resent-capture-undid-a-write.md)
+- [Captures that were sent again before a restore took the backup's mode](resent-captures-changed-mode.md)
+- [An add that was retried while it was absent arrived twice](retry-of-an-absent-add.md)
+- [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
+- [Captures that came back during a request counted as confirmed](returned-writes-taken-for-confirmed.md)
+- [A capture that a restore revived was a hit twice](revived-capture-was-a-hit-twice.md)
+- [A second header line of numbers became a record](second-header-row.md)
+- [Eight simulator seeds fail at release 0.2.0](seeds-that-fail-at-the-release.md)
+- [A thin shell's probes missed its crowd](shell-probes-missed-the-crowd.md)
+- [A second of read errors made a running tablet drop its sound records](short-outage-dropped-sound-records.md)
+- [Two plot coordinates were imported in place of an embedding that NumPy had shortened](shortened-embedding-was-no-rival.md)
+- [An add was dropped as a retry of a merely similar capture](similar-capture.md)
+- [The simulator allowed more than the promises do](simulator-excuses.md)
+- [A bit that flipped in a filter shard after its check hid matches](small-shard-flipped.md)
+- [Two words missed their documents in a large sparse index](sparse-queries.md)
+- [Stepping over an unreadable write lost an add or a delete](stepped-over-writes.md)
+- [A stray file in `captures/` kept a tablet from opening](stray-file-among-the-logs.md)
+- [Wrong calendars expired originals early or never, and stopped the daily check](tablet-clocks.md)
+- [One far outlier made a scan take blocks in any order](threshold-beside-an-outlier.md)
+- [Tiny values lost their neighbours under dot](tiny-values-under-dot.md)
+- [A torn delete was reported as damage after an outage](torn-delete-taken-for-damage.md)
+- [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
+- [An import that had been undone was reported as done](undone-import-reported-as-done.md)
+- [A running node of 0.1.0 that the others couldn't reach was shut out](unreachable-old-node-shut-out.md)
+- [An upgrade took back writes that the older release had been right to forget](upgrade-took-back-sound-writes.md)
+- [A CSV file whose first column held NumPy vectors was refused](wrapped-vector-taken-for-rows.md)
+- [A change that was under way made a deleted region exist again, in its old mode](write-revived-a-deleted-region.md)
+- [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
+- [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
+- [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
+- [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
+- [A cut file of the journal and one bad sector revived deleted captures](journal-copies.md)
+- [Four faults of the table of writes](table-of-writes-faults.md)
+
+## Syncing, bundles and wipes
+
+- [Read errors that lasted through an open cost hours of download](refused-reads-at-an-open.md)
+- [`get` gave another region's record](get-gave-another-regions-record.md)
+- [A bundle gave a version to a tablet that had forgotten its uploads](bundle-and-forgotten-uploads.md)
+- [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
+- [A bundle from a restore drill took over a live tablet](bundle-of-a-drill.md)
+- [A bundle that was resumed on another release was corrupt](bundle-resumed-on-another-release.md)
+- [A sync went over its byte budget](byte-budget-overshot.md)
+- [A failed commit forgot the damage that it had found](damage-found-by-a-failed-commit.md)
+- [A damaged copy in a caching proxy stopped downloads for good](damaged-copy-in-a-proxy-stopped-downloads.md)
+- [One region's long download kept another's deletes waiting](download-kept-another-region-waiting.md)
+- [A download of overwrites went on after their rollback](download-of-rolled-back-overwrites.md)
+- [An earlier release's bundle of a restore drill was still taken](earlier-bundle-of-a-drill.md)
+- [Captures were dropped when a restore undid a reassignment](forbidden-region-after-a-restore.md)
+- [A running tablet never offered a former region's lost captures again](former-region-after-a-restore.md)
+- [No capture arrived if eight didn't fit between two cuts](frames-never-shrank.md)
+- [Frames stayed too long with two backlogs, or in a short-lived app](frames-of-two-regions-and-short-lives.md)
+- [A kill while seeding took a whole tablet's version away](kill-while-seeding.md)
+- [A long sync didn't count as the last sync](last-sync-stayed-unset.md)
+- [A missing bundle kept a used folder from opening](missing-bundle-stops-an-open.md)
+- [A kill made a wiped tablet forget its new token](new-token-after-a-wipe.md)
+- [An old bundle and a first download were taken for each other](old-bundle-and-a-first-download.md)
+- [One region's failure kept a sync from the others](one-region-starves-another.md)
+- [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
+- [A paused node slowed the next failover](paused-node-slows-failover.md)
+- [A sync could succeed without its new region](reassignment-as-a-sync-ends.md)
+- [One region could use up every sync](regions-starved-in-a-sync.md)
+- [A file removed from a running tablet's index failed every sync](removed-index-files.md)
+- [A replica that had gone back behind a bundle was searched](replica-behind-a-bundle.md)
+- [A comparison's request didn't fit between two cuts](requests-longer-than-a-stretch.md)
+- [Another app took the reserve, and deletes stopped](reserve-lost-to-another-app.md)
+- [A retried add was doubled, or not searched, across a reassignment](retry-across-a-reassignment.md)
+- [Tablets downloaded records that they had, after a rollback](rolled-back-records-downloaded.md)
+- [A tablet with short visits never finished a large step](short-visits.md)
+- [A slow moment on the link put off the next failover](slow-moment-put-off-a-failover.md)
+- [A slow poll put the next failover of downloads off](slow-poll-put-off-a-failover.md)
+- [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
+- [A stray file stopped every wipe, or every download](stray-files-stopped-a-wipe.md)
+- [A sync returned with a readable add still pending](sync-left-a-returned-add.md)
+- [A table from another history was believed](table-of-another-history.md)
+- [Over TLS, a link that was often cut carried nothing](tls-on-a-brief-link.md)
+- [One file of an index that couldn't be opened kept a tablet from opening](unusable-index-files.md)
+- [An index's folder that couldn't be used kept a tablet from opening](unusable-index-folders.md)
+- [A pending download kept a wipe away](wipe-behind-a-download.md)
+- [A wipe showed wrongly in answers and in the status](wipe-in-the-status.md)
+- [A wipe left a forgotten region's records, or never ended](wipe-left-records.md)
+- [Reading receipts again took a tablet back to an old version](rereading-receipts-of-an-old-version.md)
+- [Dropping lost receipts left a 0.2.0 tablet showing a deleted capture](lost-receipts-of-format-1.md)
+
+## Recall and codes
+
+- [A coarse code ranked behind its finer near-duplicates](coarse-code-ranked-last.md)
+- [Codes were too coarse for short l2 queries, and under dot with huge dimensions](codes-too-coarse-for-some-queries.md)
+- [Thousands of copies of a vector stalled the encoder, and got coarse codes](copies-stalled-the-encoder.md)
+- [Damaged leaves hid records from complete answers](damaged-leaves-hid-records.md)
+- [Records of a new kind escaped the recall check](drift-escaped-the-recall-check.md)
+- [Searches during a large first download lost recall](first-download-lost-recall.md)
+- [Hard queries stopped too soon on small indexes](hard-queries-on-small-indexes.md)
+- [Means of shifted unit vectors missed their neighbours](means-in-a-thin-shell.md)
+- [Near-duplicates in several indexes were ranked wrongly](near-duplicates-in-several-indexes.md)
+- [Records on a new topic were missed until the next rebuild](new-topics-were-missed.md)
+- [Rebuilds made no spilled copies](rebuilds-spilled-nothing.md)
+- [Recall falls behind a filter that hides the best hits, and under a heavy weight](recall-behind-hidden-hits.md)
+- [Small topics were missed after a rebuild](small-topics-after-a-rebuild.md)
+
+## Backups, restores and rollbacks
+
+- [A rollback went to a version that a snapshot had made again](rollback-to-a-reused-version.md)
+- [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
+- [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
+- [Tablets refused the tokens of a backup from before the first write](backup-from-before-the-first-write.md)
+- [A restored store kept deleted records past their erasure](backup-kept-stray-blobs.md)
+- [A backup had a new region's name and tablets, but not its log](backup-lacked-a-new-region.md)
+- [A finished backup was refused after a power loss](backup-mark-came-back.md)
+- [A backup succeeded with whole regions missing](backup-with-holes.md)
+- [A bundle that was made after a restore hid a tablet's own captures](bundle-after-restore.md)
+- [A restore overrode calls about tablets and the collection](calls-before-the-restore.md)
+- [How a restore carries a lost history over](carrying-a-lost-history.md)
+- [A deleted region's records could be read, and rolled back to, once its name was used again](deleted-region-came-back.md)
+- [A lost shared capture ended a newer held one](held-capture-before-the-restore.md)
+- [A restore refused a lost rollback whose version was by then over seven days old](late-restore-dropped-a-rollback.md)
+- [Without the lost store, a newer region's versions began again at 1](new-region-after-a-vanished-store.md)
+- [A backup of over 30 days kept its own assignments](old-backup-kept-its-assignments.md)
+- [An add that had gone to the feed alone was doubled by a restore](overtaken-add-doubled-by-a-restore.md)
+- [A patch that a backup took before `restore` ran was overwritten](patch-before-the-restore.md)
+- [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
+- [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
+- [Python's `Cloud` promoted a replacement that it had never shown](promoted-a-capture-that-python-hid.md)
+- [A restore and a rollback, in either order, revived deleted captures](restore-and-rollback-revived-deletes.md)
+- [A restore beside a running node deleted a new capture](restore-beside-a-node.md)
+- [A restore changed capture modes in three more ways](restore-changed-capture-modes.md)
+- [A restore dropped confirmed captures that only the lost store had](restore-dropped-captures.md)
+- [A restore lost the certificate authority that tablets trusted](restore-forgot-the-authority.md)
+- [One damaged slot cost a restore a whole region's deletes](restore-from-a-damaged-store.md)
+- [A restore lost the regions that were made or remade after the backup](restore-lost-new-regions.md)
+- [A restore soon after two others lowered the versions](restore-lowered-versions.md)
+- [A restore made regions that tablets were only enrolled ahead of](restore-made-awaited-regions.md)
+- [Going back to Monday's backup and then to Tuesday's revived deletes](restore-of-a-replaced-history.md)
+- [A restore recorded its progress too soon, and not at all](restore-progress.md)
+- [Three restores stopped though the lost store was sound](restores-that-stop.md)
+- [A backup that was resumed after a restore kept the lost history](resumed-backup-kept-a-lost-history.md)
+- [A rollback that waited brought a deleted region back](rollback-across-a-deletion.md)
+- [A rollback to a damaged version stopped its region for good](rollback-to-a-damaged-version.md)
+- [A rollback to a version of a lost history gave another version's records](rollback-to-a-lost-version.md)
+- [A second restore repeated the lost rollback and deletes](second-restore-repeated-itself.md)
+- [A snapshot taken under an earlier release could not be restored](snapshot-with-an-old-heartbeat.md)
+- [A tablet took a backup's assignment before the restore](tablet-took-a-backups-assignment.md)
+- [Tablets synced with a backup before its restore](tablets-met-an-unrestored-backup.md)
+- [Writes that a backup took before `restore` ran got in its way](writes-before-the-restore.md)
+
+## Repeats, the store and the calendar
+
+- [An object that was cut short passed for an outage](cut-object-passed-for-an-outage.md)
+- [A bucket's URL with one slash became a local folder](bucket-url-became-a-folder.md)
+- [A wrong calendar shuffled the audit](audit-out-of-order.md)
+- [A region that had shared many captures could not be deleted](busy-region-never-deleted.md)
+- [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
+- [A cut in an answer ended a call that had taken effect](cut-answer-not-retried.md)
+- [Mending a damaged identity stopped the running nodes](damaged-identity-stopped-nodes.md)
+- [A repeat of a request that had taken effect got a plain refusal](done-request-refused.md)
+- [An enrolment could answer with a token that was never issued](enrolment-across-a-format-switch.md)
+- [A delete for a region that a restore has forgotten ends a later record there](forgotten-repeat-ends-a-later-record.md)
+- [A poll that was dated in the future hid all later ones](future-poll-hid-later-ones.md)
+- [A node was healthy while its bucket didn't exist](healthy-without-a-bucket.md)
+- [A late repeat of an admin write took effect again](late-repeats-ran-again.md)
+- [What an old node wrote during an upgrade was erased late](old-writes-in-the-future.md)
+- [One failed open erased a sound file of a replica](one-failed-open-erased-a-file.md)
+- [An outage of the whole cloud put erasure off by its length](outage-put-erasure-off.md)
+- [A refused change fixed the collection's settings](refused-write-fixed-the-collection.md)
+- [A region was deleted while a tablet was moved to it](region-deleted-under-a-tablet.md)
+- [A relayed copy that found no claim ran again](relayed-copy-without-a-claim.md)
+- [A repeat after a restore ran again, or claimed a success that was lost](repeat-after-a-restore.md)
+- [A filter with one field twice dropped its first test](repeated-filter-field-dropped-a-test.md)
+- [A repeated import answered with another count](repeated-import-count.md)
+- [A request that an old node had taken ran again after the upgrade](requests-from-before-an-upgrade.md)
+- [A repeated retrain got two different answers](retrain-answered-twice.md)
+- [`retrain` blamed the cloud's answer for a region of copies](retrain-answered-with-infinity.md)
+- [Two copies of one retrain trained two epochs](retrain-copies-overlap.md)
+- [A retried admin call undid a later one](retried-admin-calls.md)
+- [A node began a new cloud while its store was away](store-away.md)
+- [Other users could read a folder store's keys](store-open-to-others.md)
+- [Healthy nodes stood aside on a store that was slow at random](store-that-is-slow-at-random.md)
+- [A wrong calendar expired data early, or never](store-time.md)
+- [Suspending a bucket's versioning left objects that could never be erased](suspended-versioning.md)
+- [A node erased the operator's files in its store's folder](sweeps-erased-other-files.md)
+- [A folder store's writer could link a rival's bytes as its own](swept-draft-name-reused.md)
+- [A folder store confirmed a write whose sync had failed](unsynced-slot-confirmed.md)
+
+## Access, overload and failover
+
+- [Five more kinds of request took more memory than they counted for](bodies-that-outgrew-their-count.md)
+- [A node that was far behind a log never caught up](catching-up-was-dropped.md)
+- [A read-only key's searches took a node past its memory](filters-of-waiting-searches.md)
+- [Held polls filled the connection between two nodes](held-polls-fill-peer-connection.md)
+- [A held poll missed a delete, on a writer that one node passed over](hold-on-a-writer-that-is-passed-over.md)
+- [Idle connections with no key took all of a node's files](idle-connections-on-a-node.md)
+- [An import of ids with slashes took three times the memory](import-of-ids-with-slashes.md)
+- [A node parsed millions of ids before it refused them](lists-counted-after-parsing.md)
+- [Leaving a paused writer took most of a tablet's five seconds](paused-writer-left-no-slack.md)
+- [One payload blocked its region's feed and exports for good](payload-with-the-parsers-mark.md)
+- [A bulk load of many regions took memory for each of them](publish-queue-memory.md)
+- [A node that relayed a read resolved the dot segments of its id](relay-resolves-dot-segments.md)
+- [Four kinds of work still went through for a revoked caller](revoked-callers-missed-checks.md)
+- [After a restore, revoking a key's name left one of its keys working](revoked-name-still-worked.md)
+- [A revoked key or token finished the requests that it had begun](revoked-requests-under-way.md)
+- [Nothing said that nodes refused each other's certificates](silent-certificate-faults.md)
+- [A node refused requests after 4 s, though its slow store kept answering](slow-store-taken-for-lost.md)
+- [One client's stalled requests stopped other tablets from syncing](stalled-clients.md)
+- [A few HTTP/2 connections with no key filled a node's memory](streams-without-a-key.md)
+- [One held poll that its tablet didn't read stopped a whole node](unread-poll-freezes-node.md)
+- [Replies that were never read blocked a device's name for good](unread-short-replies.md)
+- [One upload that compressed well killed a node at every start](upload-that-unpacks-to-gigabytes.md)
+- [A wipe reported success and never reached a tablet with an old token](wipe-misses-old-tokens.md)
+- [A writer that answered pings kept its regions, though it got no work done](writer-that-only-answers-pings.md)
+- [A slow writer kept its regions, or kept taking them back](writer-that-sheds-load.md)
+- [A write that was on its way to the store landed after its key's revocation](writes-that-landed-after-a-revocation.md)
+
+## Apps and commands
+
+- [With a crash reporter installed, an unreadable page ended the process](crash-reporters.md)
+- [An export could not be imported, or came back changed](export-round-trip.md)
+- [Long waits in the tuning stopped the daily check or the sync](extreme-tunings.md)
+- [fastparquet's durations and partitions got other types than Arrow's](fastparquet-types-misread.md)
+- [Forked workers that shared a Python `Cloud` read each other's answers](forked-cloud-client.md)
+- [Idle connections stopped a tablet's local API](idle-local-connections.md)
+- [Imported timestamps of one column didn't sort as text](imported-timestamps.md)
+- [Kotlin's `close` left a sync running and the folder in use](kotlin-close.md)
+- [A killed app's folder stayed locked while its forked worker lived](lock-kept-by-a-fork.md)
+- [Unfinished requests with no key took 1.6 GB of a tablet's memory](long-heads-on-a-tablet.md)
+- [A tablet parsed 22 million ids before it refused them](long-lists-on-a-tablet.md)
+- [Ordinary tables were imported wrongly, with no warning](misread-tables.md)
+- [Adds hung in an app's own rayon pool, and in a forked child](other-thread-pools.md)
+- [An export replaced the symbolic link that it was to write to](output-links.md)
+- [A folder of Parquet parts lost rows, ids and types](partitions-misread.md)
+- [Long commands waited for ever on a paused node](paused-node-and-long-commands.md)
+- [A tablet on a read-only disk could not be exported or verified](read-only-rescue.md)
+- [A cut link could end the app with SIGPIPE](sigpipe.md)
+- [`verify` called a sound tablet damaged after a power loss](verify-after-a-power-loss.md)
+- [A watcher that called its device panicked or hung](watcher-on-the-sync-thread.md)

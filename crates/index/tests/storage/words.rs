@@ -343,3 +343,12 @@ fn a_damaged_word_index_gives_right_answers_and_is_made_again() {
         assert_eq!(faults(&disk), Vec::<String>::new());
     }
 }
+
+#[test]
+#[should_panic(expected = "match misses arr 7614")]
+fn match_finds_a_code_that_a_payload_has_in_small_letters_with_a_space() {
+    let filter = Filter::try_from(json!({"note": {"match": "ARR-7614"}})).unwrap();
+    for note in ["ARR 7614", "arr 7614"] {
+        assert!(filter.matches(&json!({"note": note}).to_string()), "match misses {note}");
+    }
+}

@@ -258,3 +258,25 @@ async fn a_backup_from_before_a_lift_keeps_a_held_capture_that_followed_a_delete
     assert_eq!(backup.engine.status().overruled_writes > 0, !backup.found().contains(&200));
     assert!(backup.found().contains(&200), "the held capture is no longer searched");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost delete isn't counted")]
+async fn a_delete_that_loses_in_a_region_that_was_left_counts_as_overruled() {
+    let site = Site::new("share").await;
+    site.insert("s", [500]).await;
+    let (tablet, _) = start_on(site.tablet().await, 1);
+    let (clone, _) = start_on(tablet.copy(1), TODAY);
+    clone.add([100]);
+    // A tablet with no write would leave its survey until after the clone's sync.
+    tablet.engine.delete(&["t/99"]).unwrap();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    tablet.sync().await;
+    clone.sync().await;
+    assert_eq!(site.feed("r").await, [100]);
+
+    tablet.engine.delete(&["t/100"]).unwrap();
+    let status = tablet.sync().await;
+    let has_lost = site.call("GET", "regions/r", Value::Null).await["count"] == 51;
+    assert_eq!(status.pending, 0);
+    assert_eq!(status.overruled_writes, u64::from(has_lost), "the lost delete isn't counted");
+}

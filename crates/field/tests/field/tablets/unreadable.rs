@@ -357,3 +357,28 @@ async fn a_call_that_was_cut_short_before_an_outage_comes_back_durable_and_whole
         assert_eq!((tablet.found(), pending.unwrap().records.len()), (set(100..107), 7), "{seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the status says that answers are complete")]
+async fn the_status_is_incomplete_once_a_search_has_missed_a_capture_that_no_index_has() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add(100..140);
+    tablet.engine.flush().unwrap();
+    // Searches read the captures that the index has lost from the log, until upkeep has run.
+    let index = tablet.disk.files().into_iter();
+    for (path, size) in index.filter(|(path, _)| path.starts_with("/tablet/index/r/own")) {
+        (0..size).step_by(16).for_each(|at| tablet.disk.flip_mapped_bit(&path, 8 * at).unwrap());
+    }
+    while !tablet.engine.scrub(1 << 20).unwrap() {}
+    assert_eq!(tablet.found(), set((0..50).chain(100..140)));
+
+    Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
+    assert!(!tablet.found_in(cellsync::Scope::All).contains(&100));
+    let refusal = tablet.engine.list(cellsync::List::default()).err();
+    assert!(
+        !tablet.engine.status().complete,
+        "the status says that answers are complete: {refusal:?}"
+    );
+}

@@ -57,3 +57,16 @@ Asking for 40 neighbours made a search with a vector take 2.3 times as long as a
 
 Disk went from 1,203 to 1,321 MB, and the heap while seeding from 59 to 63 MB. Words were about 11% of the processor time of seeding, which takes it past its target of 30 s.
 Under a cap of 1 GB a search by words read 40 to 230 KB from the disk. Plain searches read 3 to 10 KB each before 1,600 of those, and 16 KB just after.
+
+## What the main job pays
+
+`cellsync fleet --preset short --idle-s 2 --kbps 5000` ran three times in turn on an idle machine, on 777f374c and on de9d471c. The second has the word index, and the day's other changes too, so no figure is of words alone. These are medians.
+
+| | 777f374c | de9d471c | The ranges |
+| --- | ---: | ---: | --- |
+| Search p99 | 6.12 ms | 6.34 ms | overlap |
+| Search p99.9 | 7.46 ms | 8.41 ms | don't overlap |
+| Disk in use | 1.14 GB | 1.25 GB | don't overlap |
+| Read from the disk | 321 MB | 388 MB | don't overlap |
+
+That job asks for no text, so the further reads are a cost to plain searches under the memory cap. Their cause was not traced.

@@ -24,9 +24,3 @@ pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::Scorer;
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};
-
-/// A setting of an experiment.
-#[allow(clippy::disallowed_methods)]
-pub fn knob(name: &str, default: f32) -> f32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}

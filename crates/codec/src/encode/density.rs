@@ -127,9 +127,8 @@ fn tolerance(balls: &[Ball], length: f32, distance_without_huge: Option<f32>) ->
         return (length / 4096.0).min(ceiling).max(floor);
     };
     let top = radius_of(copies + TOP + 1);
-    let least_count = crate::knob("COUNT", LEAST_COUNT);
     let tightest = others.iter().map(|ball| {
-        let count = ((ball.count - copies) as f32 - 1.5).max(least_count);
+        let count = ((ball.count - copies) as f32 - 1.5).max(LEAST_COUNT);
         // Where the top ten stand out from a ball, few of its points compete with them.
         let contrast = top.map_or(1.0, |top| (ball.radius / top).clamp(1.0, MAX_CONTRAST));
         least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast

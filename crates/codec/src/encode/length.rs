@@ -59,7 +59,7 @@ pub(super) fn keep_length(
     }
     // Errors at right angles to the point lengthen the code too.
     shortfall = from_fn(|arm| shortfall[arm] - squares * scale / (2.0 * lengths[arm]));
-    let weight = crate::knob("ALONG", ALONG_WEIGHT) * levels.len() as f32;
+    let weight = ALONG_WEIGHT * levels.len() as f32;
     for _ in 0..MOST_MOVES {
         let (mut most, mut best) = (0.0, None);
         for (number, Move { cost, along, .. }) in moves.iter().enumerate() {

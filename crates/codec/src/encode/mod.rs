@@ -264,7 +264,7 @@ fn encode(anchors: &Anchors, first_free: AnchorId, mut group: Group, cuts: usize
     if group.fresh * group.len() <= MAX_PAIRS {
         let (mut neighbourhoods, nearest_fresh) =
             density::survey(&group, &Vec::from_iter(0..group.fresh));
-        if group.is_in_region && anchors.space().metric() != Metric::Dot && crate::knob("MARK", 1.0) > 0.0 {
+        if group.is_in_region && anchors.space().metric() != Metric::Dot {
             shells::mark(anchors.space(), &mut group, &mut neighbourhoods);
         }
         let encoded = placement::encode(anchors, first_free, &group, &neighbourhoods);

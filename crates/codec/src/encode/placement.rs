@@ -264,16 +264,6 @@ impl Placement<'_> {
         }
         let (spare, centre) =
             (self.group.spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
-        let nearest = self.neighbourhoods[i].balls.get(1).map_or(0.0, |ball| ball.radius);
-        let is_lone = nearest > crate::knob("LONE", 1e9) * choice.distance;
-        let balls = &self.neighbourhoods[i].balls;
-        let middle = balls.iter().find(|it| 2 * it.count >= balls[balls.len() - 1].count).unwrap().radius;
-        let reach = |at: usize| self.choices.get(at).map_or(self.group.members[at].reach, |it| it.distance);
-        let usual = crate::probes::median((0..self.group.len()).step_by(4).map(reach));
-        let is_lone = is_lone || nearest > crate::knob("FLAT", 1e9) * middle || nearest > crate::knob("STRAY", 1e9) * usual;
-        let tenth = balls.iter().find(|it| it.count > 10).map_or(0.0, |it| it.radius);
-        let is_lone = is_lone || tenth > crate::knob("TENTH", 1e9) * usual || choice.distance > crate::knob("REACH", 1e9) * usual;
-        let spare = spare + if is_lone { crate::knob("BITS", 2.0) as usize } else { 0 };
         let (quantized, _) = self.quantize(point, choice.site, tolerance, spare, centre);
         let residual = quantized.coded();
         let mut stretch = 0.0;

@@ -48,7 +48,7 @@ impl Draft<'_> {
         first: u64,
         region_check: RegionCheck,
     ) -> Result<()> {
-        if self.shared.space.metric() != Metric::L2 || cellsync_codec::knob("BATCH", 1.0) == 0.0 {
+        if self.shared.space.metric() != Metric::L2 {
             return Ok(());
         }
         let (end, batch) = (self.snapshot.next_serial, BATCH_RECORDS as u64);

@@ -34,7 +34,7 @@ fn unchecked() -> PublishTuning {
 
 impl WideRegion {
     fn new(metric: Metric, tuning: PublishTuning) -> WideRegion {
-        let world = World::new(cellsync_codec::knob("SEED", 1.0) as u64, tuning);
+        let world = World::new(1, tuning);
         let node = node_of(&world, metric);
         WideRegion { space: node.shared.space.clone(), world, node, vectors: Vec::new() }
     }
@@ -53,7 +53,7 @@ impl WideRegion {
 
     fn ordinary(&mut self, count: usize) -> Vec<Vec<f32>> {
         let topics = self.cloud(&[0.0; WIDE], count / 100, 1.0);
-        topics.iter().flat_map(|topic| self.cloud(topic, 100, cellsync_codec::knob("RADIUS", 0.7))).collect()
+        topics.iter().flat_map(|topic| self.cloud(topic, 100, 0.7)).collect()
     }
 
     /// Twenty clusters of 50 that were scaled to unit length and then shifted, in no order.
@@ -160,19 +160,13 @@ impl WideRegion {
         let (points, mut scorer) =
             (Vec::from_iter(self.vectors.iter().map(project)), Scorer::default());
         let mut found = 0;
-        let (mut short, mut ranks) = (Vec::new(), Vec::new());
         for query in queries.iter().map(project) {
             scorer.set_query(&metadata.anchors, &query);
             let truth = best_ten(points.iter().map(|it| self.space.distance(&query, it)).collect());
             let hits =
                 best_ten(codes.iter().map(|it| scorer.distance(&metadata.anchors, it)).collect());
             found += hits.iter().filter(|hit| truth.contains(hit)).count();
-            let far = |rows: &[usize]| rows.iter().map(|&at| self.space.distance(&query, &points[at])).fold(f32::MIN, f32::max);
-            let (worst, tenth) = (far(&hits), far(&truth));
-            short.push((worst - tenth) / (2.0 * tenth));
-            ranks.push(points.iter().filter(|it| self.space.distance(&query, it) <= worst).count());
         }
-        eprintln!("RESULT {:?} recall {} mean {} worst {} rank {:?}", std::thread::current().name(), found as f32 / (10 * queries.len()) as f32, short.iter().sum::<f32>() / short.len() as f32, short.iter().copied().fold(0.0, f32::max), ranks.iter().max());
         found as f64 / (10 * queries.len()) as f64
     }
 }
@@ -302,7 +296,7 @@ async fn odd_records_keep_recall_when_their_lost_codes_are_replaced() {
 async fn with_overlapping_shell() -> (WideRegion, Vec<Vec<f32>>) {
     let tuning = PublishTuning { cell_records: 300, group_records: 300, ..Default::default() };
     let mut region = WideRegion::new(Metric::L2, tuning);
-    let (ordinary, shell) = (region.ordinary(9300), region.shell_of(300, 1, cellsync_codec::knob("SHIFT", 0.5)));
+    let (ordinary, shell) = (region.ordinary(9300), region.shell_of(300, 1, 0.5));
     region.import(&ordinary).await;
     region.world.tuning.cell_records = unchecked().cell_records;
     region.restart();
@@ -344,11 +338,6 @@ async fn recall_of_shell_among(others: usize, shell_records_a_write: usize) -> f
 async fn a_shell_that_trickles_in_among_ordinary_records_under_l2_keeps_recall() {
     let recall = recall_of_shell_among(2, 10).await;
     assert!(recall >= 0.95, "recall is only {recall}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn share() {
-    recall_of_shell_among(cellsync_codec::knob("OTHERS", 0.0) as usize, 20).await;
 }
 
 /// A known bug: neither a cell nor a window has enough of the shell to show it.

@@ -11,6 +11,8 @@ use crate::storage::decode;
 
 /// Shells are thin only in many dimensions.
 const WIDE: usize = 320;
+/// How far an ordinary record lies from the centre of its cluster.
+const ORDINARY_RADIUS: f32 = 0.7;
 
 /// A region of wide vectors, whose ids are their positions.
 struct WideRegion {
@@ -18,6 +20,23 @@ struct WideRegion {
     node: Publisher,
     space: Space,
     vectors: Vec<Vec<f32>>,
+}
+
+/// How well some queries were answered.
+struct Outcome {
+    recall: f64,
+    /// For each query, the true distances of its worst hit and of the true tenth.
+    worst_and_tenth: Vec<(f32, f32)>,
+}
+
+impl Outcome {
+    /// Asserts the bound that `docs/promises.md` states for near-ties under l2.
+    fn assert_misses_are_near_ties(&self) {
+        let shortfall = |&(worst, tenth): &(f32, f32)| (worst - tenth) / (2.0 * tenth);
+        let shortfalls = Vec::from_iter(self.worst_and_tenth.iter().map(shortfall));
+        let mean = shortfalls.iter().sum::<f32>() / shortfalls.len() as f32;
+        assert!(mean <= 0.002 && shortfalls.iter().all(|&it| it <= 0.006), "{shortfalls:?}");
+    }
 }
 
 fn node_of(world: &World, metric: Metric) -> Publisher {
@@ -52,8 +71,13 @@ impl WideRegion {
     }
 
     fn ordinary(&mut self, count: usize) -> Vec<Vec<f32>> {
+        self.clusters(count, ORDINARY_RADIUS)
+    }
+
+    /// `count` vectors, in clusters of 100 with the given `radius`.
+    fn clusters(&mut self, count: usize, radius: f32) -> Vec<Vec<f32>> {
         let topics = self.cloud(&[0.0; WIDE], count / 100, 1.0);
-        topics.iter().flat_map(|topic| self.cloud(topic, 100, 0.7)).collect()
+        topics.iter().flat_map(|topic| self.cloud(topic, 100, radius)).collect()
     }
 
     /// Twenty clusters of 50 that were scaled to unit length and then shifted, in no order.
@@ -142,6 +166,10 @@ impl WideRegion {
 
     /// Recall@10 when every code is scored.
     async fn recall(&self, queries: &[Vec<f32>]) -> f64 {
+        self.outcome(queries).await.recall
+    }
+
+    async fn outcome(&self, queries: &[Vec<f32>]) -> Outcome {
         let (region, codes) = (self.node.region(REGION), self.codes().await);
         let snapshot = region.refresh().await.unwrap();
         let faults = region.verify().await.unwrap();
@@ -159,15 +187,21 @@ impl WideRegion {
         };
         let (points, mut scorer) =
             (Vec::from_iter(self.vectors.iter().map(project)), Scorer::default());
-        let mut found = 0;
+        let (mut found, mut worst_and_tenth) = (0, Vec::new());
         for query in queries.iter().map(project) {
             scorer.set_query(&metadata.anchors, &query);
             let truth = best_ten(points.iter().map(|it| self.space.distance(&query, it)).collect());
             let hits =
                 best_ten(codes.iter().map(|it| scorer.distance(&metadata.anchors, it)).collect());
             found += hits.iter().filter(|hit| truth.contains(hit)).count();
+            let farthest = |positions: &[usize]| {
+                let distances =
+                    positions.iter().map(|&at| self.space.distance(&query, &points[at]));
+                distances.fold(f32::MIN, f32::max)
+            };
+            worst_and_tenth.push((farthest(&hits), farthest(&truth)));
         }
-        found as f64 / (10 * queries.len()) as f64
+        Outcome { recall: found as f64 / (10 * queries.len()) as f64, worst_and_tenth }
     }
 }
 
@@ -292,11 +326,22 @@ async fn odd_records_keep_recall_when_their_lost_codes_are_replaced() {
     assert!(recall >= 0.95, "{recall}");
 }
 
+/// How a shell of unit radius lies among ordinary clusters.
+#[derive(Clone, Copy)]
+struct Overlap {
+    cluster_radius: f32,
+    shift: f32,
+}
+
+const AMONG_NARROW_CLUSTERS: Overlap = Overlap { cluster_radius: ORDINARY_RADIUS, shift: 0.5 };
+const AMONG_WIDE_CLUSTERS: Overlap = Overlap { cluster_radius: 10.0, shift: 2.0 };
+
 /// A region under l2 with many cells, and a shell that overlaps its records, and so will fall into many.
-async fn with_overlapping_shell() -> (WideRegion, Vec<Vec<f32>>) {
+async fn with_overlapping_shell(overlap: Overlap) -> (WideRegion, Vec<Vec<f32>>) {
     let tuning = PublishTuning { cell_records: 300, group_records: 300, ..Default::default() };
     let mut region = WideRegion::new(Metric::L2, tuning);
-    let (ordinary, shell) = (region.ordinary(9300), region.shell_of(300, 1, 0.5));
+    let ordinary = region.clusters(9300, overlap.cluster_radius);
+    let shell = region.shell_of(300, 1, overlap.shift);
     region.import(&ordinary).await;
     region.world.tuning.cell_records = unchecked().cell_records;
     region.restart();
@@ -305,7 +350,7 @@ async fn with_overlapping_shell() -> (WideRegion, Vec<Vec<f32>>) {
 
 #[tokio::test(start_paused = true)]
 async fn one_write_of_a_shell_that_falls_into_many_cells_keeps_recall() {
-    let (mut region, shell) = with_overlapping_shell().await;
+    let (mut region, shell) = with_overlapping_shell(AMONG_NARROW_CLUSTERS).await;
     region.write(&shell).await;
     let means = region.means(&shell);
     let recall = region.recall(&means).await;
@@ -314,29 +359,29 @@ async fn one_write_of_a_shell_that_falls_into_many_cells_keeps_recall() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shell_that_trickles_into_many_cells_under_l2_keeps_recall() {
-    let (mut region, shell) = with_overlapping_shell().await;
+    let (mut region, shell) = with_overlapping_shell(AMONG_NARROW_CLUSTERS).await;
     region.trickle(&shell).await;
     let means = region.means(&shell);
     let recall = region.recall(&means).await;
     assert!(recall >= 0.95, "recall is only {recall}");
 }
 
-/// The recall of an overlapping shell that comes among `others` times as many ordinary records.
-async fn recall_of_shell_among(others: usize, shell_records_a_write: usize) -> f64 {
-    let (mut region, shell) = with_overlapping_shell().await;
-    let mut ordinary = region.ordinary(others * shell.len());
+/// How the means of an overlapping shell fare, if it comes among `others` times as many ordinary records.
+async fn shell_among(others: usize, shell_records_a_write: usize, overlap: Overlap) -> Outcome {
+    let (mut region, shell) = with_overlapping_shell(overlap).await;
+    let mut ordinary = region.clusters(others * shell.len(), overlap.cluster_radius);
     ordinary.shuffle(&mut region.world.rng);
     let many = ordinary.chunks(others * shell_records_a_write);
     for (few, many) in shell.chunks(shell_records_a_write).zip(many) {
         region.write(&[few, many].concat()).await;
     }
     let means = region.means(&shell);
-    region.recall(&means).await
+    region.outcome(&means).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_shell_that_trickles_in_among_ordinary_records_under_l2_keeps_recall() {
-    let recall = recall_of_shell_among(2, 10).await;
+    let recall = shell_among(2, 10, AMONG_NARROW_CLUSTERS).await.recall;
     assert!(recall >= 0.95, "recall is only {recall}");
 }
 
@@ -344,6 +389,16 @@ async fn a_shell_that_trickles_in_among_ordinary_records_under_l2_keeps_recall()
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "recall is only")]
 async fn a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall() {
-    let recall = recall_of_shell_among(49, 20).await;
+    let outcome = shell_among(49, 20, AMONG_NARROW_CLUSTERS).await;
+    outcome.assert_misses_are_near_ties();
+    let recall = outcome.recall;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+/// A known bug: the few members that fall into other cells than the rest get codes that suit the wide clusters.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "recall is only")]
+async fn a_rare_shell_among_far_wider_clusters_under_l2_keeps_recall() {
+    let recall = shell_among(49, 20, AMONG_WIDE_CLUSTERS).await.recall;
     assert!(recall >= 0.95, "recall is only {recall}");
 }

@@ -23,6 +23,7 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
 | [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |
 | [odd-records-in-the-encoder](odd-records-in-the-encoder.md) | The encoder finds odd records in their cell, however they arrive. |
+| [scattered-shells](scattered-shells.md) | What a scattered shell loses, and why no free rule was found to mend it. |
 | [words](words.md) | Words and codes get a second blob in each shard of the field index. |
 | [groups-and-pages](groups-and-pages.md) | Groups, pages, similar records and counts lie above the scan. |
 

@@ -27,7 +27,7 @@ pub use originals::Original;
 pub use query::*;
 pub use raw_json::RawJson;
 pub use records::StoredRecord;
-pub use search::{Found, Hit, Query, Work, search};
+pub use search::{Found, Hit, Query, Stage, Work, search};
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
 pub use words::{

@@ -5,9 +5,11 @@
 #![allow(clippy::disallowed_methods, reason = "a benchmark times real threads")]
 
 mod corpus;
+mod grades;
 mod measure;
 mod stress;
 
+use std::cell::LazyCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -18,6 +20,7 @@ use cellsync_index::Index;
 use clap::Parser;
 
 use crate::corpus::{Corpus, Matrix};
+use crate::grades::{Cut, Grades};
 use crate::measure::{Run, process_figure, settle};
 
 /// Measures search on an index of the vectors in a folder.
@@ -30,6 +33,11 @@ struct Options {
     /// The kinds of query to run. The default is all of them.
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<String>,
+    /// Run each kind under these filters, such as random:10 or cluster:0.1, which pass so many percent
+    /// of the records. The fields are random, topic and cluster. Only an index that was built with
+    /// this option has the payloads. True distances are kept beside it, in INDEX.truth.
+    #[arg(long, value_delimiter = ',')]
+    filters: Vec<Cut>,
     /// The metric that the nearest rows were found with.
     #[arg(long, default_value_t)]
     metric: Metric,
@@ -74,15 +82,18 @@ fn main() -> Result<()> {
     let kinds = if options.kinds.is_empty() { kinds_in(&folder)? } else { options.kinds };
     if options.stress {
         let kind = kinds.first().context("there are no queries")?;
-        let (queries, _) = read_kind(&corpus, &folder, kind, k, None)?;
+        let (queries, _) = read_kind(&corpus, &folder, kind, k)?;
         return stress::run(corpus, queries, &options.index);
     }
     let started = Instant::now();
     let mut index = Index::open(Host::real().disk, &options.index, corpus.space.clone())?;
     println!("open: {:.1?}", started.elapsed());
+    let grades = LazyCell::new(|| Grades::of(&corpus).expect("the vectors can be projected"));
     if index.snapshot().count() == 0 {
+        let payload =
+            |row| if options.filters.is_empty() { String::new() } else { grades.payload(row) };
         let cells = corpus.cells(&Vec::from_iter(0..corpus.base.rows))?;
-        println!("commits: {:.1?}", corpus.load(&mut index, &cells, |_| String::new())?);
+        println!("commits: {:.1?}", corpus.load(&mut index, &cells, payload)?);
     }
     if !options.no_upkeep {
         println!("upkeep: {}", settle(&mut index)?);
@@ -97,16 +108,43 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
-    for kind in &kinds {
-        let (queries, kth) = read_kind(&corpus, &folder, kind, k, options.query)?;
-        let run =
-            Run { parts: &[&snapshot], queries: &queries, k, filter: None, pause, counts_pages };
-        for _ in 0..options.passes {
-            let outcome = run.measure(&corpus, &kth)?;
-            println!("{kind:15} {outcome}, p99 query {}", outcome.p99_query());
+    let unfiltered = options.filters.is_empty().then_some(None);
+    for cut in options.filters.iter().copied().map(Some).chain(unfiltered) {
+        let filter = cut.map(Cut::filter).transpose()?;
+        for kind in &kinds {
+            let (mut queries, mut kth) = read_kind(&corpus, &folder, kind, k)?;
+            let name = cut.map_or(kind.clone(), |cut| format!("{kind}@{cut}"));
+            if let Some(cut) = cut {
+                let file = options.index.with_extension("truth").join(format!("{name}-{k}"));
+                kth = kept_or(&file, || {
+                    let rows = (0..corpus.base.rows).filter(|&row| grades.passes(row, cut));
+                    corpus.kth_distances(&Vec::from_iter(rows), &queries, k)
+                })?;
+            }
+            if let Some(only) = options.query {
+                ensure!(only < queries.len(), "there is no such query");
+                (queries, kth) = (vec![queries.swap_remove(only)], vec![kth[only]]);
+            }
+            let filter = filter.as_ref();
+            let run =
+                Run { parts: &[&snapshot], queries: &queries, k, filter, pause, counts_pages };
+            for _ in 0..options.passes {
+                let outcome = run.measure(&corpus, &kth)?;
+                println!("{name:15} {outcome}, p99 query {}", outcome.p99_query());
+                println!("{:15} {}", "", outcome.traffic());
+            }
         }
     }
     Ok(())
+}
+
+/// The numbers in `file`, which is first filled from `compute` if there is none.
+fn kept_or(file: &Path, compute: impl FnOnce() -> Result<Vec<f32>>) -> Result<Vec<f32>> {
+    if !file.exists() {
+        std::fs::create_dir_all(file.parent().context("the file has no folder")?)?;
+        std::fs::write(file, bytemuck::cast_slice(&compute()?))?;
+    }
+    Ok(bytemuck::pod_collect_to_vec(&std::fs::read(file)?))
 }
 
 fn kinds_in(folder: &Path) -> Result<Vec<String>> {
@@ -119,24 +157,22 @@ fn kinds_in(folder: &Path) -> Result<Vec<String>> {
     Ok(kinds)
 }
 
-/// A kind's queries, or `only` one of them, and the exact distance of each one's `k`th nearest row.
+/// A kind's queries, and the exact distance of each one's `k`th nearest row.
 fn read_kind(
     corpus: &Corpus,
     folder: &Path,
     kind: &str,
     k: usize,
-    only: Option<usize>,
 ) -> Result<(Vec<Vec<f32>>, Vec<f32>)> {
     let queries = Matrix::open(&folder.join(format!("{kind}.npy")), "'<f4'")?;
     let truth = Matrix::open(&folder.join(format!("{kind}.truth.npy")), "'<i4'")?;
     ensure!((1..=truth.columns).contains(&k), "k must be from 1 to {}", truth.columns);
-    ensure!(only.is_none_or(|query| query < queries.rows), "there is no such query");
     let read = |query: usize| {
         let kth = corpus.points(&[truth.row::<i32>(query)[k - 1] as usize])?;
         let vector: &[f32] = queries.row(query);
         Ok((vector.to_vec(), corpus.space.distance(&corpus.project(vector)?, &kth)))
     };
-    only.map_or(0..queries.rows, |query| query..query + 1).map(read).collect()
+    (0..queries.rows).map(read).collect()
 }
 
 fn disk_bytes(dir: &Path) -> Result<u64> {

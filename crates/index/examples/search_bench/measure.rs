@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellsync_codec::Space;
-use cellsync_index::{Filter, Found, Index, Query, Snapshot, Work, search};
+use cellsync_index::{Filter, Found, Index, Query, Snapshot, Stage, Work, search};
 use rayon::prelude::*;
 
 use crate::corpus::Corpus;
@@ -68,10 +68,24 @@ impl<'a> Run<'a> {
 }
 
 impl Outcome {
-    /// The query that did more than 99% of them. Scoring a row takes about as long as scanning 40.
+    /// The kilobytes that the queries read, in all and by stage.
+    pub fn traffic(&self) -> String {
+        let kilobytes = |bytes: &dyn Fn(&Work) -> usize| {
+            spread(self.work.iter().map(|work| bytes(work) / 1000).collect())
+        };
+        let stages = Stage::ALL.map(|stage| {
+            format!("{stage:?} {}", kilobytes(&|work| work.bytes[stage as usize])).to_lowercase()
+        });
+        format!("KB {}: {}", kilobytes(&|work| work.bytes.iter().sum()), stages.join(", "))
+    }
+
+    /// The query that did more than 99% of them. A byte of a full code takes three times as long as any other.
     pub fn p99_query(&self) -> usize {
         let mut queries: Vec<usize> = (0..self.work.len()).collect();
-        queries.sort_by_key(|&query| self.work[query].scanned + 40 * self.work[query].rescored);
+        let cost = |Work { bytes, .. }: Work| {
+            bytes.iter().sum::<usize>() + 2 * bytes[Stage::Rerank as usize]
+        };
+        queries.sort_by_key(|&query| cost(self.work[query]));
         queries[queries.len() * 99 / 100]
     }
 }

@@ -1,29 +1,22 @@
 //! Search under filters, beside many captures, in a hot cell, and after half the records go.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use cellsync_codec::kmeans::Centroids;
 use cellsync_codec::{Cell, Key};
 use cellsync_host::Host;
 use cellsync_index::{Filter, Index, Snapshot};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde_json::json;
 
 use crate::corpus::Corpus;
+use crate::grades::{Cut, FIELDS, Grades};
 use crate::measure::{Run, settle};
 
 /// Queries whose answers are checked. Exact search for all would take minutes.
 const CHECKED: usize = 500;
-
-/// Payloads hold three numbers under this: one at random, and two that follow the topic.
-const GRADES: usize = 10_000;
-const FIELDS: [&str; 3] = ["random", "topic", "cluster"];
-const CLUSTERS: usize = 50;
 
 type Cells = [(Cell, Vec<usize>)];
 
@@ -32,26 +25,23 @@ pub fn run(mut corpus: Corpus, queries: Vec<Vec<f32>>, dir: &Path) -> Result<()>
     let all: Vec<usize> = (0..corpus.base.rows).collect();
     let (captures, region): (Vec<usize>, Vec<usize>) = all.iter().partition(|&row| row % 10 == 0);
     let cells = corpus.cells(&region)?;
-    let grades = grades(&corpus)?;
-    let payload =
-        |row: usize| json!(BTreeMap::from_iter(FIELDS.into_iter().zip(grades[row]))).to_string();
+    let grades = Grades::of(&corpus)?;
+    let payload = |row| grades.payload(row);
     let mut index = build(&corpus, &dir.join("region"), &cells, payload)?;
     let fresh = index.snapshot();
     report("fresh", &corpus, &[&fresh], &region, &queries, None)?;
 
-    for (field, name) in FIELDS.into_iter().enumerate() {
-        for under in [1, 20, 150, 500, 1000, 2500, 5000] {
-            let filter = Filter::try_from(json!({name: {"lt": under}}))?;
-            let rows: Vec<usize> =
-                region.iter().copied().filter(|&row| grades[row][field] < under).collect();
-            let name = format!("filter, {}% by {name}", under as f32 * 100.0 / GRADES as f32);
+    for field in 0..FIELDS.len() {
+        for cut in [0.01, 0.2, 1.5, 5.0, 10.0, 25.0, 50.0].map(|percent| Cut::new(field, percent)) {
+            let rows =
+                Vec::from_iter(region.iter().copied().filter(|&row| grades.passes(row, cut)));
             report(
-                &name,
+                &format!("filter {cut}"),
                 &corpus,
                 &[&fresh],
                 &rows,
                 &queries[..CHECKED.min(queries.len())],
-                Some(&filter),
+                Some(&cut.filter()?),
             )?;
         }
     }
@@ -86,7 +76,7 @@ pub fn run(mut corpus: Corpus, queries: Vec<Vec<f32>>, dir: &Path) -> Result<()>
     for (field, name) in ["at random", "by topic"].into_iter().enumerate() {
         let mut change = index.begin();
         for (cell, rows) in &mut cells {
-            for row in rows.extract_if(.., |row| grades[*row][field] < GRADES / 2) {
+            for row in rows.extract_if(.., |row| grades.passes(*row, Cut::new(field, 50.0))) {
                 change.remove(*cell, Key::of(&row.to_string()))?;
             }
         }
@@ -110,29 +100,6 @@ pub fn run(mut corpus: Corpus, queries: Vec<Vec<f32>>, dir: &Path) -> Result<()>
         )?;
     }
     Ok(())
-}
-
-/// Each row's numbers. The second is its rank by nearness to the first row, and the third goes by
-/// its cluster.
-fn grades(corpus: &Corpus) -> Result<Vec<[usize; 3]>> {
-    let (rows, mut random) = (corpus.base.rows, ChaCha8Rng::seed_from_u64(2));
-    let product = |row| corpus.vector(row).iter().zip(corpus.vector(0)).map(|(a, b)| a * b).sum();
-    let mut order: Vec<(f32, usize)> = (0..rows).map(|row| (product(row), row)).collect();
-    order.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut grades = vec![[0; 3]; rows];
-    for (rank, (_, row)) in order.into_iter().enumerate() {
-        grades[row] = [random.random_range(..GRADES), rank * GRADES / rows, 0];
-    }
-    let all = Vec::from_iter(0..rows);
-    let sample = corpus.points(&Vec::from_iter((0..rows).step_by(100)))?;
-    let (clusters, share) =
-        (Centroids::train(corpus.space.width(), &sample, CLUSTERS, 1), GRADES / CLUSTERS);
-    for piece in all.chunks(1 << 14) {
-        for (&row, (cluster, _)) in piece.iter().zip(clusters.assign(&corpus.points(piece)?)) {
-            grades[row][2] = cluster as usize * share + grades[row][0] % share;
-        }
-    }
-    Ok(grades)
 }
 
 fn build(

@@ -5,6 +5,7 @@ use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::rerank::Candidate;
 use super::scope::Scope;
+use super::traffic::Stage;
 use crate::filter::Selection;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};
 use crate::records::Row;
@@ -128,6 +129,7 @@ pub(super) fn scan(scope: &Scope<'_>, blocks: &[Block<'_>], limit: f32, harvest:
         part: scope.number,
         row: Row::from_le_bytes(*row),
     }));
+    scope.traffic.add(Stage::Scan, blocks.len() * signs::block_bytes(scope.query.width()));
     for block in blocks {
         harvest.scanned += block.len();
         harvest.matched += block.lanes.count_ones() as usize;

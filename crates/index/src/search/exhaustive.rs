@@ -5,6 +5,7 @@ use cellsync_kernels::signs::LANES;
 
 use super::blocks::{self, Harvest, OpenList};
 use super::scope::Scope;
+use super::traffic::Stage;
 use crate::leaves::Probe;
 
 /// How many lists' rows are being fetched while one is tested against a filter.
@@ -47,6 +48,9 @@ pub(super) fn scan(scope: &Scope<'_>, probes: &[Probe], limit: f32, harvest: &mu
         selection.test(list.primary_rows(), &mut lanes);
         let matching = (0..).zip(&lanes).filter(|&(_, &lanes)| lanes != 0);
         blocks.extend(matching.filter_map(|(at, &lanes)| Some(open.block(at)?.only(lanes))));
+    }
+    if scope.selection.is_some() {
+        scope.traffic.add(Stage::Filter, lists.iter().map(|(list, _)| 4 * list.primaries()).sum());
     }
     blocks::scan(scope, &blocks, limit, harvest);
 }

@@ -18,6 +18,7 @@ mod score;
 mod searcher;
 mod shard;
 mod stop;
+mod traffic;
 mod workers;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub(crate) use self::calibrate::{Calibrated, Trials};
 use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
 pub(crate) use self::stop::StopRule;
+pub use self::traffic::Stage;
 use crate::filter::Selection;
 use crate::leaves::Branch;
 use crate::records::{Records, StoredRecord};
@@ -65,6 +67,8 @@ pub struct Work {
     pub scanned: u32,
     /// Full codes scored.
     pub rescored: u32,
+    /// The bytes of the leaves and codes that each [`Stage`] read.
+    pub bytes: [usize; Stage::ALL.len()],
 }
 
 /// The answer to a [`Query`].

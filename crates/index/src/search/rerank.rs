@@ -55,8 +55,9 @@ pub(super) struct Reranker {
     /// The best `k` so far, nearest first.
     best: Vec<Scored>,
     k: usize,
-    /// How many codes have been scored.
+    /// How many codes have been scored, and their bytes.
     pub scored: usize,
+    pub bytes: usize,
     /// Scratch.
     queue: Vec<(f32, Wanted)>,
 }
@@ -68,7 +69,7 @@ impl Reranker {
         self.seen.clear();
         self.seen.shrink_to(KEPT_ROWS);
         self.best.clear();
-        (self.k, self.scored) = (k, 0);
+        (self.k, self.scored, self.bytes) = (k, 0, 0);
     }
 
     /// Keeps a row out of the hits.
@@ -125,6 +126,7 @@ impl Reranker {
             share.score(parts, &self.point, rows, limit);
         });
         self.scored += self.shares[..used].iter().map(|share| share.count).sum::<usize>();
+        self.bytes += self.shares[..used].iter().map(|share| share.bytes).sum::<usize>();
         for one in self.shares[..used].iter_mut().flat_map(|share| share.scored.drain(..)) {
             if self.best.get(self.k - 1).is_none_or(|worst| one < *worst) {
                 self.best.insert(self.best.partition_point(|other| *other < one), one);

@@ -11,6 +11,7 @@ use super::frontier::Frontier;
 use super::scope::Scope;
 use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
+use super::traffic::Stage;
 use super::workers::{SHARES, Workers};
 use super::{Part, exhaustive, own};
 use crate::leaves::LeafLanes;
@@ -109,6 +110,11 @@ impl<'a> Scan<'a> {
         let ScanMemory { mut lanes, leaves: mut unopened, mut shards } = memory;
         unopened.clear();
         let own = own::rank_leaves(&scope, &mut lanes, &mut unopened);
+        let (blocks, width) = (unopened.lanes() / LANES, scope.query.width());
+        let centroids = scope.part.branches.len() * width;
+        scope
+            .traffic
+            .add(Stage::Rank, blocks * (signs::block_bytes(width) + 4 * LANES) + centroids);
         let quantiles = unopened.quantiles();
         own.probes.iter().for_each(|probe| unopened.remove(probe.lane as usize));
         shards.resize_with(SHARES, Shard::default);

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use cellsync_host::{Paging, fetch_all};
 
 use super::Part;
+use super::traffic::{Stage, Traffic};
 use crate::filter::Selection;
 use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe};
 
@@ -22,6 +23,7 @@ pub(super) struct Scope<'a> {
     pub margin: f32,
     /// Set once the search has met a damaged leaf or branch.
     pub has_met_damage: &'a AtomicBool,
+    pub traffic: &'a Traffic,
 }
 
 impl<'a> Scope<'a> {
@@ -37,6 +39,7 @@ impl<'a> Scope<'a> {
 
     /// Measures the leaves in some of its `lanes`.
     pub fn measure(&self, lanes: &LeafLanes, some: &[u32]) -> Vec<Probe> {
+        self.traffic.add(Stage::Measure, some.len() * (size_of::<Leaf>() + self.query.width()));
         lanes.measure(self.part.branches, self.query, some)
     }
 

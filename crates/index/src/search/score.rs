@@ -28,15 +28,16 @@ pub(super) struct Share {
     scorers: Vec<Scorer>,
     pub has_query: bool,
     paging: Paging,
-    /// How many rows it scored last, and those of them that were within the limit.
+    /// How many rows it scored last, their codes' bytes, and those of them that were within the limit.
     pub count: usize,
+    pub bytes: usize,
     pub scored: Vec<Scored>,
 }
 
 impl Share {
     /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
     pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
-        let Share { scorers, has_query, paging, count, scored } = self;
+        let Share { scorers, has_query, paging, count, bytes, scored } = self;
         let records = |part: u32| parts[part as usize].records;
         rows.iter().for_each(|one| records(one.part).prefetch_place(one.row));
         let mut rows = rows.to_vec();
@@ -53,19 +54,20 @@ impl Share {
             if is_paging {
                 fetch_all(rows.iter().filter_map(|one| records(one.part).code(one.row)), 0);
             }
-            score_in_waves(parts, scorers, &rows, limit, scored);
+            *bytes = score_in_waves(parts, scorers, &rows, limit, scored);
         });
     }
 }
 
-/// Appends those of `rows` that are within `limit`. Each wave's codes load while the last is scored.
+/// Appends those of `rows` that are within `limit`, and returns the bytes of all their codes. Each
+/// wave's codes load while the last is scored.
 fn score_in_waves(
     parts: &[Part<'_>],
     scorers: &mut [Scorer],
     rows: &[Wanted],
     limit: f32,
     scored: &mut Vec<Scored>,
-) {
+) -> usize {
     let records = |part: u32| parts[part as usize].records;
     let load = |wave: &[Wanted]| {
         let mut codes = [&[][..]; WAVE];
@@ -77,13 +79,14 @@ fn score_in_waves(
         codes
     };
     let mut later = rows.chunks(WAVE).map(load);
-    let mut loaded = later.next();
+    let (mut loaded, mut bytes) = (later.next(), 0);
     for wave in rows.chunks(WAVE) {
         let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
         for (&Wanted { part, .. }, code) in wave.iter().zip(codes) {
             scorers[part as usize].prefetch(records(part).anchors(), code);
         }
         for (&Wanted { part, row, at_most }, code) in wave.iter().zip(codes) {
+            bytes += code.len();
             let distance = scorers[part as usize].distance(records(part).anchors(), code);
             if distance <= limit && distance.is_finite() {
                 scored.push(Scored { distance, part, row });
@@ -93,6 +96,7 @@ fn score_in_waves(
             }
         }
     }
+    bytes
 }
 
 /// Whether a code starts or ends with zeros, as one does that lies in an unreadable page.

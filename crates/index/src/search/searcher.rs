@@ -11,6 +11,7 @@ use super::scan::{Scan, ScanMemory, margin};
 use super::scope::Scope;
 use super::score::Wanted;
 use super::stop::Progress;
+use super::traffic::{Stage, Traffic};
 use super::workers::Workers;
 use super::{Part, Work};
 use crate::blob_store::Trust;
@@ -75,6 +76,7 @@ impl Searcher {
         query.set(point, parts[0].records.anchors().space().metric());
         let rows: usize = parts.iter().map(|part| part.rows).sum();
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
+        let traffic = Traffic::default();
         let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
             part,
             number,
@@ -83,6 +85,7 @@ impl Searcher {
             selection: selections.map(|selections| &selections[number as usize]),
             margin: margin(part.rows, 0),
             has_met_damage: &has_met_damage,
+            traffic: &traffic,
         });
         let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
@@ -120,10 +123,12 @@ impl Searcher {
             drop(workers);
             return self.score_all(task, |_, _| true);
         }
+        traffic.add(Stage::Rerank, reranker.bytes);
         Work {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
             rescored: reranker.scored as u32,
+            bytes: traffic.bytes(),
         }
     }
 
@@ -147,7 +152,9 @@ impl Searcher {
                 );
             }
         }
-        Work { rescored: self.reranker.scored as u32, ..Work::default() }
+        let mut work = Work { rescored: self.reranker.scored as u32, ..Work::default() };
+        work.bytes[Stage::Rerank as usize] = self.reranker.bytes;
+        work
     }
 
     /// Forgets the last search.

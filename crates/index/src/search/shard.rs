@@ -10,6 +10,7 @@ use super::blocks::{self, Block, Harvest, OpenList};
 use super::exhaustive;
 use super::frontier::Frontier;
 use super::scope::Scope;
+use super::traffic::Stage;
 use crate::leaves::{Leaf, LocalTable, Probe};
 
 /// How many leaves are measured together. What that loads is still in the nearest cache afterwards.
@@ -88,6 +89,7 @@ impl<'a> Shard<'a> {
         let (query, mut local) = (scope.query, LocalTable::default());
         let leaves = probes.iter().map(|probe| scope.leaf(probe.position));
         let bases = Vec::from_iter(leaves.clone().map(|leaf| leaf.list(Leaf::BASE, query.width())));
+        scope.traffic.add(Stage::Open, bases.iter().map(|base| base.head.len()).sum());
         bases.iter().for_each(|base| prefetch_start(base.head));
         bases.iter().take(LEAVES_AHEAD).for_each(|base| prefetch(base.head));
         for (at, ((probe, leaf), base)) in probes.iter().zip(leaves).zip(&bases).enumerate() {
@@ -154,6 +156,7 @@ impl<'a> Shard<'a> {
         // What this reads from the disk counts against the leaves that were opened.
         scope.part.watch(&mut self.paging, 0, |_| {
             if let Some(selection) = scope.selection {
+                scope.traffic.add(Stage::Filter, 4 * LANES * blocks.len());
                 Block::keep_matching(&mut blocks, selection);
             }
             blocks::scan(scope, &blocks, limit, &mut self.harvest);

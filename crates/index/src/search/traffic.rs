@@ -1,0 +1,41 @@
+//! Counting the bytes that a search reads, since memory sets its speed.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// What a search reads bytes for.
+#[derive(Clone, Copy, Debug)]
+pub enum Stage {
+    /// The branches' codes of their leaves' centroids.
+    Rank,
+    /// The centroids of the best leaves.
+    Measure,
+    /// The codes of their blocks' centroids.
+    Open,
+    /// The rows that are tested against a filter.
+    Filter,
+    /// The records' one-bit codes.
+    Scan,
+    /// Their full codes.
+    Rerank,
+}
+
+impl Stage {
+    /// In the order of [`super::Work::bytes`].
+    pub const ALL: [Stage; 6] =
+        [Stage::Rank, Stage::Measure, Stage::Open, Stage::Filter, Stage::Scan, Stage::Rerank];
+}
+
+/// One search's bytes so far, by stage. Threads share it, so they add to it once for each batch.
+#[derive(Debug, Default)]
+#[repr(align(128))]
+pub(super) struct Traffic([AtomicUsize; Stage::ALL.len()]);
+
+impl Traffic {
+    pub fn add(&self, stage: Stage, bytes: usize) {
+        self.0[stage as usize].fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn bytes(&self) -> [usize; Stage::ALL.len()] {
+        self.0.each_ref().map(|bytes| bytes.load(Ordering::Relaxed))
+    }
+}

@@ -1,4 +1,4 @@
-//! The allocator: mimalloc for a node, and the system's for every other command.
+//! The allocator: mimalloc for a node and the load's drivers, and the system's for every other command.
 //!
 //! Under thousands of TLS connections, glibc's takes a quarter of a node's time. A tablet keeps the
 //! system's, so that its heap is what an app that links the library would see.

@@ -95,7 +95,10 @@ impl Command {
     fn run(self) -> Result<()> {
         match self {
             Command::Demo(args) => cellsync_fleet::demo(args),
-            Command::Fleet(args) => cellsync_fleet::fleet(*args),
+            Command::Fleet(args) => {
+                allocator::use_mimalloc();
+                cellsync_fleet::fleet(*args)
+            }
             Command::Eval(args) => run(args.run()),
             Command::Cloud(args) => {
                 allocator::use_mimalloc();

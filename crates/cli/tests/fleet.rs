@@ -91,6 +91,14 @@ fn a_corpus_is_measured_at_each_size() {
 }
 
 #[test]
+fn nodes_keep_a_corpus_in_the_stand_in_for_a_bucket() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--bucket --dir run --vectors 2000 --dim 32 --churn-s 1 --nodes 2";
+    assert!(succeed(&format!("fleet corpus {flags}"), &folder).contains("At 2,000 vectors"));
+    assert!(!folder.path().join("run/store").exists());
+}
+
+#[test]
 fn deletes_get_through_among_shared_captures() {
     let folder = tempfile::tempdir().unwrap();
     let flags = "--vectors 1000 --dim 32 --captures-per-day 5000000 --seconds 5";

@@ -7,7 +7,7 @@ use clap::Parser;
 
 use crate::outcome::{Outcome, publish};
 use crate::shift::{self, plan::Plan};
-use crate::{corpus, faults, load, share};
+use crate::{bucket, corpus, faults, load, share};
 
 /// The demo, as flags of `cellsync fleet`.
 const DEMO: &str = "fleet --tablets 4 --regions 2 --mode mixed --nodes 2 --vectors 20000 \
@@ -34,6 +34,8 @@ enum Other {
     Corpus(corpus::Plan),
     /// Find how many captures a day a region can share before a tablet falls behind
     Share(share::Plan),
+    /// Serve a stand-in for S3 from memory, which answers as late as a bucket does
+    Bucket(bucket::Plan),
     /// Show saved results, and join those of a run's parts
     Report {
         /// Files written by --json
@@ -74,6 +76,7 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         Some(Other::Share(plan)) => {
             publish(&plan.deployment.json, &None, || share::run(plan).map(Outcome::Share))
         }
+        Some(Other::Bucket(plan)) => bucket::serve(plan),
         Some(Other::Report { files, json, html }) => publish(json, html, || {
             let mut outcome = Outcome::read(&files[0])?;
             files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;

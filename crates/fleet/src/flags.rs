@@ -34,6 +34,9 @@ pub struct Deployment {
     /// Give the nodes that it starts this store [default: a folder]
     #[arg(long, value_name = "URL", conflicts_with = "cloud")]
     pub store: Option<String>,
+    /// Give them a stand-in for S3 in memory, where a read takes 20 ms and a write 40 ms
+    #[arg(long, conflicts_with_all = ["cloud", "store"])]
+    pub bucket: bool,
     /// Run this build of cellsync as the nodes and tablets, to compare versions [default: this one]
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,

@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "benchmarks run on real threads and clocks")]
 
+mod bucket;
 pub mod check;
 mod command;
 mod corpus;

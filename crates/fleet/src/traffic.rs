@@ -60,8 +60,13 @@ impl Rows {
 }
 
 /// The moments at which independent requests fall due, from now on, however long each one takes.
-pub fn arrivals(
-    clock: Clock,
+pub fn arrivals(clock: Clock, per_second: f64, random: ChaCha8Rng) -> impl Iterator<Item = Time> {
+    arrivals_after(clock.now(), per_second, random)
+}
+
+/// The moments of a Poisson process that begins at `start`.
+pub fn arrivals_after(
+    start: Time,
     per_second: f64,
     mut random: ChaCha8Rng,
 ) -> impl Iterator<Item = Time> {
@@ -70,7 +75,7 @@ pub fn arrivals(
             Duration::try_from_secs_f64(random.sample::<f64, _>(Exp1) / per_second).ok()?,
         )
     };
-    std::iter::successors(Some(clock.now()), later).skip(1)
+    std::iter::successors(Some(start), later).skip(1)
 }
 
 /// Which of `regions` each of `tablets` belongs to. Each has one, and the first have far more.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +58,9 @@ impl<'a> Cloud<'a> {
         };
         let (key, nodes, endpoints, ca_file) = if deployment.cloud.is_empty() {
             let key = Key::generate(&Host::real());
-            let nodes =
-                for_each(&vec![(); nodes], nodes, |index, ()| Node::start(harness, index, &key))?;
+            let bucket = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
+            let start = |index, (): &()| Node::start(harness, index, &key, bucket.as_ref());
+            let nodes = for_each(&vec![(); nodes], nodes, start)?;
             let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();
             // A copy, as a fault test empties the nodes' caches.
             let ca_file = deployment.tls.then(|| harness.folder().join("ca.pem"));
@@ -150,15 +152,20 @@ impl<'a> Cloud<'a> {
     }
 
     pub fn metrics_of(&self, node: &Endpoint) -> Result<Metrics> {
-        let read = || -> Result<Metrics> {
-            let request = agent(METRICS_TIMEOUT, trusting(self.ca_pem.as_deref()))
-                .get(format!("{}/metrics", node.url));
+        Ok(Metrics::parse(&self.read_page(node, "/metrics", METRICS_TIMEOUT)?))
+    }
+
+    /// One node's answer to a `GET` with the admin key, with no second try.
+    pub fn read_page(&self, node: &Endpoint, path: &str, timeout: Duration) -> Result<String> {
+        let url = format!("{}{path}", node.url);
+        let read = || -> Result<String> {
+            let request = agent(timeout, trusting(self.ca_pem.as_deref())).get(&url);
             let mut reply =
                 request.header("authorization", format!("Bearer {}", self.key.expose())).call()?;
             ensure!(reply.status().is_success(), "it answers {}", reply.status());
-            Ok(Metrics::parse(&reply.body_mut().read_to_string()?))
+            Ok(std::io::read_to_string(reply.body_mut().as_reader())?)
         };
-        read().with_context(|| format!("can't read the metrics of {}", node.url))
+        read().with_context(|| format!("can't read {url}"))
     }
 
     /// The sum of every node's counters.
@@ -223,18 +230,38 @@ impl<'a> Cloud<'a> {
 }
 
 impl Node {
-    fn start(harness: &Harness, index: usize, key: &Key) -> Result<Node> {
+    fn start(
+        harness: &Harness,
+        index: usize,
+        key: &Key,
+        bucket: Option<&Endpoint>,
+    ) -> Result<Node> {
         let name = format!("node-{index}");
         let cache = harness.folder().join(&name);
-        let store =
-            harness.deployment.store.as_ref().map_or(harness.folder().join("store"), PathBuf::from);
+        let store = bucket.map(|_| "s3://fleet").or(harness.deployment.store.as_deref());
+        let store = store.map_or(harness.folder().join("store"), PathBuf::from);
         let server = harness.server(&name, "cloud", Confinement::default(), |command| {
             command.arg("--store").arg(store).arg("--cache").arg(&cache);
             command.env("CELLSYNC_ADMIN_KEY", key.expose());
+            if let Some(bucket) = bucket {
+                use_stand_in(command, bucket);
+            }
         })?;
         server.start()?;
         Ok(Node { server, cache })
     }
+}
+
+/// Points a node at the stand-in for S3. The user's own settings might lead it to a real bucket.
+fn use_stand_in(node: &mut Command, bucket: &Endpoint) {
+    for (name, _) in std::env::vars_os() {
+        if name.as_encoded_bytes().starts_with(b"AWS_") {
+            node.env_remove(name);
+        }
+    }
+    node.env("AWS_ENDPOINT", &bucket.url).env("AWS_ALLOW_HTTP", "true");
+    node.env("AWS_ACCESS_KEY_ID", "any").env("AWS_SECRET_ACCESS_KEY", "any");
+    node.env("NO_PROXY", "127.0.0.1");
 }
 
 /// The endpoints in the order that `name` tries them. If all began with one, they would crowd it.

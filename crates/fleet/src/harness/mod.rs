@@ -144,13 +144,27 @@ impl Harness {
         let mut command =
             Command::new(binary.map_or_else(std::env::current_exe, std::path::absolute)?);
         configure(command.arg(subcommand));
+        self.adopt(name, command, confinement, subcommand == "cloud" && self.deployment.tls)
+    }
+
+    /// Starts the [stand-in for S3](crate::bucket). It is always this build's.
+    fn start_bucket(&self) -> Result<Endpoint> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["fleet", "bucket"]);
+        let server = self.adopt("bucket", command, Confinement::default(), false)?;
+        server.start().map(|()| server.endpoint.clone())
+    }
+
+    /// Makes `command` one of the run's servers.
+    fn adopt(
+        &self,
+        name: &str,
+        command: Command,
+        confinement: Confinement,
+        tls: bool,
+    ) -> Result<Arc<Server>> {
         let log = self.folder().join(format!("{name}.log"));
-        let server = Arc::new(Server::new(
-            command,
-            confinement,
-            log,
-            subcommand == "cloud" && self.deployment.tls,
-        )?);
+        let server = Arc::new(Server::new(command, confinement, log, tls)?);
         self.resources.servers.lock().push(server.clone());
         Ok(server)
     }

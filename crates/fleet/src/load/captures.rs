@@ -84,7 +84,7 @@ impl<'a> FeedCheck<'a> {
     ) -> Result<Verdicts> {
         let (recorder, mut others) = (&office.recorder, Vec::new());
         let began = recorder.clock.now();
-        let expected = self.clients.len() * self.layout.captures as usize;
+        let expected = self.clients.len() * self.layout.backlog as usize;
         let reader = |n| {
             let nodes = in_order_for(&format!("{}/{n}", recorder.region), &cloud.endpoints);
             cloud.client(recorder, &nodes, PAGE_TIMEOUT)
@@ -130,9 +130,10 @@ impl<'a> FeedCheck<'a> {
 
     /// A short feed fails either way. `confirmed` tells a loss from a client that never finished.
     fn finish(mut self, confirmed: &BTreeMap<String, u64>) -> Verdicts {
-        for (name, &(_, read)) in &self.clients {
-            self.verdicts.expect(Promise::ExactlyOnce, read == self.layout.captures, || {
-                format!("the feed has {read} captures of {name}, not {}", self.layout.captures)
+        for (name, &(client, read)) in &self.clients {
+            let made = self.layout.captures_of(client);
+            self.verdicts.expect(Promise::ExactlyOnce, read == made, || {
+                format!("the feed has {read} captures of {name}, not {made}")
             });
             let confirmed = confirmed.get(name).copied().unwrap_or(0);
             self.verdicts.expect(Promise::DurableWrites, read >= confirmed, || {
@@ -170,7 +171,7 @@ mod tests {
     fn a_lost_doubled_reordered_or_changed_capture_is_noticed() {
         let captures = Captures::new(&Clusters::new(Shape::blobs(8, 4, 1.0), 1));
         let regions = vec!["north".to_owned()];
-        let layout = Layout { prefix: String::new(), regions, clients: 1, captures: 3 };
+        let layout = Layout { regions, clients: 1, backlog: 3, ..Layout::default() };
         let stored = |place| {
             let Record { id, row, payload } = Captures::record(&layout.client_name(0), 0, place);
             Stored { id, vector: fingerprint(&captures.row(row)), payload }

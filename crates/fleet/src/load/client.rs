@@ -20,6 +20,7 @@ use cellsync_sync::{
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
 use super::captures::Captures;
@@ -46,8 +47,8 @@ pub struct LightRegion {
     /// The client's number in the whole fleet.
     client: usize,
     stream: StreamId,
-    /// How many it has to upload.
-    captures: u64,
+    /// The captures that it holds when it reconnects.
+    backlog: u64,
     meter: Arc<Meter>,
     state: Mutex<State>,
 }
@@ -58,10 +59,25 @@ struct State {
     receipts_through: u64,
     logged: SeqSet,
     confirmed: u64,
-    /// What its captures' times count from. It is settled once they are final.
+    /// Its captures so far, and how many of them have a final time.
+    captures: u64,
+    final_captures: u64,
+    /// What its backlog's times count from. It is settled once they are final.
     start_time: u64,
-    is_final: bool,
+    /// The time of each later capture, and the moment when it was made.
+    made_online: Vec<(u64, Instant)>,
     witnesses: Vec<Witness>,
+}
+
+impl State {
+    /// The time of the capture with this number, which counts from 1.
+    fn time(&self, seq: u64) -> u64 {
+        let backlog = self.captures - self.made_online.len() as u64;
+        match seq.checked_sub(backlog + 1) {
+            Some(place) => self.made_online[place as usize].0,
+            None => self.start_time + seq * CAPTURE_INTERVAL,
+        }
+    }
 }
 
 /// What has arrived of a step.
@@ -72,31 +88,32 @@ pub struct Download {
 }
 
 impl LightClient {
-    /// The sync of a client that holds `manifest`, and has `captures` to upload.
+    /// The sync of a client that holds `manifest`, and has a `backlog` of captures to upload.
     pub fn start(
         shared: &Arc<Shared>,
         (client, token): (usize, &Token),
-        (manifest, captures): (Option<Manifest>, u64),
+        (manifest, backlog): (Option<Manifest>, u64),
         meter: Arc<Meter>,
-    ) -> anyhow::Result<(Syncer<LightClient>, Arc<LightRegion>)> {
+    ) -> anyhow::Result<(Syncer<LightClient>, Arc<LightClient>)> {
         let host = Host { threads: false, ..Host::real() };
         let receipts_through = manifest.as_ref().map_or(0, |manifest| manifest.version);
         let transport =
             RadioTransport::new(shared.destinations.clone(), meter.radio.clone(), meter.clone());
         let now = host.clock.unix_ms() * TIME_UNITS_PER_MS;
-        let start_time = now.saturating_sub(captures * CAPTURE_INTERVAL);
-        let state = State { manifest, receipts_through, start_time, ..State::default() };
+        let start_time = now.saturating_sub(backlog * CAPTURE_INTERVAL);
+        let state =
+            State { manifest, receipts_through, captures: backlog, start_time, ..State::default() };
         let region = Arc::new(LightRegion {
             shared: shared.clone(),
             name: token.regions[0].as_str().into(),
             device: token.device.clone(),
             client,
             stream: StreamId(host.random()),
-            captures,
+            backlog,
             meter,
             state: Mutex::new(state),
         });
-        let regions = Arc::new(Regions::new(vec![region.clone()], 1));
+        let regions = Arc::new(Regions::new(vec![region], 1));
         let tablet = Arc::new(LightClient { regions, upload_is_due: Notify::new() });
         let settings = Settings {
             urls: shared.destinations.urls(),
@@ -104,10 +121,23 @@ impl LightClient {
             folder_id: (client as u32).to_le_bytes(),
             ..Settings::default()
         };
-        Ok((Syncer::new(host, tablet, Arc::new(transport), token, &settings)?, region))
+        Ok((Syncer::new(host, tablet.clone(), Arc::new(transport), token, &settings)?, tablet))
     }
 
-    fn region(&self) -> &LightRegion {
+    /// Makes its online captures, each at its moment after `start`.
+    pub async fn capture_online(self: Arc<Self>, start: Instant) {
+        let (region, clock) = (self.region(), Host::real().clock);
+        for moment in region.shared.layout.online_captures(region.client) {
+            sleep_until(start + moment).await;
+            let mut state = region.state.lock();
+            let time = (clock.unix_ms() * TIME_UNITS_PER_MS).max(state.time(state.captures) + 1);
+            state.made_online.push((time, Instant::now()));
+            state.captures += 1;
+            self.upload_is_due.notify_one();
+        }
+    }
+
+    pub fn region(&self) -> &LightRegion {
         &self.regions.all[0]
     }
 }
@@ -116,6 +146,11 @@ impl LightRegion {
     /// How many of its captures the cloud has confirmed.
     pub fn confirmed(&self) -> u64 {
         self.state.lock().confirmed
+    }
+
+    pub fn pending(&self) -> u64 {
+        let state = self.state.lock();
+        state.captures - state.confirmed
     }
 }
 
@@ -131,21 +166,22 @@ impl Tablet for LightClient {
     }
 
     fn streams(&self) -> Vec<Stream> {
-        let LightRegion { name, stream, captures, state, .. } = self.region();
+        let LightRegion { name, stream, state, .. } = self.region();
         let state = state.lock();
         let stream = Stream {
             id: *stream,
             home: Some(name.clone()),
-            last: *captures,
-            last_final: if state.is_final { *captures } else { 0 },
-            unsent: state.logged.missing(1..captures + 1).into_iter().collect(),
-            has_unconfirmed: state.confirmed < *captures,
+            last: state.captures,
+            last_final: state.final_captures,
+            unsent: state.logged.missing(1..state.captures + 1).into_iter().collect(),
+            has_unconfirmed: state.confirmed < state.captures,
         };
-        Vec::from_iter((*captures > 0).then_some(stream))
+        Vec::from_iter((state.captures > 0).then_some(stream))
     }
 
     fn finalize(&self) -> Result<(), LocalError> {
-        self.region().state.lock().is_final = true;
+        let mut state = self.region().state.lock();
+        state.final_captures = state.captures;
         Ok(())
     }
 
@@ -164,7 +200,7 @@ impl Tablet for LightClient {
     fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
         let region = self.region();
         let mut state = region.state.lock();
-        if !state.is_final {
+        if state.final_captures == 0 {
             state.start_time = state.start_time.max(standing.highest_time);
         }
         let keeps_all =
@@ -183,8 +219,9 @@ impl Tablet for LightClient {
         refused: Option<Refusal>,
     ) -> Result<(), LocalError> {
         let region = self.region();
+        let captures = region.state.lock().captures;
         for (_, status) in statuses {
-            let is_right = status.logged.last() <= Some(region.captures) && refused.is_none();
+            let is_right = status.logged.last() <= Some(captures) && refused.is_none();
             region.expect(Promise::ExactlyOnce, is_right, || {
                 format!("an upload got {status:?} and {refused:?}")
             });
@@ -204,7 +241,7 @@ impl Tablet for LightClient {
     }
 
     fn health(&self) -> Result<Health, LocalError> {
-        let pending = self.region().captures - self.region().confirmed();
+        let pending = self.region().pending();
         let build = env!("CARGO_PKG_VERSION").into();
         Ok(Health { pending, free_bytes: FREE_BYTES, build, ..Health::default() })
     }
@@ -219,11 +256,6 @@ impl LightRegion {
         self.state.lock().manifest.clone()
     }
 
-    /// The time of its capture with this number, which counts from 1.
-    fn time(&self, seq: u64) -> u64 {
-        self.state.lock().start_time + seq * CAPTURE_INTERVAL
-    }
-
     fn frame(&self, seqs: Range<u64>) -> Frame {
         let vectors = &self.shared.captures;
         let mut values = vec![0.0; (seqs.end - seqs.start) as usize * vectors.dim()];
@@ -231,7 +263,7 @@ impl LightRegion {
             let record = Captures::record(&self.device, self.client, seq - 1);
             vectors.fill(record.row, vector);
             let key = record.id[self.device.len() + 1..].to_owned();
-            Write { key, time: self.time(seq), payload: Some(record.payload) }
+            Write { key, time: self.state.lock().time(seq), payload: Some(record.payload) }
         });
         Frame {
             first: WriteId { stream: self.stream, seq: seqs.start },
@@ -245,9 +277,12 @@ impl LightRegion {
         let mut state = self.state.lock();
         logged.ranges().for_each(|seqs| state.logged.insert(seqs));
         let confirmed = state.logged.ranges().map(|seqs| seqs.end - seqs.start).sum();
-        if confirmed > state.confirmed {
-            self.meter.confirmed(confirmed - state.confirmed, confirmed == self.captures);
-            state.confirmed = confirmed;
+        let before = std::mem::replace(&mut state.confirmed, confirmed);
+        if let Some(online) = before.checked_sub(self.backlog) {
+            let made = &state.made_online[online as usize..][..(confirmed - before) as usize];
+            made.iter().for_each(|(_, moment)| self.meter.confirmed_online(moment.elapsed()));
+        } else if confirmed > before {
+            self.meter.confirmed(confirmed - before, confirmed >= self.backlog);
         }
     }
 
@@ -333,7 +368,10 @@ impl Region for LightRegion {
             format!("a step leads from version {held:?} to {}", target.version)
         });
         // Nothing overwrites or deletes a light client's captures.
-        let last = Timestamp::of_device(self.time(self.captures), self.stream);
+        let last = {
+            let state = self.state.lock();
+            Timestamp::of_device(state.time(state.captures), self.stream)
+        };
         let is_own = |receipt: &Receipt| {
             matches!(*receipt, Receipt::Winner { timestamp, vector: Some(_), .. }
                 if timestamp <= last && timestamp == Timestamp::of_device(timestamp.time, self.stream))

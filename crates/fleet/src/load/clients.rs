@@ -10,15 +10,12 @@ use cellsync_protocol::{Manifest, Token};
 use cellsync_sync::{SyncOptions, Syncer};
 use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use tracing::Dispatch;
-use tracing::instrument::WithSubscriber;
-use tracing::subscriber::NoSubscriber;
 
-use super::client::{LightClient, LightRegion};
+use super::client::LightClient;
 use super::meter::Meter;
 use super::radio::Radio;
+use super::shards::Shards;
 use super::{Plan, Shared};
 use crate::check::Promise;
 use crate::harness::{Harness, for_each};
@@ -29,7 +26,7 @@ use crate::traffic::random;
 
 /// The clients reconnect within this time of each other.
 pub const RAMP: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+pub const LOOK_EVERY: Duration = Duration::from_millis(250);
 const FIRST_SYNC_LIMIT: Duration = Duration::from_secs(300);
 /// How many regions are asked at once.
 const THREADS: usize = 16;
@@ -70,7 +67,7 @@ pub fn enroll(plan: &Plan, shift: &Shift, shared: &Arc<Shared>) -> Result<Vec<Of
             let options = SyncOptions { timeout: Some(FIRST_SYNC_LIMIT), ..SyncOptions::default() };
             let synced = harness.runtime.block_on(syncer.sync(&options));
             synced.with_context(|| format!("{} can't sync", token.device))?;
-            Ok((region, held.manifest()))
+            Ok((region, held.region().manifest()))
         })?;
     let manifests = BTreeMap::from_iter(manifests);
     let offline = |(number, token)| Offline {
@@ -94,61 +91,74 @@ pub fn read_heads(shift: &Shift, shared: &Shared) -> Result<Vec<RegionState>> {
 pub struct Clients {
     pub shared: Arc<Shared>,
     all: Vec<Running>,
-    _tasks: JoinSet<()>,
+    shards: Shards,
 }
 
 struct Running {
     name: String,
     syncer: Arc<Syncer<LightClient>>,
-    region: Arc<LightRegion>,
+    client: Arc<LightClient>,
     meter: Arc<Meter>,
 }
 
 impl Clients {
     pub fn start(
         plan: &Plan,
-        harness: &Harness,
         shared: &Arc<Shared>,
         offline: Vec<Offline>,
         heads: &[RegionState],
     ) -> Result<Clients> {
-        let (mut all, mut tasks, now) = (Vec::new(), JoinSet::new(), Instant::now());
-        let quiet = Dispatch::new(NoSubscriber::new());
-        for Offline { number, token, manifest } in offline {
+        let (mut all, shards, now) =
+            (Vec::new(), Shards::for_clients(offline.len())?, Instant::now());
+        for (place, Offline { number, token, manifest }) in offline.into_iter().enumerate() {
             let (region, mut random) =
                 (shared.layout.region_of(number), random(plan.shift.seed, number as u64));
             let start = now + RAMP.mul_f64(random.random());
             let radio = Radio::new(shared.link, plan.burst_bytes.into(), start, random);
             let meter = Arc::new(Meter::new(shared, radio, region, heads[region]));
-            let holds = (manifest, shared.layout.captures);
-            let (syncer, region) =
+            let holds = (manifest, shared.layout.backlog);
+            let (syncer, client) =
                 LightClient::start(shared, (number, &token), holds, meter.clone())?;
             let syncer = Arc::new(syncer);
-            all.push(Running { name: token.device, syncer: syncer.clone(), region, meter });
+            all.push(Running { name: token.device, syncer: syncer.clone(), client, meter });
             let sync = async move {
                 sleep_until(start).await;
                 tokio::join!(syncer.upload_forever(), syncer.download_forever());
             };
-            // A tablet logs each cut, and thousands of them would bury the progress lines.
-            tasks.spawn_on(sync.with_subscriber(quiet.clone()), harness.runtime.handle());
+            shards.of(place).spawn(sync);
         }
-        tasks.spawn_on(time_the_timers(shared.clone()), harness.runtime.handle());
-        Ok(Clients { shared: shared.clone(), all, _tasks: tasks })
+        shards.all().for_each(|shard| drop(shard.spawn(time_the_timers(shared.clone()))));
+        Ok(Clients { shared: shared.clone(), all, shards })
     }
 
     pub fn meters(&self) -> impl Iterator<Item = &Meter> {
         self.all.iter().map(|client| &*client.meter)
     }
 
+    /// Has each client make its [online captures](super::Layout::online_captures), from now on.
+    pub fn start_capturing(&self) {
+        let now = Instant::now();
+        for (place, Running { client, .. }) in self.all.iter().enumerate() {
+            self.shards.of(place).spawn(client.clone().capture_online(now));
+        }
+    }
+
+    pub fn are_all_confirmed(&self) -> bool {
+        self.all.iter().all(|running| running.client.region().pending() == 0)
+    }
+
     /// By name, how many captures each has had confirmed.
     pub fn confirmed(&self) -> BTreeMap<String, u64> {
-        self.all.iter().map(|client| (client.name.clone(), client.region.confirmed())).collect()
+        self.all
+            .iter()
+            .map(|Running { name, client, .. }| (name.clone(), client.region().confirmed()))
+            .collect()
     }
 
     /// Waits until every client has caught up and drained, or the time is up, and notes how each did.
     pub fn finish_shift_change(&self, plan: &Plan, harness: &Harness) {
         let shared = &self.shared;
-        let total = shared.layout.captures * self.all.len() as u64;
+        let total = shared.layout.backlog * self.all.len() as u64;
         let bar = harness.begin(format_args!("{} light clients reconnect", self.all.len()), total);
         let (cpu_before, limit) = (cpu_time(), Duration::from_secs(plan.limit_s.into()));
         let is_done = |meter: &Meter| meter.milestones().iter().all(Option::is_some);

@@ -38,11 +38,13 @@ struct State {
     drained: Option<Usage>,
     /// Each version that it took, and when.
     installs: Vec<(u64, Time)>,
+    /// How long each capture that it made online took to be confirmed.
+    capture_delays: Vec<Duration>,
 }
 
 impl Meter {
     pub fn new(shared: &Arc<Shared>, radio: Radio, region: usize, head: RegionState) -> Meter {
-        let drained = (shared.layout.captures == 0).then(Usage::default);
+        let drained = (shared.layout.backlog == 0).then(Usage::default);
         let state = Mutex::new(State { drained, ..State::default() });
         Meter { shared: shared.clone(), radio: Arc::new(radio), region, head, state }
     }
@@ -74,6 +76,14 @@ impl Meter {
             met_link_fault: usage.faults() > before.faults(),
             is_last: is_drained,
         });
+    }
+
+    pub fn confirmed_online(&self, delay: Duration) {
+        self.state.lock().capture_delays.push(delay);
+    }
+
+    pub fn capture_delays(&self) -> Vec<Duration> {
+        self.state.lock().capture_delays.clone()
     }
 
     pub fn installed(&self, manifest: &Manifest) {

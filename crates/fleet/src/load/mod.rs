@@ -11,6 +11,7 @@ mod nodes;
 mod online;
 mod radio;
 mod results;
+mod shards;
 mod summary;
 mod transport;
 
@@ -27,6 +28,7 @@ use crate::harness::{Clock, Harness};
 use crate::history::Time;
 use crate::link::Quality;
 use crate::shift::{self, Shift};
+use crate::traffic::{arrivals_after, random};
 use captures::{Captures, FeedCheck, PLACE_BITS};
 use clients::Clients;
 pub use results::Results;
@@ -34,6 +36,7 @@ use transport::Destinations;
 
 /// One client in this many is in the first region.
 const HOT_REGION_EVERY: usize = 10;
+const DAY: Duration = Duration::from_hours(24);
 
 // A region of this size, with this many changes, brings a tablet as many bytes as one of 2M vectors
 // does with 3,600 changes, whose retrain moves far more records.
@@ -64,6 +67,9 @@ pub struct Plan {
     /// Afterwards stay online on steady links, this long with no change and as long with changes
     #[arg(long, default_value_t = 0)]
     online_s: u32,
+    /// Then stay online as long again, while each client captures at this rate, at random moments
+    #[arg(long, default_value_t = 0, requires = "online_s")]
+    captures_per_day: u32,
     /// Freeze one of the nodes that it starts at this moment, as if its machine were lost
     #[arg(long, conflicts_with = "cloud")]
     lose_node_at_s: Option<u32>,
@@ -75,12 +81,16 @@ pub struct Plan {
 }
 
 /// The light clients and regions of all the parts. Every part works it out alike from its flags.
+#[derive(Default)]
 struct Layout {
     prefix: String,
     regions: Vec<String>,
     clients: usize,
-    /// Of each client.
-    captures: u64,
+    /// What each client holds when it reconnects.
+    backlog: u64,
+    /// How many a client captures in a second while it is online, and for how long it does so.
+    online_rate: f64,
+    online_time: Duration,
 }
 
 impl Layout {
@@ -90,7 +100,21 @@ impl Layout {
         let names = part.all().flat_map(|part| (0..regions).map(move |i| part.name("region", i)));
         let regions = names.map(|name| format!("{prefix}{name}")).collect();
         let clients = plan.clients * part.total() as usize;
-        Layout { prefix, regions, clients, captures: captures.into() }
+        let online_rate = f64::from(plan.captures_per_day) / DAY.as_secs_f64();
+        let online_time = Duration::from_secs(plan.online_s.into());
+        Layout { prefix, regions, clients, backlog: captures.into(), online_rate, online_time }
+    }
+
+    /// When a client captures while it is online, counted from the start of that period.
+    fn online_captures(&self, client: usize) -> impl Iterator<Item = Duration> + use<> {
+        let end = self.online_time;
+        arrivals_after(Duration::ZERO, self.online_rate, random(client as u64, u64::MAX))
+            .take_while(move |&moment| moment < end)
+    }
+
+    /// How many captures a client makes in the whole run.
+    fn captures_of(&self, client: usize) -> u64 {
+        self.backlog + self.online_captures(client).count() as u64
     }
 
     fn client_name(&self, client: usize) -> String {
@@ -157,7 +181,7 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
 
     let (observed, clients) = shift.reconnect(|| {
         shared.reconnected.get_or_init(|| harness.clock.now());
-        let clients = Clients::start(plan, harness, &shared, offline, &heads)?;
+        let clients = Clients::start(plan, &shared, offline, &heads)?;
         nodes::watch_during(plan, &shift, &shared, || clients.finish_shift_change(plan, harness))?;
         anyhow::Ok(clients)
     })?;
@@ -193,7 +217,7 @@ mod tests {
     #[test]
     fn one_region_has_a_tenth_of_the_fleet_and_the_others_equal_shares() {
         let regions = vec![String::new(); 300];
-        let layout = Layout { prefix: String::new(), regions, clients: 40_000, captures: 0 };
+        let layout = Layout { regions, clients: 40_000, ..Layout::default() };
         let mut counts = [0; 300];
         (0..layout.clients).for_each(|client| counts[layout.region_of(client)] += 1);
         assert_eq!(counts[0], 4_000);

@@ -1,4 +1,4 @@
-//! The nodes during the shift change: their metrics, and the loss of one.
+//! The nodes during the shift change: their metrics, their status, and the loss of one.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,6 +12,9 @@ use crate::harness::{Metrics, for_each};
 use crate::shift::Shift;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// As often as an operator who watches a shift change might ask.
+const STATUS_EVERY: Duration = Duration::from_secs(15);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What one node answered, by the time since the reconnection.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,12 +35,13 @@ impl NodeLog {
     pub fn growth(&self, seconds: &Range<usize>) -> Option<(Metrics, Duration)> {
         let mut within =
             self.samples.iter().filter(|(at, _)| seconds.contains(&(at.as_secs() as usize)));
+        let heap_bytes = within.clone().map(|(_, metrics)| metrics.heap_bytes).max()?;
         let (first, last) = (within.next()?, within.next_back()?);
-        Some((last.1.since(first.1), last.0 - first.0))
+        Some((Metrics { heap_bytes, ..last.1.since(first.1) }, last.0 - first.0))
     }
 }
 
-/// Does `work`, while it samples each node's metrics and loses a node if that is planned.
+/// Does `work`, while it samples each node's metrics, times the status, and loses a node if that is planned.
 pub fn watch_during(
     plan: &Plan,
     shift: &Shift,
@@ -62,6 +66,19 @@ pub fn watch_during(
             Ok(log)
         })
     };
+    let time_the_status = || {
+        let mut due = STATUS_EVERY;
+        while let Some(node) = watched.first().filter(|_| goes_on()) {
+            let asked = shared.elapsed();
+            if asked >= due {
+                // A failure counts as the longest wait.
+                let status = cloud.read_page(node, "/v1/status", STATUS_TIMEOUT);
+                let wait = status.map_or(STATUS_TIMEOUT, |_| shared.elapsed() - asked);
+                shared.results.lock().statuses.add(wait);
+                due = asked + STATUS_EVERY;
+            }
+        }
+    };
     let lose_node = || -> Result<()> {
         let (Some(moment), Some(node)) = (plan.lose_node_at_s, cloud.nodes.last()) else {
             return Ok(());
@@ -80,6 +97,7 @@ pub fn watch_during(
     };
     let (logs, lost) = std::thread::scope(|scope| {
         let (watching, losing) = (scope.spawn(watch), scope.spawn(lose_node));
+        scope.spawn(time_the_status);
         work();
         is_over.store(true, Relaxed);
         (watching.join().expect("watching doesn't panic"), losing.join().expect("nor does losing"))

@@ -1,4 +1,4 @@
-//! What a fleet costs while it is merely online, and how soon a delete reaches it.
+//! What a fleet costs on an ordinary day, and how soon deletes and captures get through.
 
 use std::time::Duration;
 
@@ -6,7 +6,8 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Plan;
-use super::clients::Clients;
+use super::clients::{Clients, LOOK_EVERY};
+use super::meter::Meter;
 use crate::check::Promise;
 use crate::harness::Metrics;
 use crate::history::{Call, Time};
@@ -15,6 +16,8 @@ use crate::shift::Shift;
 
 /// Time for the clients to recover from their last cuts, and to take the last changes.
 const SETTLE: Duration = Duration::from_secs(15);
+/// How long the clients may take to have their last captures confirmed.
+const CONFIRMATION_LIMIT: Duration = Duration::from_secs(60);
 
 /// A time in which every client stayed online.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -26,6 +29,8 @@ pub struct Period {
     pub store: Metrics,
     /// From a delete's confirmation until a client had taken it.
     pub deletes: Latencies,
+    /// From a capture until its confirmation.
+    pub captures: Latencies,
 }
 
 impl Period {
@@ -33,10 +38,12 @@ impl Period {
     pub fn merge(&mut self, other: &Period) {
         self.bytes += other.bytes;
         self.deletes.merge(&other.deletes);
+        self.captures.merge(&other.captures);
     }
 }
 
-/// A period in which no region changes, and one in which all do as usual.
+/// A period in which no region changes, one in which all do as usual, and if the plan says so one
+/// in which the clients capture too.
 pub fn measure(plan: &Plan, shift: &Shift, clients: &Clients) -> Result<Vec<Period>> {
     let (harness, length) = (shift.harness, Duration::from_secs(plan.online_s.into()));
     let read_nodes = || {
@@ -57,7 +64,7 @@ pub fn measure(plan: &Plan, shift: &Shift, clients: &Clients) -> Result<Vec<Peri
             .zip(nodes_before)
             .filter_map(|(now, then)| Some(now?.since(then?)));
         let store = growth.fold(Metrics::default(), Metrics::plus);
-        Period { length, bytes, store, deletes: Latencies::default() }
+        Period { length, bytes, store, ..Period::default() }
     };
 
     harness.log(format_args!("online for {length:?}, with no change"));
@@ -66,11 +73,31 @@ pub fn measure(plan: &Plan, shift: &Shift, clients: &Clients) -> Result<Vec<Peri
     let quiet = period();
     shift.cloud.barrier("quiet", plan.shift.part)?;
 
+    let period_with_changes = || {
+        let began = harness.clock.now();
+        let changing = shift.while_changing(period);
+        std::thread::sleep(SETTLE);
+        Period { deletes: delete_delays(shift, clients, began), ..changing }
+    };
     harness.log(format_args!("online for {length:?}, with changes"));
-    let began = harness.clock.now();
-    let changing = shift.while_changing(period);
-    std::thread::sleep(SETTLE);
-    Ok(vec![quiet, Period { deletes: delete_delays(shift, clients, began), ..changing }])
+    let changing = period_with_changes();
+    if plan.captures_per_day == 0 {
+        return Ok(vec![quiet, changing]);
+    }
+    shift.cloud.barrier("changing", plan.shift.part)?;
+
+    harness.log(format_args!("online for {length:?}, with changes and captures"));
+    clients.start_capturing();
+    let mut capturing = period_with_changes();
+    let limit = harness.clock.now() + CONFIRMATION_LIMIT;
+    while !clients.are_all_confirmed() && harness.clock.now() < limit {
+        std::thread::sleep(LOOK_EVERY);
+    }
+    clients
+        .meters()
+        .flat_map(Meter::capture_delays)
+        .for_each(|delay| capturing.captures.add(delay));
+    Ok(vec![quiet, changing, capturing])
 }
 
 /// Only the clients of this part's own regions are timed, since it knows when their deletes were made.

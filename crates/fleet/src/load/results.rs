@@ -39,6 +39,8 @@ pub struct Results {
     /// For each region, the ticks in which it confirmed an upload.
     region_ticks: Vec<BTreeSet<u32>>,
     pub(super) nodes: Vec<NodeLog>,
+    /// How long `/v1/status` took during the shift change.
+    pub(super) statuses: Latencies,
     pub(super) online: Vec<Period>,
     pub(super) driver_cores: f64,
     pub(super) driver_lateness: Latencies,
@@ -126,7 +128,7 @@ impl Results {
             nodes: cloud.endpoints.len(),
             urls: cloud.for_tablets.len(),
             tls: cloud.for_tablets.iter().all(Endpoint::has_tls),
-            captures: layout.captures,
+            captures: layout.backlog,
             link: plan.shift.link(),
         };
         let region_ticks = vec![BTreeSet::new(); setting.regions];
@@ -185,6 +187,7 @@ impl Results {
         if self.nodes.is_empty() {
             self.nodes = other.nodes;
         }
+        self.statuses.merge(&other.statuses);
         self.online.iter_mut().zip(&other.online).for_each(|(ours, theirs)| ours.merge(theirs));
         self.driver_cores += other.driver_cores;
         self.driver_lateness.merge(&other.driver_lateness);

@@ -2,21 +2,20 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount};
 
+use super::DAY;
 use super::nodes::NodeLog;
 use super::results::{Results, Setting, Tally};
 use crate::harness::Metrics;
-use crate::report::{Table, row, verdict_table, wait_table};
+use crate::report::{Latencies, Table, row, verdict_table, wait_table};
 
 /// Seconds in a row of the timeline.
 const ROW_SECONDS: usize = 10;
 /// S3 Standard's list prices, in dollars a million.
 const GET_PRICE: f64 = 0.4;
 const PUT_PRICE: f64 = 5.0;
-const DAY: Duration = Duration::from_hours(24);
 
 impl Results {
     fn description(&self) -> String {
@@ -124,6 +123,7 @@ impl Results {
                 &busiest(|node| node.written_bytes),
                 &format!("{:.1}", total(|node| node.cpu_ms) / 1000.0),
                 &busiest(|node| node.cpu_ms),
+                &DecimalBytes(growth.iter().map(|(grew, _)| grew.heap_bytes).max().unwrap_or(0)),
             ])
         };
         let head = row([
@@ -135,6 +135,7 @@ impl Results {
             &"busiest/mean",
             &"cores",
             &"busiest/mean",
+            &"largest heap",
         ]);
         Table([head].into_iter().chain(self.phases().into_iter().map(line)).collect())
     }
@@ -147,6 +148,7 @@ impl Results {
             ("  after a link's fault", &self.stalls.after_link_faults),
             ("caught up, in link-up time", &self.caught_up),
             ("drained, in link-up time", &self.drained),
+            ("the whole cloud's status", &self.statuses),
         ])
     }
 
@@ -154,30 +156,37 @@ impl Results {
         let head = row([
             &"Online",
             &"a client's day",
+            &"the nodes' cores",
             &"GETs/s",
             &"PUTs/s",
             &"their cost a month",
             &"a delete's way, p50 / p99 / worst",
+            &"a capture's",
         ]);
-        let lines =
-            ["with no change", "with changes"].iter().zip(&self.online).map(|(name, period)| {
-                let days = period.length.div_duration_f64(DAY);
-                let [gets, puts] = [period.store.gets, period.store.puts].map(|calls| calls as f64);
-                let deletes = [0.5, 0.99, 1.0]
-                    .map(|share| format!("{:.1}", period.deletes.micros(share) as f64 / 1e6));
-                row([
-                    name,
-                    &DecimalBytes((period.bytes as f64 / self.clients as f64 / days) as u64),
-                    &format!("{:.1}", gets / period.length.as_secs_f64()),
-                    &format!("{:.1}", puts / period.length.as_secs_f64()),
-                    &format!("${:.0}", 30.0 * (gets * GET_PRICE + puts * PUT_PRICE) / 1e6 / days),
-                    &if period.deletes.count() > 0 {
-                        deletes.join(" / ") + " s"
-                    } else {
-                        "-".into()
-                    },
-                ])
-            });
+        let spread = |delays: &Latencies| {
+            let seconds = |share| format!("{:.1}", delays.micros(share) as f64 / 1e6);
+            if delays.count() > 0 {
+                [0.5, 0.99, 1.0].map(seconds).join(" / ") + " s"
+            } else {
+                "-".into()
+            }
+        };
+        let names = ["with no change", "with changes", "with captures too"];
+        let lines = names.iter().zip(&self.online).map(|(name, period)| {
+            let (days, seconds) =
+                (period.length.div_duration_f64(DAY), period.length.as_secs_f64());
+            let [gets, puts] = [period.store.gets, period.store.puts].map(|calls| calls as f64);
+            row([
+                name,
+                &DecimalBytes((period.bytes as f64 / self.clients as f64 / days) as u64),
+                &format!("{:.1}", period.store.cpu_ms as f64 / 1000.0 / seconds),
+                &format!("{:.1}", gets / seconds),
+                &format!("{:.1}", puts / seconds),
+                &format!("${:.0}", 30.0 * (gets * GET_PRICE + puts * PUT_PRICE) / 1e6 / days),
+                &spread(&period.deletes),
+                &spread(&period.captures),
+            ])
+        });
         Table([head].into_iter().chain(lines).collect())
     }
 }

@@ -1,0 +1,285 @@
+//! A stand-in for S3, which keeps its objects in memory and answers as late as a bucket does.
+//!
+//! A folder answers in microseconds, which hides every call that a node makes after another. It also
+//! spares a node the signing and the HTTP of its S3 client. This server has the calls that a node
+//! makes, under any bucket's name. It checks no signature, so it listens only on loopback.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+/// The most entries in a page of a listing.
+const LIST_PAGE: usize = 1000;
+/// The S3 library needs one, but a node never compares them.
+const ETAG: (header::HeaderName, &str) = (header::ETAG, "\"0\"");
+
+/// Arguments of `cellsync fleet bucket`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Plan {
+    /// A loopback address, which nodes get as AWS_ENDPOINT
+    #[arg(long, default_value = "127.0.0.1:7480")]
+    listen: SocketAddr,
+    /// Milliseconds that a read takes
+    #[arg(long, default_value_t = 20)]
+    get_ms: u16,
+    /// Milliseconds that a write, a delete or a page of a listing takes
+    #[arg(long, default_value_t = 40)]
+    put_ms: u16,
+}
+
+struct Buckets {
+    /// By `BUCKET/KEY`.
+    objects: RwLock<BTreeMap<String, Object>>,
+    read_time: Duration,
+    write_time: Duration,
+}
+
+#[derive(Clone)]
+struct Object {
+    bytes: Bytes,
+    written: DateTime<Utc>,
+}
+
+/// Serves until the process is ended.
+pub fn serve(plan: &Plan) -> Result<()> {
+    ensure!(plan.listen.ip().is_loopback(), "it lets anyone in, so --listen must be on loopback");
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let listener = tokio::net::TcpListener::bind(plan.listen).await;
+        let listener = listener.with_context(|| format!("can't listen on {}", plan.listen))?;
+        let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
+        Ok(axum::serve(listener, router(plan)).await?)
+    })
+}
+
+fn router(plan: &Plan) -> Router {
+    let [read_time, write_time] =
+        [plan.get_ms, plan.put_ms].map(u64::from).map(Duration::from_millis);
+    Router::new()
+        .route("/healthz", get(()))
+        .route("/{bucket}", get(list).post(delete_many))
+        .route("/{bucket}/{*key}", get(read).put(write).delete(delete))
+        .layer(DefaultBodyLimit::disable())
+        .with_state(Arc::new(Buckets { objects: RwLock::default(), read_time, write_time }))
+}
+
+/// Does `work` half way through `time`, so that a call takes effect while it is under way.
+async fn within<T>(time: Duration, work: impl FnOnce() -> T) -> T {
+    let end = tokio::time::Instant::now() + time;
+    sleep(time / 2).await;
+    let outcome = work();
+    tokio::time::sleep_until(end).await;
+    outcome
+}
+
+async fn read(
+    State(buckets): State<Arc<Buckets>>,
+    Path((bucket, key)): Path<(String, String)>,
+    headers: HeaderMap,
+) -> Response {
+    let find = || buckets.objects.read().get(&format!("{bucket}/{key}")).cloned();
+    let Some(Object { bytes, written }) = within(buckets.read_time, find).await else {
+        return refusal(StatusCode::NOT_FOUND, "NoSuchKey");
+    };
+    let about = ([ETAG], [(header::LAST_MODIFIED, written.to_rfc2822())]);
+    let Some((first, last)) = byte_range(&headers) else { return (about, bytes).into_response() };
+    if first >= bytes.len() || last < first {
+        return refusal(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange");
+    }
+    let last = last.min(bytes.len() - 1);
+    let range = [(header::CONTENT_RANGE, format!("bytes {first}-{last}/{}", bytes.len()))];
+    (StatusCode::PARTIAL_CONTENT, about, range, bytes.slice(first..=last)).into_response()
+}
+
+/// The first and the last byte that a request asks for. A node always names both.
+fn byte_range(headers: &HeaderMap) -> Option<(usize, usize)> {
+    let range = headers.get(header::RANGE)?.to_str().ok()?.strip_prefix("bytes=")?;
+    let (first, last) = range.split_once('-')?;
+    first.parse().ok().zip(last.parse().ok())
+}
+
+async fn write(
+    State(buckets): State<Arc<Buckets>>,
+    Path((bucket, key)): Path<(String, String)>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    // A copy, since a short body would keep its connection's whole buffer alive.
+    let (name, bytes) = (format!("{bucket}/{key}"), Vec::from(body).into_boxed_slice().into());
+    let store = || {
+        let mut objects = buckets.objects.write();
+        if headers.contains_key(header::IF_NONE_MATCH) && objects.contains_key(&name) {
+            return refusal(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
+        }
+        objects.insert(name, Object { bytes, written: SystemTime::now().into() });
+        [ETAG].into_response()
+    };
+    within(buckets.write_time, store).await
+}
+
+async fn delete(
+    State(buckets): State<Arc<Buckets>>,
+    Path((bucket, key)): Path<(String, String)>,
+) -> StatusCode {
+    within(buckets.write_time, || buckets.objects.write().remove(&format!("{bucket}/{key}"))).await;
+    StatusCode::NO_CONTENT
+}
+
+/// The objects that a request asks to delete, and that its reply lists as deleted.
+#[derive(Serialize, Deserialize)]
+struct DeleteResult {
+    #[serde(rename(deserialize = "Object", serialize = "Deleted"))]
+    objects: Vec<Named>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Named {
+    key: String,
+}
+
+async fn delete_many(
+    State(buckets): State<Arc<Buckets>>,
+    Path(bucket): Path<String>,
+    body: String,
+) -> Response {
+    let Ok(request) = quick_xml::de::from_str::<DeleteResult>(&body) else {
+        return refusal(StatusCode::BAD_REQUEST, "MalformedXML");
+    };
+    let remove =
+        |Named { key }: &Named| _ = buckets.objects.write().remove(&format!("{bucket}/{key}"));
+    within(buckets.write_time, || request.objects.iter().for_each(remove)).await;
+    xml(&request)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "kebab-case")]
+struct ListQuery {
+    prefix: String,
+    delimiter: Option<char>,
+    start_after: Option<String>,
+    continuation_token: Option<String>,
+}
+
+#[derive(Default, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListBucketResult {
+    contents: Vec<Listed>,
+    common_prefixes: Vec<Folder>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_continuation_token: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listed {
+    key: String,
+    size: usize,
+    last_modified: DateTime<Utc>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct Folder {
+    prefix: String,
+}
+
+async fn list(
+    State(buckets): State<Arc<Buckets>>,
+    Path(bucket): Path<String>,
+    Query(query): Query<ListQuery>,
+) -> Response {
+    xml(&within(buckets.write_time, || buckets.page(&bucket, query)).await)
+}
+
+impl Buckets {
+    fn page(&self, bucket: &str, query: ListQuery) -> ListBucketResult {
+        let (objects, mut page) = (self.objects.read(), ListBucketResult::default());
+        let start = format!("{bucket}/{}", query.prefix);
+        let mut after =
+            query.continuation_token.or(query.start_after).filter(|key| *key >= query.prefix);
+        for _ in 0..LIST_PAGE {
+            let from =
+                after.map_or(Included(start.clone()), |key| Excluded(format!("{bucket}/{key}")));
+            let next = objects.range((from, Unbounded)).next();
+            let Some((rest, object)) =
+                next.and_then(|(name, it)| Some((name.strip_prefix(&start)?, it)))
+            else {
+                return page;
+            };
+            if let Some(end) = query.delimiter.and_then(|it| Some(rest.find(it)? + it.len_utf8())) {
+                let prefix = format!("{}{}", query.prefix, &rest[..end]);
+                // This sorts after every key in the folder, and XML allows it.
+                after = Some(format!("{prefix}\u{10fffd}"));
+                page.common_prefixes.push(Folder { prefix });
+            } else {
+                let key = format!("{}{rest}", query.prefix);
+                after = Some(key.clone());
+                page.contents.push(Listed {
+                    key,
+                    size: object.bytes.len(),
+                    last_modified: object.written,
+                });
+            }
+        }
+        ListBucketResult { next_continuation_token: after, ..page }
+    }
+}
+
+fn xml(body: &impl Serialize) -> Response {
+    quick_xml::se::to_string(body).expect("these types all fit XML").into_response()
+}
+
+fn refusal(status: StatusCode, code: &str) -> Response {
+    (status, format!("<Error><Code>{code}</Code><Message></Message></Error>")).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, TryStreamExt, stream};
+    use object_store::aws::AmazonS3Builder;
+    use object_store::path::Path;
+    use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+
+    use super::{Plan, router};
+
+    #[tokio::test]
+    async fn the_s3_library_creates_reads_lists_and_deletes_through_the_stand_in() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let plan = Plan { listen: listener.local_addr().unwrap(), get_ms: 0, put_ms: 0 };
+        tokio::spawn(axum::serve(listener, router(&plan)).into_future());
+        let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", plan.listen));
+        let builder = builder.with_allow_http(true).with_skip_signature(true);
+        let bucket = &builder.with_bucket_name("b").build().unwrap();
+
+        let paths =
+            Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
+        let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());
+        stream::iter(&paths).map(create).buffered(32).try_collect::<Vec<_>>().await.unwrap();
+        assert!(matches!(create(&paths[0]).await, Err(Error::AlreadyExists { .. })));
+        assert_eq!(bucket.get_range(&paths[0], 2..100).await.unwrap(), "tes");
+
+        let folder = Path::from("a");
+        let list = || bucket.list(Some(&folder)).map_ok(|object| object.location).boxed();
+        assert_eq!(list().try_collect::<Vec<_>>().await.unwrap(), paths);
+        let folders = bucket.list_with_delimiter(Some(&folder)).await.unwrap().common_prefixes;
+        assert_eq!(folders, ["a/0", "a/1"].map(Path::from));
+        assert_eq!(bucket.delete_stream(list()).try_collect::<Vec<_>>().await.unwrap(), paths);
+        assert!(matches!(bucket.head(&paths[0]).await, Err(Error::NotFound { .. })));
+    }
+}

@@ -12,6 +12,7 @@ mod read_only;
 mod real;
 mod reserve;
 mod simulated;
+mod team;
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
 pub use real::{RealDisk, WholeFile, lower_priority, release, return_freed_memory, trim_heap};
 pub use reserve::ReserveFile;
+pub use team::{Standby, Team};
 
 /// The calendar. It may jump either way, so no promise rests on it.
 pub trait Clock: Debug + Send + Sync {

@@ -11,9 +11,7 @@ pub mod groups;
 mod isa;
 pub mod signs;
 mod simd;
-mod team;
 pub mod trellis;
 
 pub use cache::{prefetch, prefetch_start};
 pub use isa::{Isa, Level};
-pub use team::Team;

@@ -1,4 +1,4 @@
-//! Stand-ins for the hints about the page cache that only Linux takes.
+//! Stand-ins for the hints about the page cache and the cores that only Linux gives and takes.
 
 use std::fs::File;
 use std::io;
@@ -21,6 +21,10 @@ pub fn touch(_: &Path, _: u64, _: &[u8]) -> bool {
 
 pub fn uncached_runs(_: &[u8]) -> usize {
     0
+}
+
+pub fn current_core() -> Option<usize> {
+    None
 }
 
 /// Unknown on this system.

@@ -133,10 +133,8 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
         let share = part.rows as f32 / rows.max(1) as f32;
         part.rule = if is_sparse { StopRule::EXHAUSTIVE } else { part.rule.with_slack(share) };
     }
-    // They take about as long to wake as this thread does to find out whether the query is hard.
-    if parts.iter().any(scan::may_be_shared) {
-        workers::wake_helpers();
-    }
+    // Helpers take about as long to wake as this thread does to find out whether the query is hard.
+    let _standby = parts.iter().any(scan::may_be_shared).then(workers::stand_by);
     let filter = query.filter.filter(|filter| !filter.is_empty());
     let selections: Option<Vec<Selection>> =
         filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());

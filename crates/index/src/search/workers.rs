@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cellsync_kernels::Team;
+use cellsync_host::{Standby, Team};
 use parking_lot::{Mutex, MutexGuard};
 
 /// A tablet has four cores, and more would only wait for memory.
@@ -21,16 +21,21 @@ static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
 
 /// Wakes the helpers, unless another search has them. A thread of a pool gets none, since it is one of
 /// many that are busy.
-pub(super) fn wake_helpers() -> Option<MutexGuard<'static, Team>> {
+fn wake_helpers() -> Option<(Standby, MutexGuard<'static, Team>)> {
     let is_pooled = rayon::current_thread_index().is_some();
-    (!is_pooled).then(|| TEAM.as_ref()?.try_lock())?.inspect(|team| team.wake())
+    (!is_pooled).then(|| TEAM.as_ref()?.try_lock())?.map(|team| (team.stand_by(), team))
+}
+
+/// Has the helpers ready for a search that may turn out to be long, until the result is dropped.
+pub(super) fn stand_by() -> Option<Standby> {
+    wake_helpers().map(|(standby, _)| standby)
 }
 
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
 pub(super) struct Workers {
     is_shared: bool,
-    team: Option<MutexGuard<'static, Team>>,
+    team: Option<(Standby, MutexGuard<'static, Team>)>,
 }
 
 impl Workers {
@@ -49,7 +54,7 @@ impl Workers {
     /// and then any that others have yet to. `tools/model_arm` looks for this function in a trace.
     #[inline(never)]
     pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(usize, &mut Job) + Sync) {
-        let Some(team) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
+        let Some((_, team)) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
             return jobs.iter_mut().enumerate().for_each(|(at, job)| run_job(&work, at, job));
         };
         let (done, threads) = (AtomicUsize::new(0), team.threads());

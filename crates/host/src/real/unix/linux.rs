@@ -111,6 +111,13 @@ pub fn lower_priority() {
     }
 }
 
+/// The core that this thread is running on.
+#[allow(unsafe_code)]
+pub fn current_core() -> Option<usize> {
+    // SAFETY: the call takes nothing, and changes nothing.
+    unsafe { libc::sched_getcpu() }.try_into().ok()
+}
+
 pub const COUNTS_DISK_READS: bool = true;
 
 /// How many bytes this thread has had read from a disk.

@@ -13,6 +13,11 @@ const FAULT_IN_FETCHES: f32 = 64.0;
 /// A [`Paging`] goes by about this many of the latest pieces.
 const RECENT_PIECES: f32 = 512.0;
 const PAGE_BYTES: f32 = 4096.0;
+/// Counting a batch's reads takes two system calls. So after this many batches that read nothing, only
+/// one in that many is counted, until the process has been seen to read so many bytes elsewhere.
+const QUIET_BATCHES: u32 = 8;
+const COUNTED_ONE_IN: u32 = 32;
+const ALERTING_BYTES: u64 = 64 << 10;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
@@ -52,11 +57,18 @@ pub fn paged_bytes() -> u64 {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Paging {
     pages_per_piece: f32,
+    /// How many batches have passed since one was seen to read from the disk.
+    quiet_batches: u32,
+    /// [`paged_bytes`] after the last batch that was counted.
+    paged_bytes: u64,
 }
 
 impl Paging {
     /// Runs `work`, which reads so many `pieces` on this thread, and tells it whether to fetch them first.
     pub fn watch<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
+        if hints::COUNTS_DISK_READS && !self.counts_next_batch(paged_bytes()) {
+            return work(false);
+        }
         // A needless fetch costs a system call, and a missing one a wait for the disk.
         let Some(before) = hints::loaded_bytes() else { return work(true) };
         let outcome = work(self.is_likely());
@@ -64,8 +76,17 @@ impl Paging {
         if bytes > 0 && hints::COUNTS_DISK_READS {
             PAGED_BYTES.fetch_add(bytes, Relaxed);
         }
+        self.paged_bytes = paged_bytes();
         self.note(pieces as f32, bytes as f32 / PAGE_BYTES);
         outcome
+    }
+
+    fn counts_next_batch(&mut self, paged_bytes: u64) -> bool {
+        self.quiet_batches = self.quiet_batches.wrapping_add(1);
+        self.is_likely()
+            || self.quiet_batches <= QUIET_BATCHES
+            || self.quiet_batches.is_multiple_of(COUNTED_ONE_IN)
+            || paged_bytes >= self.paged_bytes + ALERTING_BYTES
     }
 
     fn is_likely(self) -> bool {
@@ -73,6 +94,9 @@ impl Paging {
     }
 
     fn note(&mut self, pieces: f32, pages: f32) {
+        if pages > 0.0 {
+            self.quiet_batches = 0;
+        }
         let recent = self.pages_per_piece * RECENT_PIECES;
         self.pages_per_piece = ((recent + pages) / (RECENT_PIECES + pieces)).min(1.0);
     }
@@ -81,6 +105,18 @@ impl Paging {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn few_batches_are_counted_until_the_process_reads_from_the_disk() {
+        let counted = |paging: &mut Paging, batches, paged_bytes| {
+            (0..batches).filter(|_| paging.counts_next_batch(paged_bytes)).count()
+        };
+        let paging = &mut Paging::default();
+        assert!((20..50).contains(&counted(paging, 1000, 0)));
+        assert_eq!(counted(paging, 1, 1 << 20), 1);
+        paging.note(200.0, 1.0);
+        assert_eq!(counted(paging, 8, 0), 8);
+    }
 
     #[test]
     fn a_few_stray_reads_start_no_fetching_and_a_cold_file_does_at_once() {

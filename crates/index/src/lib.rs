@@ -5,6 +5,7 @@
 //! always be recomputed from the records. A [`Snapshot`] is one commit of both.
 
 mod blob_store;
+mod early_checks;
 mod error;
 mod filter;
 mod leaves;

@@ -11,7 +11,7 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, Result, Snapshot, Transaction};
+use crate::{Error, Result, Snapshot, Transaction, early_checks};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
@@ -31,6 +31,8 @@ pub struct Index {
     /// Tasks that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
     room_needed: BTreeMap<Task, u64>,
+    /// Whether blobs may have been written or mapped since the last [`early_checks`].
+    has_unchecked_blobs: bool,
 }
 
 /// A kind of upkeep.
@@ -45,6 +47,7 @@ enum Task {
     Convert,
     Purge,
     MaintainLeaves,
+    Check,
 }
 
 impl Index {
@@ -66,6 +69,7 @@ impl Index {
             maintenance: Maintenance::default(),
             purge_cursor: 0,
             room_needed: BTreeMap::new(),
+            has_unchecked_blobs: true,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
         Ok(index)
@@ -79,6 +83,7 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
+        self.has_unchecked_blobs = true;
         self.give_up_refused_files();
         self.read_again();
         Transaction::new(&mut self.store, &mut self.last)
@@ -156,6 +161,10 @@ impl Index {
             (Task::MaintainLeaves, self.maintenance.has_work(search_index, records)),
             (Task::Purge, records.needs_purge()),
             (Task::Compact, garbage == Garbage::Due),
+            (
+                Task::Check,
+                self.has_unchecked_blobs && early_checks::are_worthwhile(&self.last, store),
+            ),
         ];
         tasks.into_iter().filter(|&(_, is_due)| is_due).map(|(task, _)| task)
     }
@@ -182,6 +191,8 @@ impl Index {
 
     fn run_task(&mut self, task: Task) -> Result<()> {
         self.read_again();
+        // A repair that leaves damage would otherwise take turns with the checks for ever.
+        self.has_unchecked_blobs |= !matches!(task, Task::Repair | Task::Warm | Task::ReviewCache);
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
         match task {
@@ -196,6 +207,11 @@ impl Index {
             }
             Task::ReviewCache => {
                 store.review_cache(true);
+                return Ok(());
+            }
+            Task::Check => {
+                drop(change);
+                self.has_unchecked_blobs = early_checks::step(&self.last, &self.store);
                 return Ok(());
             }
             Task::Compact => {

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
 
+use super::Location;
 use super::claims::Claim;
 use super::kind::Stream;
 use super::segment_files::SegmentFiles;
@@ -230,6 +231,12 @@ impl Cache {
     /// Whether searches have read so much from the disk that what is kept may be evicted next.
     pub fn is_threatened(&self) -> bool {
         self.plan.is_threatened_by(paged_bytes() - self.paged_bytes)
+    }
+
+    /// Whether the plan has no room for some of a blob.
+    pub fn leaves_out(&self, blob: &Location) -> bool {
+        let mut extents = self.plan.left_out.iter().filter(|extent| extent.segment == blob.segment);
+        extents.any(|extent| extent.start < blob.range().end)
     }
 
     pub fn is_starved(&self) -> bool {

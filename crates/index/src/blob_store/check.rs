@@ -38,13 +38,19 @@ impl Check {
         Check::new(xxh3_64(bytes))
     }
 
+    /// Whether there was an earlier check that one may `trust`.
+    #[inline]
+    pub fn has_passed(&self, trust: Trust) -> bool {
+        trust != Trust::NONE && self.0.load(Relaxed) & PASSED == trust.0
+    }
+
     /// Whether the blob's `bytes` are intact. It reads them unless it may `trust` an earlier check.
     #[inline]
     pub fn passes(&self, bytes: &[u8], trust: Trust) -> bool {
-        let state = self.0.load(Relaxed);
-        if trust != Trust::NONE && state & PASSED == trust.0 {
+        if self.has_passed(trust) {
             return true;
         }
+        let state = self.0.load(Relaxed);
         // A search asks for a leaf's pages itself, but only for a few of a shard's.
         if trust != Trust::NONE && bytes.len() >= 16 * FETCH_BYTES {
             fetch(bytes);

@@ -1,5 +1,6 @@
 //! The blob store's background work, in short steps: compacting and warming.
 
+use cellsync_host::Advice;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::garbage::{self, Garbage};
@@ -138,6 +139,12 @@ impl BlobStore {
         if self.cache.note_passing(bytes as u64) {
             self.review_cache(false);
         }
+    }
+
+    /// Frees the memory of a blob that was read in passing, if there is no room to keep it.
+    pub fn evict_unless_planned(&self, id: BlobId) {
+        let unplanned = self.locations.get(&id).filter(|location| self.cache.leaves_out(location));
+        unplanned.inspect(|location| self.segments.advise(location, Advice::Cold));
     }
 
     /// Whether [`BlobStore::warm`] has anything to do.

@@ -1,6 +1,7 @@
 //! Searches of a large index between its first load and the end of its upkeep.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cellsync_codec::{Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
@@ -30,11 +31,11 @@ fn points(cell: u16, numbers: Range<usize>) -> Vec<f32> {
     Vec::from_iter((0..numbers.end).map(&mut point))[numbers].concat()
 }
 
-fn loaded() -> Index {
-    let mut index = Index::open(MemoryDisk::new(1), DIR.as_ref(), space()).unwrap();
+fn loaded(disk: Arc<MemoryDisk>, cells: u16) -> Index {
+    let mut index = Index::open(disk, DIR.as_ref(), space()).unwrap();
     let mut change = index.begin();
     change.set_load(Load::First);
-    for cell in 0..CELLS {
+    for cell in 0..cells {
         let first_free = u32::from(cell) * CELL_ROWS as u32;
         let encoded = encode_group(change.anchors(), first_free, &[], &points(cell, 0..CELL_ROWS));
         encoded.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
@@ -60,7 +61,7 @@ fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
 
 #[test]
 fn a_first_load_is_scanned_whole_until_it_has_a_rough_rule() {
-    let mut index = loaded();
+    let mut index = loaded(MemoryDisk::new(1), CELLS);
     let (truth, scanned) = ask(&index.snapshot());
     assert!(scanned >= ROWS);
     let assert_quick_and_right = |snapshot: Snapshot| {
@@ -77,4 +78,19 @@ fn a_first_load_is_scanned_whole_until_it_has_a_rough_rule() {
     settle(&mut index).unwrap();
     assert!(index.snapshot().is_settled());
     assert_quick_and_right(index.snapshot());
+}
+
+#[test]
+fn upkeep_checks_the_leaves_of_a_large_index_before_any_search() {
+    let disk = MemoryDisk::new(1);
+    settle(&mut loaded(disk.clone(), 600)).unwrap();
+    let mut index = Index::open(disk.clone(), DIR.as_ref(), space()).unwrap();
+    let mut leaves = disk.files();
+    leaves.retain(|(path, _)| path.extension().is_some_and(|it| it == "leaves"));
+    let (path, size) = leaves.iter().max_by_key(|(_, size)| size).unwrap();
+    (1..10).for_each(|tenth| disk.flip_mapped_bit(path, 8 * size * tenth / 10).unwrap());
+    let faults = || Index::verify(disk.clone(), DIR.as_ref(), space()).unwrap();
+    assert!(!faults().is_empty());
+    settle(&mut index).unwrap();
+    assert_eq!(faults(), [""; 0]);
 }

@@ -105,6 +105,14 @@ impl Records {
         is_intact
     }
 
+    /// A long shard that [`Records::is_shard_intact`] would have to read.
+    pub fn unchecked_shard(&self) -> Option<&Shard> {
+        self.shards().find(|shard| {
+            let (bytes, check) = &*self.field_index.checks[&shard.rows().start];
+            bytes.len() >= ALWAYS_CHECKED_BYTES && !check.has_passed(self.trust())
+        })
+    }
+
     /// The unchecked bytes of a shard's word index.
     pub(super) fn word_index_of(&self, shard: &Shard) -> &[u8] {
         self.field_index.words.get(&shard.rows().start).map_or(&[], |bytes| bytes)

@@ -125,7 +125,7 @@ impl Index {
     }
 
     /// Says whether it is still getting its first records. Meanwhile the process's other indexes
-    /// have first call on the memory.
+    /// have first call on the memory that its leaves don't need.
     pub fn set_loading(&self, is_loading: bool) {
         self.store.set_loading(is_loading);
     }

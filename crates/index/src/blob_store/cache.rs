@@ -2,14 +2,16 @@
 //!
 //! Searches use mappings that are advised as random, so that a fault reads one page. Linux then
 //! stops noticing their reads, and under a memory cap would evict the oldest pages, however busy.
-//! So the writer plans what fits and loads it. The streams that fit whole are *kept*: it touches
-//! them before other data can fill the memory that they leave, and loads again whatever of them
-//! has gone. The rest is loaded once, and then gives way to whatever searches read.
+//! So the writer plans what fits and loads it. The streams that fit whole are *kept*, and so are as
+//! many texts as fit: it touches them before other data can fill the memory that they leave, and loads
+//! again whatever of them has gone. The rest is loaded once, and then gives way to what searches read.
 //!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
 //! over between two touches, and then only the kernel is quick enough to keep the leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
 
@@ -24,9 +26,10 @@ const SEARCHED: [Stream; 7] = {
     use Stream::*;
     [ShortLived, Anchors, Leaves, Records, Texts, Filters, Words]
 };
-/// Positions in that list: of the leaves, and of the first stream that a search reads little of.
+/// Positions in that list.
 const LEAVES_RANK: usize = 2;
-const FIRST_COLD_RANK: usize = 4;
+pub(super) const CODES_RANK: usize = 3;
+const TEXTS_RANK: usize = 4;
 /// The rank of leaves that no search can reach yet, which come after all else.
 const UNREACHED_RANK: usize = SEARCHED.len();
 
@@ -41,6 +44,8 @@ const REVIEW_EVERY_BYTES: u64 = 4 << 20;
 const MOST_PAGED_BYTES: u64 = 40 << 20;
 /// With this much memory to spare, touching is not worth its time.
 const AMPLE_BYTES: u64 = 256 << 20;
+/// Codes count as being in memory if no more than about one in this many is left out.
+const CODES_LEFT_OUT_ONE_IN: usize = 32;
 
 /// A huge page's worth of a segment file, or the rest of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +63,7 @@ impl Extent {
     }
 
     fn is_hot(&self) -> bool {
-        self.rank < FIRST_COLD_RANK
+        self.rank <= CODES_RANK
     }
 
     fn is_whole(&self) -> bool {
@@ -87,7 +92,7 @@ struct Plan {
     /// The memory that those leave for all else, if it has a limit that matters.
     spare_bytes: Option<u64>,
     is_tight: bool,
-    /// Whether the memory would hold under half of the leaves and codes, with no other index there.
+    /// Whether the memory would hold under half of the leaves and codes.
     is_starved: bool,
 }
 
@@ -108,11 +113,13 @@ impl Plan {
         };
         let fitting = searched.iter().take_while(fits).count();
         let whole_ranks = searched.get(fitting).map_or(usize::MAX, |left_out| left_out.rank);
-        let kept = searched.partition_point(|extent| extent.rank < whole_ranks);
+        // Searches read so few texts that they would take minutes to bring evicted ones back.
+        let is_kept = |extent: &Extent| extent.rank < whole_ranks || extent.rank == TEXTS_RANK;
+        let kept = searched[..fitting].partition_point(is_kept);
         let others = searched[..kept].last().map_or(0, |last| ahead[last.rank]);
         let spare_bytes = limit.map(|limit| limit - others - bytes(&searched[..kept]));
         let left_out = searched.split_off(fitting);
-        let is_starved = room < hot / 2;
+        let is_starved = room.saturating_sub(ahead[CODES_RANK]) < hot / 2;
         Plan { extents: searched, left_out, kept, spare_bytes, is_tight, is_starved }
     }
 
@@ -120,6 +127,11 @@ impl Plan {
     fn is_threatened_by(&self, bytes: u64) -> bool {
         let allowed = |spare: u64| (spare / 2).clamp(REVIEW_EVERY_BYTES, MOST_PAGED_BYTES);
         self.spare_bytes.is_some_and(|spare| bytes > allowed(spare))
+    }
+
+    fn holds_nearly_all_codes(&self) -> bool {
+        let codes = |extents: &[Extent]| extents.iter().filter(|it| it.rank == CODES_RANK).count();
+        codes(&self.left_out) * CODES_LEFT_OUT_ONE_IN <= codes(&self.extents)
     }
 
     /// The least valuable first, since what is touched first is evicted first.
@@ -148,6 +160,8 @@ pub(super) struct Cache {
     /// The files of leaves from this number on hold ones that no search can reach yet.
     pub first_unreached: Option<u32>,
     pub claim: Claim,
+    /// Tells searches whether the plan leaves many codes out.
+    pub are_codes_on_disk: Arc<AtomicBool>,
 }
 
 impl Cache {
@@ -166,6 +180,7 @@ impl Cache {
         let ahead = limit.map(|_| self.claim.renew(wanted)).unwrap_or_default();
         let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
         self.plan.is_tight |= are_searches_paging;
+        self.are_codes_on_disk.store(!self.plan.holds_nearly_all_codes(), Relaxed);
 
         let mut cold = BTreeSet::new();
         let was_warm =
@@ -296,11 +311,11 @@ mod tests {
     }
 
     #[test]
-    fn whole_streams_are_kept_by_rank_and_nothing_is_loaded_when_little_fits() {
+    fn whole_streams_and_any_texts_are_kept_by_rank_and_nothing_is_loaded_when_little_fits() {
         let alone = |limit_mib| planned_and_kept(limit_mib, RankBytes::default());
         assert_eq!(alone(2000), (1080, 1080));
         assert_eq!(alone(1000), (1000, 980));
-        assert_eq!(alone(900), (900, 830));
+        assert_eq!(alone(900), (900, 900));
         assert_eq!(alone(450), (450, 230));
         assert_eq!(alone(200), (0, 0));
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::cache::RankBytes;
+use super::cache::{CODES_RANK, RankBytes};
 
 static CLAIMS: Mutex<Vec<Weak<Mutex<Wanted>>>> = Mutex::new(Vec::new());
 
@@ -33,7 +33,7 @@ impl Default for Claim {
 
 impl Claim {
     /// An index that is still being loaded comes after all that are whole, since a tablet that moves
-    /// to another region searches the old one meanwhile.
+    /// to another region searches the old one meanwhile. Its leaves keep their turn: each search scans them all.
     pub fn set_loading(&self, is_loading: bool) {
         self.0.lock().is_loading = is_loading;
     }
@@ -50,7 +50,9 @@ impl Claim {
 
 impl Wanted {
     fn behind(&self, others: &[Wanted]) -> RankBytes {
-        let turn = |who: &Wanted, rank: usize| (who.is_loading, rank, who.bytes[rank]);
+        let turn = |who: &Wanted, rank: usize| {
+            (who.is_loading && rank >= CODES_RANK, rank, who.bytes[rank])
+        };
         std::array::from_fn(|own_rank| {
             let ranks = others.iter().flat_map(|who| (0..who.bytes.len()).map(move |at| (who, at)));
             let ahead = ranks.filter(|&(who, rank)| turn(who, rank) <= turn(self, own_rank));
@@ -64,12 +66,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ranks_take_turns_and_an_index_that_is_loading_comes_last() {
+    fn ranks_take_turns_and_all_but_the_leaves_of_a_loading_index_come_last() {
         let region = Wanted { bytes: [0, 0, 200, 600, 100, 0, 0, 0], is_loading: false };
         let captures = Wanted { bytes: [0, 0, 20, 60, 10, 0, 0, 0], ..region };
         let next_region = Wanted { is_loading: true, ..region };
-        assert_eq!(region.behind(&[captures, next_region]), [0, 0, 20, 80, 90, 90, 90, 90]);
-        assert_eq!(captures.behind(&[region, next_region]), [0, 0, 0, 200, 800, 900, 900, 900]);
-        assert_eq!(next_region.behind(&[region, captures]), [990; _]);
+        assert_eq!(region.behind(&[captures, next_region]), [0, 0, 220, 280, 290, 290, 290, 290]);
+        assert_eq!(captures.behind(&[region, next_region]), [0, 0, 0, 400, 1000, 1100, 1100, 1100]);
+        assert_eq!(next_region.behind(&[region, captures]), [0, 0, 220, 990, 990, 990, 990, 990]);
     }
 }

@@ -1,5 +1,8 @@
 //! The blob store's background work, in short steps: compacting and warming.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use cellsync_host::Advice;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -119,6 +122,11 @@ impl BlobStore {
         self.cache.is_starved()
     }
 
+    /// Keeps saying whether memory lacks room for more than a few of the codes.
+    pub fn are_codes_on_disk(&self) -> Arc<AtomicBool> {
+        self.cache.are_codes_on_disk.clone()
+    }
+
     /// Says whether the leaves that are written from now on are for a tree that isn't searched yet.
     /// Until they no longer are, they get only the memory that nothing else wants.
     pub fn set_leaves_unreached(&mut self, are_unreached: bool) {
@@ -129,7 +137,7 @@ impl BlobStore {
         }
     }
 
-    /// Says whether the index is still getting its first records, and so gives way to the others.
+    /// Says whether the index is still getting its first records, so that its codes give way to the others'.
     pub fn set_loading(&self, is_loading: bool) {
         self.cache.claim.set_loading(is_loading);
     }

@@ -79,6 +79,8 @@ pub(crate) struct Records {
     owners: Column<u64, { kind::OWNERS }>,
     /// Shared by all commits since the last repair, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
+    /// See [`BlobStore::are_codes_on_disk`].
+    are_codes_on_disk: Arc<AtomicBool>,
     /// See [`crate::Snapshot::distrusted`].
     pub is_distrusted: bool,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
@@ -116,6 +118,7 @@ impl Records {
             dead_in_pages: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
+            are_codes_on_disk: store.are_codes_on_disk(),
             is_distrusted: false,
             anchors_swept_at: head.anchors_swept_at,
         };

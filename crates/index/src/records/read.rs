@@ -1,6 +1,7 @@
 //! Reading records by row, and asking the disk for them ahead of time.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_codec::Record;
 use cellsync_host::{Paging, fetch_all};
@@ -37,6 +38,12 @@ impl Records {
     #[inline]
     pub fn prefetch_place(&self, row: Row) {
         self.pages.prefetch_offsets(row);
+    }
+
+    /// Whether memory has room for nearly all the codes, so that a search can score thousands.
+    #[allow(dead_code, reason = "filters are about to use it")]
+    pub fn are_codes_in_memory(&self) -> bool {
+        !self.are_codes_on_disk.load(Relaxed)
     }
 
     /// Runs upkeep's `work` on some `codes`. If they are likely to be on the disk, it first asks for

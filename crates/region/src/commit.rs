@@ -2,7 +2,7 @@
 //!
 //! On a quiet node a write waits only for the store. On a busy one, uploads also wait for their
 //! region's [turn](cellsync_store::limits::RateLimiter), unless there are enough of them to be worth a
-//! commit already.
+//! commit already. The uploads of a [round](ROUND_INTERVAL) wait for each other on any node.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,14 +10,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellsync_admin::RegionSettings;
+use cellsync_protocol::v2::ROUND_INTERVAL;
 use cellsync_store::Result;
 use cellsync_store::context::stopped;
 use cellsync_store::log::{ATTEMPTS, Body, State};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
 use super::write::Decision;
-use super::{Head, Region, Ticket, Write};
+use super::{Head, Region, Ticket, Upload, Write};
 use crate::caller::Reply;
 use crate::verdicts::{Verdict, last_unsearched};
 
@@ -25,6 +27,9 @@ use crate::verdicts::{Verdict, last_unsearched};
 const MAX_COMMIT_WRITES: usize = 4096;
 /// Uploads of this size in all don't wait for a turn.
 const WORTHWHILE_BYTES: usize = 4 << 20;
+/// How long the first upload of a round waits for the rest, whose links may be slower. A delete that
+/// a device makes meanwhile waits too.
+const ROUND_GATHERING: Duration = Duration::from_secs(1);
 /// For this long after its commit, a node supposes that it is still the only writer.
 const SOLE_WRITER_FOR: Duration = Duration::from_secs(2);
 
@@ -47,10 +52,10 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    /// Whether what waits is only a few uploads.
-    fn can_wait(&self) -> bool {
+    /// Whether what waits is only a few uploads, which all pass a `test`.
+    fn has_few_uploads(&self, test: fn(&Upload) -> bool) -> bool {
         let writes = || self.waiting.iter().map(|(write, _)| write);
-        writes().all(|write| matches!(write, Write::Upload(..)))
+        writes().all(|write| matches!(write, Write::Upload(write, _) if test(write.upload())))
             && (1..WORTHWHILE_BYTES).contains(&writes().map(Write::bytes).sum())
     }
 }
@@ -77,6 +82,14 @@ impl Region {
     /// Logs a write that depends on nothing that can change, and returns its version.
     pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
         Ok(self.submit(write).await?.version.expect("it can't go stale"))
+    }
+
+    /// The time until the region's next round. All nodes agree on it, and regions take turns.
+    pub fn next_round(&self) -> Duration {
+        let interval_ms = ROUND_INTERVAL.as_millis() as u64;
+        let phase_ms = xxh3_64(self.folder.as_ref().as_bytes()) % interval_ms;
+        let into_interval_ms = (self.context.steady_unix_ms() + phase_ms) % interval_ms;
+        Duration::from_millis(interval_ms - into_interval_ms)
     }
 
     /// Has later uploads give the region these `settings`, should they find it deleted.
@@ -119,15 +132,21 @@ impl Region {
         }
     }
 
-    async fn next_group(&self) -> Option<Vec<Waiting>> {
-        let mut turn = std::pin::pin!(self.context.commit_rate.turn());
-        while self.queue.lock().can_wait() {
+    /// Lets writes gather until `end`, for as long as they are a few uploads that `can_wait`.
+    async fn gather(&self, end: impl Future<Output = ()>, can_wait: fn(&Upload) -> bool) {
+        let mut end = std::pin::pin!(end);
+        while self.queue.lock().has_few_uploads(can_wait) {
             tokio::select! {
                 biased;
-                () = &mut turn => break,
+                () = &mut end => break,
                 () = self.arrived.notified() => {}
             }
         }
+    }
+
+    async fn next_group(&self) -> Option<Vec<Waiting>> {
+        self.gather(sleep(ROUND_GATHERING), |upload| upload.can_wait).await;
+        self.gather(self.context.commit_rate.turn(), |_| true).await;
         let mut queue = self.queue.lock();
         queue.waiting.retain(|(_, reply)| !reply.is_closed());
         let Some(first) = queue.waiting.pop_front() else {

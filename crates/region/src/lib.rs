@@ -64,7 +64,7 @@ use parking_lot::Mutex;
 pub use promote::{Promotion, PublishedIds};
 pub use replay::Replay;
 pub use salvaged::Salvaged;
-pub use state::RegionState;
+pub use state::{Headline, RegionState};
 pub use streams::{Stream, Streams};
 pub use timestamps::{DeviceTimes, Timestamps};
 use tokio::sync::Notify;

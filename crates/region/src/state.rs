@@ -133,7 +133,19 @@ impl DeviceState {
     }
 }
 
+/// The part of a region's state that devices must hear of as soon as it changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Headline {
+    version: u64,
+    keep_captures: u64,
+    mode: CaptureMode,
+}
+
 impl RegionState {
+    pub fn headline(&self) -> Headline {
+        Headline { version: self.version, keep_captures: self.keep_captures, mode: self.mode }
+    }
+
     /// Takes in one write of the commit in `slot`.
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
@@ -268,7 +280,7 @@ impl State for RegionState {
 
     /// Held captures are none: they would wake a region's polls twice a second.
     fn is_news_after(&self, earlier: &RegionState) -> bool {
-        (self.version, self.keep_captures) != (earlier.version, earlier.keep_captures)
+        self.headline() != earlier.headline()
     }
 
     fn apply(&mut self, slot: u64, entry: &Entry) {

@@ -31,6 +31,8 @@ pub struct Upload {
     pub fingerprints: Vec<Fingerprint>,
     /// They are logged only together with a new write.
     pub announced: Vec<WriteId>,
+    /// Whether its commit should wait for the rest of its round.
+    pub can_wait: bool,
 }
 
 /// Consecutive writes of one stream.

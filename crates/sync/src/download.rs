@@ -405,6 +405,10 @@ impl<T: Tablet> Syncer<T> {
             Ok(Answer::Reply(reply)) => {
                 self.tablet.note(Contact::Accepted);
                 self.hear(&reply.standing);
+                let next_round = reply.next_round_ms.map(|ms| Duration::from_millis(ms.into()));
+                if self.rounds.lock().learn(region.name(), next_round) {
+                    self.tablet.upload_is_due().notify_one();
+                }
             }
             Err(failure) if !failure.refuses_token() => {}
             Ok(Answer::Wipe) | Err(_) => self.tablet.note(Contact::Refused),

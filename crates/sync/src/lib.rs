@@ -21,6 +21,7 @@ mod probe;
 mod queue;
 mod remote;
 mod reply;
+mod rounds;
 mod session;
 mod survey;
 mod syncer;

@@ -9,22 +9,31 @@ use crate::Stream;
 use crate::batch::{Destination, count};
 
 /// No more unsent writes than this are just the latest captures, and no backlog.
-const BACKLOG_WRITES: u64 = 64;
+pub const BACKLOG_WRITES: u64 = 64;
 /// A cut is more often the radio's doing than a region's, so it takes this many to equal another failure.
 const CUTS_PER_SETBACK: u32 = 3;
 
 /// The writes that a sync waits for: all, or each stream's up to some number.
 #[derive(Debug, Default)]
-pub struct Goal(Option<Mutex<BTreeMap<StreamId, u64>>>);
+pub struct Goal {
+    lasts: Option<Mutex<BTreeMap<StreamId, u64>>>,
+    /// Whether they are sent in a [round](crate::rounds), so that the cloud may gather them with others.
+    pub can_wait: bool,
+}
 
 impl Goal {
     pub fn of(streams: &[Stream]) -> Goal {
-        Goal(Some(Mutex::new(streams.iter().map(|stream| (stream.id, stream.last)).collect())))
+        let lasts = streams.iter().map(|stream| (stream.id, stream.last)).collect();
+        Goal { lasts: Some(Mutex::new(lasts)), can_wait: false }
+    }
+
+    pub fn all(can_wait: bool) -> Goal {
+        Goal { lasts: None, can_wait }
     }
 
     /// Takes the writes beyond it out of the stream's unsent ones.
     pub fn trim(&self, stream: &mut Stream) {
-        if let Some(lasts) = &self.0 {
+        if let Some(lasts) = &self.lasts {
             // A survey may turn an earlier release's deletes into a new stream.
             let if_new = if stream.home.is_none() { stream.last } else { 0 };
             let end = *lasts.lock().entry(stream.id).or_insert(if_new) + 1;

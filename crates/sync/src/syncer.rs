@@ -24,6 +24,7 @@ use crate::failure::{Attempt, Failure};
 use crate::hold::{HoldLength, PollRate};
 use crate::link::Link;
 use crate::queue::Goal;
+use crate::rounds::{Rounds, Timing};
 use crate::survey::Surveyed;
 use crate::upload::{Uploaded, Uploads};
 use crate::urls::{Urls, base_url};
@@ -105,6 +106,7 @@ pub struct Syncer<T: Tablet> {
     pub(crate) uploads: tokio::sync::Mutex<Lane<Uploads>>,
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     pub(crate) surveyed: Mutex<Surveyed>,
+    pub(crate) rounds: Mutex<Rounds>,
     /// Writes that a region with a damaged log can't take. They wait for the next survey.
     pub(crate) set_aside: Mutex<WriteSet>,
     /// Held during a call that changes the device's writes, which may outlast the future that made it.
@@ -172,6 +174,7 @@ impl<T: Tablet> Syncer<T> {
             uploads: Default::default(),
             downloads: Default::default(),
             surveyed: Mutex::default(),
+            rounds: Mutex::default(),
             set_aside: Mutex::default(),
             changing_writes: Arc::default(),
             unserved: Mutex::default(),
@@ -200,22 +203,39 @@ impl<T: Tablet> Syncer<T> {
         self.changed.notify_waiters();
     }
 
-    /// Uploads writes as they are made.
+    /// Uploads writes as they are made, or in their region's next [round](crate::rounds).
     pub async fn upload_forever(&self) {
-        let (mut backoff, everything) = (Backoff::default(), Goal::default());
+        let mut backoff = Backoff::default();
+        // The writes whose time has come, and those of them that must not wait in the cloud either.
+        let (mut due, mut urgent) = (Goal::of(&[]), Goal::of(&[]));
         loop {
-            while self.has_uploads(&everything) {
-                match self.upload(&everything, &Budget::default()).await {
+            let unsent = self.sendable(self.tablet.streams(), &Goal::default());
+            let timing = self.rounds.lock().timing(&unsent);
+            let mut wake_at = Instant::now() + LONGEST_WAIT;
+            match timing {
+                Timing::Idle => {}
+                Timing::Round(start) if start > Instant::now() => wake_at = start,
+                Timing::Round(_) | Timing::Urgent => {
+                    self.rounds.lock().end_wait();
+                    due = Goal::of(&unsent);
+                }
+            }
+            if timing == Timing::Urgent {
+                urgent = Goal::of(&unsent);
+            }
+            if self.has_uploads(&due) {
+                let goal = Goal::all(self.sendable(unsent, &urgent).is_empty());
+                match self.upload(&goal, &Budget::default()).await {
                     Ok(Uploaded::Writes) => backoff.reset(),
                     Ok(Uploaded::Nothing) => backoff.note_answer(),
                     Err(failure) => self.pause(sleep(backoff.after(&self.host, &failure))).await,
                 }
+                continue;
             }
             backoff.reset();
             self.recheck_held_polls();
-            let next_survey = self.surveyed.lock().due();
-            let next_survey = next_survey.unwrap_or_else(|| Instant::now() + LONGEST_WAIT);
-            _ = timeout_at(next_survey, self.tablet.upload_is_due().notified()).await;
+            let next_survey = self.surveyed.lock().due().unwrap_or(wake_at);
+            _ = timeout_at(next_survey.min(wake_at), self.tablet.upload_is_due().notified()).await;
         }
     }
 

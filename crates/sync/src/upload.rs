@@ -421,6 +421,7 @@ impl<T: Tablet> Syncer<T> {
         if carried.is_empty() {
             return Ok(None);
         }
+        let head = UploadHead { can_wait: goal.can_wait, ..head };
         let body = [seal(&head), frames].concat();
         let bytes = body.len();
         if bytes > max_bytes {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cellsync_protocol::Token;
 use cellsync_protocol::routes::{self, KEEP_ALIVE_INTERVAL};
 use cellsync_protocol::v2::HistoryId;
-use cellsync_region::RegionState;
+use cellsync_region::{Headline, RegionState};
 use cellsync_server::{bearer, read_body};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -64,8 +64,7 @@ struct Idle {
     enrolment: Device,
     history: Option<HistoryId>,
     drop_first: bool,
-    version: u64,
-    keep_captures: u64,
+    headline: Headline,
 }
 
 impl Idle {
@@ -73,7 +72,7 @@ impl Idle {
     async fn check(cloud: &Cloud, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
         let access = Access::likely(cloud, Need::Token, headers).await.ok()?;
         let token = bearer(headers).ok()?.parse().ok()?;
-        let Answered { is_in_step, settings_tag, version, keep_captures, .. } =
+        let Answered { is_in_step, settings_tag, head, .. } =
             answer(cloud, &access, region, headers, body, Freshness::Seen).await.ok()?;
         let knows_settings =
             headers.get(routes::SETTINGS_HEADER).is_none_or(|tag| *tag == settings_tag);
@@ -83,13 +82,12 @@ impl Idle {
             enrolment,
             history,
             drop_first: access.control().drops_first(&access.device),
-            version,
-            keep_captures,
+            headline: head?.state.headline(),
         })
     }
 
     fn is_over(&self, state: &RegionState, control: &Control) -> bool {
-        (state.version, state.keep_captures) != (self.version, self.keep_captures)
+        state.headline() != self.headline
             || control.holder(&self.token) != Some(&self.enrolment)
             || history_id(control) != self.history
             || control.drops_first(&self.token.device) != self.drop_first

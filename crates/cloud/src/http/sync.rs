@@ -10,6 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, middleware};
 use bytes::Bytes;
+use cellsync_admin::CaptureMode;
 use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
 use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, routes, seal};
 use cellsync_region::Head;
@@ -77,8 +78,8 @@ pub(super) struct Answered {
     pub sealed: Vec<u8>,
     pub is_in_step: bool,
     pub settings_tag: String,
-    pub version: u64,
-    pub keep_captures: u64,
+    /// The state of the region that it rests on.
+    pub head: Option<Head>,
 }
 
 /// What a device should do about a region.
@@ -108,18 +109,20 @@ pub(super) async fn answer(
     let nonce = poll.nonce;
     let Advice { head, version, keep_captures, next } =
         advise(cloud, access, region, headers, poll, freshness).await?;
-    let end = head.map(|head| {
+    let end = head.as_ref().map(|head| {
         let position = LogPosition { slot: head.slot, digest: head.digest };
         (region, position, head.state.highest_own_time(&access.device))
     });
     let standing = standing::standing(cloud, access, end.into_iter())?;
-    let reply = PollReply { nonce, standing, head: version, keep_captures, next };
+    let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
+    let next_round_ms =
+        holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);
+    let reply = PollReply { nonce, standing, head: version, keep_captures, next, next_round_ms };
     Ok(Answered {
         sealed: v2::seal(&reply),
         is_in_step: reply.next == Next::InStep,
         settings_tag: reply.settings_tag(),
-        version,
-        keep_captures,
+        head,
     })
 }
 

@@ -15,6 +15,7 @@ mod months;
 mod queries;
 mod regions;
 mod roaming;
+mod rounds;
 mod sharing;
 mod site;
 mod tablets;

@@ -1,10 +1,15 @@
 //! Asking the cloud what to do next about one region.
 
+use std::time::Duration;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Standing, Witness};
 use crate::{Digest, Held, Kind, Next};
+
+/// The time between a region's *rounds*, in which its devices upload their latest held captures together.
+pub const ROUND_INTERVAL: Duration = Duration::from_secs(20);
 
 /// What a device has of one region.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -85,6 +90,9 @@ pub struct PollReply {
     /// What to do.
     #[n(4)]
     pub next: Next,
+    /// If the region holds its captures, the time until its next [round](ROUND_INTERVAL).
+    #[n(5)]
+    pub next_round_ms: Option<u32>,
 }
 
 impl Message for PollReply {
@@ -92,10 +100,11 @@ impl Message for PollReply {
 }
 
 impl PollReply {
-    /// Stands for what a held poll must hear of at once: the history, the assignment and `keep_captures`.
+    /// Stands for what a held poll must hear of at once: the history, the assignment and the region's settings.
     pub fn settings_tag(&self) -> String {
         let Standing { history, regions, former_regions, drop_first, .. } = &self.standing;
-        let settings = (history, regions, former_regions, drop_first, self.keep_captures);
+        let of_region = (self.keep_captures, self.next_round_ms.is_some());
+        let settings = (history, regions, former_regions, drop_first, of_region);
         hex::encode(&Digest::of_value(&settings).0[..4])
     }
 }

@@ -29,6 +29,10 @@ pub struct UploadHead {
     /// What the device has seen of the store.
     #[n(4)]
     pub witnesses: Vec<Witness>,
+    /// Whether it is part of a [round](super::ROUND_INTERVAL), so that its commit should wait a
+    /// moment for the other devices' uploads.
+    #[n(5)]
+    pub can_wait: bool,
 }
 
 impl Message for UploadHead {

@@ -46,7 +46,7 @@ pub(in crate::http) async fn answer_poll(
         let marks = cloud.region(region).marks(head, &access.device, &[confirmed.stream]).await?;
         lost_writes = marks[0] < confirmed.seq;
     }
-    let Advice { version, keep_captures, next, .. } = advice;
+    let Advice { head, version, keep_captures, next } = advice;
     let reply = PollReply {
         nonce,
         assigned: access.enrolment().regions.clone(),
@@ -60,7 +60,6 @@ pub(in crate::http) async fn answer_poll(
         sealed: seal(&reply),
         is_in_step: reply.next == Next::InStep && !lost_writes,
         settings_tag: reply.settings_tag(),
-        version,
-        keep_captures,
+        head,
     })
 }

@@ -31,7 +31,10 @@ type Checked = (Upload, Option<Refusal>);
 pub(super) async fn log(chunk: &Chunk<'_>) -> Answer<UploadReply> {
     let head = open_head(chunk.head)?;
     standing::require_history(chunk.cloud).await?;
-    if let Some(reply) = Box::pin(log_by_reference(chunk, &head)).await? {
+    // A round's frames go into its slot, which is then the only object that they cost.
+    if !head.can_wait
+        && let Some(reply) = Box::pin(log_by_reference(chunk, &head)).await?
+    {
         return Ok(reply);
     }
     let inline = async {
@@ -163,6 +166,7 @@ fn shares<'a>(
     deletes.parts.extend(upload.parts.iter().filter(|part| part.is_for_all_regions).cloned());
     for share in [&mut upload, &mut deletes].into_iter().filter(|it| !it.parts.is_empty()) {
         share.announced.clone_from(&head.announced);
+        share.can_wait = head.can_wait;
     }
     let homes = BTreeSet::from_iter(head.questions.iter().map(|it| it.home.as_deref()));
     let concerns_all = head.survey || !deletes.parts.is_empty() || homes.contains(&None);

@@ -130,7 +130,7 @@ async fn a_capture_whose_receipt_came_while_it_was_absent_is_ended_by_a_later_de
     let tablet = site.tablet().await;
     tablet.sync().await;
     tablet.add([100]);
-    tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await.unwrap_err();
+    tokio::time::timeout(30 * SECOND, tablet.engine.upload_forever()).await.unwrap_err();
     site.insert("r", [50]).await;
     let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
     let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));

@@ -52,3 +52,8 @@ With it a photo reads about 25 MB of 1.1 GB, and 6% at the 95th percentile. A ty
 
 Filters and other values of `k` were not tried. The margin doesn't hold under dot, and sparse queries don't follow centroids, so both must read all cells. So must a region whose centroids are lost,
 and every search must read cell 0, where records go meanwhile.
+
+## A region whose publish hangs
+
+A time limit on each region would leave out cold regions that are only slow. So a search goes by what the publisher has seen: a publish that was stuck, or that the store has failed.
+The first search may therefore wait until that is seen. A stall at first ended by a timer, which failed: repeats of a hung call keep waking a publish, so it is not found stuck again.

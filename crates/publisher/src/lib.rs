@@ -113,6 +113,7 @@ pub struct Publication {
     drafting: tokio::sync::Mutex<()>,
     repairing: tokio::sync::Mutex<()>,
     progress: progress::Progress,
+    stall: Mutex<Option<progress::Stall>>,
     is_stopped: AtomicBool,
     /// The version of the last import whose caller has waited for this node to publish it.
     awaited_import: AtomicU64,
@@ -170,6 +171,7 @@ impl Publisher {
                 drafting: Default::default(),
                 repairing: Default::default(),
                 progress: Default::default(),
+                stall: Mutex::default(),
                 is_stopped: AtomicBool::new(false),
                 awaited_import: AtomicU64::new(0),
             })

@@ -10,6 +10,17 @@ use tokio::time::{Instant, sleep};
 
 use super::{Publication, Publisher};
 
+/// How long a reader that can do without a stalled region still waits for it, as the fault may be over.
+const STALL_GRACE: Duration = Duration::from_secs(2);
+
+/// Why a region's next snapshot is not to be expected soon. That snapshot ends the stall.
+pub(super) enum Stall {
+    /// The publish that is under way had to be started again.
+    Stuck,
+    /// The store failed the last publish. That counts only while it is recent.
+    Failed(Instant),
+}
+
 /// What a publish is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -93,6 +104,23 @@ impl Publication {
             tracing::error!(region = self.name, stage = ?progress.0.stage(), "starting a stuck publish again");
             self.shared.context.metrics.publish_restarts.inc();
             patience *= 2;
+            *self.stall.lock() = Some(Stall::Stuck);
+        }
+    }
+
+    /// Resolves shortly after a [`Stall`] has begun, and never for a publish that keeps getting further.
+    pub async fn until_stalled(&self) {
+        let is_stalled = || match *self.stall.lock() {
+            Some(Stall::Stuck) => true,
+            Some(Stall::Failed(at)) => at.elapsed() < self.shared.tuning.stuck_after,
+            None => false,
+        };
+        loop {
+            let was_stalled = is_stalled();
+            sleep(STALL_GRACE).await;
+            if was_stalled && is_stalled() {
+                return;
+            }
         }
     }
 }

@@ -10,11 +10,12 @@ use cellsync_region::history::{Change, Commit, History, LoggedChange, PackedReco
 use cellsync_store::log::{Body, Tip};
 use cellsync_store::{Error, Result};
 use tokio::sync::SemaphorePermit;
+use tokio::time::Instant;
 
 use super::Publication;
 use super::draft::Draft;
 use super::metadata::RegionMetadata;
-use super::progress::Stage;
+use super::progress::{Stage, Stall};
 use super::repair::{has_empty_version, needs_backup};
 use super::snapshot::{Link, Snapshot};
 use super::storage::decode;
@@ -113,6 +114,8 @@ impl Publication {
     pub async fn publish(&self, history: &dyn History, goal: Goal) -> Result<Published> {
         let outcome = self.watched(|| self.publish_and_repair(history, goal)).await;
         self.is_stopped.store(matches!(outcome, Err(Error::Damaged(_))), Relaxed);
+        let has_failed = matches!(outcome, Err(Error::Unavailable(_)));
+        *self.stall.lock() = has_failed.then(|| Stall::Failed(Instant::now()));
         outcome
     }
 
@@ -322,6 +325,7 @@ impl Publication {
                 RegionMetadata::forget(&self.shared.space, &self.blobs, parent);
                 metadata.remember(&self.blobs, snapshot);
             }
+            *self.stall.lock() = None;
             self.committed.notify_waiters();
         }
         Ok(committed)

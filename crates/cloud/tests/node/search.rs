@@ -151,6 +151,60 @@ async fn a_region_that_no_node_can_read_makes_the_answer_incomplete() {
     }
 }
 
+/// Three nodes, none of which can publish the delete of record 1 that its region has confirmed.
+async fn nodes_with_hung_publish(cluster: &Cluster) -> [Member; 3] {
+    let nodes = three_nodes(cluster).await;
+    assert_covers_all(&nodes[0].ok(SEARCH, query(json!({}))).await);
+    let hang = Some(("published/r1/blobs", seconds(86_400)));
+    nodes.iter().for_each(|node| *node.link.slow_names.lock() = hang);
+    change(&nodes[0], 1, json!({"delete": ["1"]})).await;
+    nodes
+}
+
+async fn assert_leaves_out_hung_region(node: &Member, within_seconds: u64) {
+    let search = node.ok(SEARCH, query(json!({"k": 3, "regions": ["r0", "r1", "r2"]})));
+    let found = tokio::time::timeout(seconds(within_seconds), search).await.expect("an answer");
+    assert_eq!(numbers(&found), [0, 2, 12]);
+    assert_eq!(found["versions"], json!({"r0": 1, "r2": 1}));
+    assert_eq!(found["complete"], false);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_leaves_out_a_region_whose_publish_is_stuck() {
+    let mut tuning = Tuning::default();
+    // The publish is found stuck long before the store's call would time out.
+    tuning.publish.stuck_after = seconds(1) / 2;
+    for node in nodes_with_hung_publish(&Cluster::new(tuning)).await {
+        assert_leaves_out_hung_region(&node, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_leave_out_a_region_whose_publish_has_timed_out_until_it_is_published() {
+    let nodes = nodes_with_hung_publish(&Cluster::new(Tuning::default())).await;
+    assert_leaves_out_hung_region(&nodes[0], 70).await;
+    assert_leaves_out_hung_region(&nodes[0], 5).await;
+    nodes.iter().for_each(|node| *node.link.slow_names.lock() = None);
+    wait(40).await;
+    let found = nodes[0].ok(SEARCH, query(json!({"k": 14}))).await;
+    assert_eq!(numbers(&found), Vec::from_iter([0].into_iter().chain(2..15)));
+    assert_covers_all(&found);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_waits_for_a_cold_region_that_is_only_slow() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = nodes_with_hung_publish(&cluster).await;
+    nodes.iter().for_each(|node| cluster.kill(node));
+    let cold = cluster.start_idle().await;
+    *cold.link.slow_names.lock() = Some(("published/r1/", seconds(10)));
+    let began = tokio::time::Instant::now();
+    let found = cold.ok(SEARCH, query(json!({"k": 14}))).await;
+    assert!(began.elapsed() > Tuning::default().publish.stuck_after, "the region was not slow");
+    assert_eq!(numbers(&found), Vec::from_iter([0].into_iter().chain(2..15)));
+    assert_covers_all(&found);
+}
+
 #[tokio::test(start_paused = true)]
 async fn pages_of_similar_records_have_one_hit_for_each_asset_across_regions() {
     let mut tuning = Tuning::default();

@@ -144,7 +144,14 @@ async fn catch_up(
     };
     let served = control.collection().map(|_| cloud.served(control, region)).transpose()?;
     if let Some(served) = &served {
-        served.publish(version).await?;
+        // The publish goes on by itself, and the other regions' hits don't wait for it.
+        tokio::select! {
+            biased;
+            published = served.publish(version) => drop(published?),
+            () = served.publication.until_stalled() => {
+                return Err(Error::Unavailable("its publish has stalled".into()));
+            }
+        }
     }
     Ok((Coverage::Version(version), served.map(|served| served.publication.clone())))
 }

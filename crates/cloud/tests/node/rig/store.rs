@@ -90,6 +90,8 @@ pub struct Link {
     pub mishap: Mutex<Option<(&'static str, Mishap)>>,
     /// Reads and writes wait while it is true.
     pub cut: watch::Sender<bool>,
+    /// Reads and writes of names with this text set out only after this long.
+    pub slow_names: Mutex<Option<(&'static str, Duration)>>,
     pub write_delay: Mutex<Duration>,
     pub read_delay: Mutex<Duration>,
     /// A listing whose folder has this text takes this long, and leaves out what has gone meanwhile,
@@ -118,7 +120,11 @@ pub struct Link {
 }
 
 impl Link {
-    async fn connect(&self) {
+    async fn connect(&self, path: &Path) {
+        let slow = self.slow_names.lock().filter(|(text, _)| path.as_ref().contains(text));
+        if let Some((_, delay)) = slow {
+            tokio::time::sleep(delay).await;
+        }
         _ = self.cut.subscribe().wait_for(|cut| !cut).await;
     }
 }
@@ -137,7 +143,7 @@ impl ObjectStore for Link {
         bytes: PutPayload,
         mut options: PutOptions,
     ) -> Result<PutResult> {
-        self.connect().await;
+        self.connect(path).await;
         if self.refused.lock().is_some_and(|text| path.as_ref().contains(text)) {
             return Err(Error::PermissionDenied { path: path.to_string(), source: "403".into() });
         }
@@ -193,7 +199,7 @@ impl ObjectStore for Link {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.connect().await;
+        self.connect(path).await;
         let delay = *self.read_delay.lock();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;

@@ -31,6 +31,15 @@ A small publish wrote all its trees into one blob. Once that was too old to draf
 Lost digests are dropped, and the snapshot is marked as a restore marks it, since that already means "compare cells, and read your receipts again".
 A loss that only a read meets needs a version too. The finder can't just publish one, as a writer with a warm cache would win each race. So it stores a note, which an empty version makes every publisher read.
 
+## A patch whose original is lost
+
+| Option | Verdict |
+| --- | --- |
+| Change the payload only beside the code | Putting the blob back would undo a confirmed patch in exports, and on tablets at the next encoding. |
+| Write a new original without a vector | A backup could no longer mend the record. |
+| Log the vector with each patch | Every patch would cost as much as an upsert, and a write that overtakes the check makes that vector stale. |
+| **Keep the payload in a map of its own** | The map is empty, and not even named in the snapshot, until it is needed. |
+
 ## What failed
 
 - Skipping every logged import with a lost part. A fault test showed a copy without its last snapshots serving a version that lacked a confirmed import. Only a caller who still waits proves that it is unconfirmed.

@@ -38,7 +38,7 @@ pub async fn differences(
     }
     let (originals, mut stored) = (&snapshot.trees.originals, vec![None; differences.len()]);
     for batch in originals.batches(blobs, &serials).await? {
-        for (serial, hashes) in hash(blobs, originals.get_many(blobs, batch).await?).await? {
+        for (serial, hashes) in hash(blobs, snapshot.originals_at(blobs, batch).await?).await? {
             stored[rows[serials.partition_point(|&other| other < serial)]] = Some(hashes);
         }
     }

@@ -25,6 +25,7 @@ mod leaf_hint;
 mod merged_packs;
 mod metadata;
 mod old_snapshot;
+mod pending_payloads;
 mod progress;
 mod proposals;
 mod publish;

@@ -77,8 +77,9 @@ impl Layout for Snapshot {
 
     fn to_old(&self) -> Option<impl Serialize> {
         let CodeQuality { loss, measured_at, extra_bits, corrected_loss, .. } = self.codes;
-        let Trees { timestamps, receipts, .. } = &self.trees;
-        (timestamps.runs().is_empty() && receipts.runs().is_empty()).then(|| OldSnapshot {
+        let Trees { timestamps, receipts, pending_payloads, .. } = &self.trees;
+        let newer_trees = [timestamps, receipts, pending_payloads];
+        newer_trees.iter().all(|tree| tree.runs().is_empty()).then(|| OldSnapshot {
             trees: std::array::from_fn(|place| self.trees.each()[place].clone()),
             loss,
             measured_at,

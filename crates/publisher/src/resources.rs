@@ -20,7 +20,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
-use super::snapshot::{CatalogEntry, Coded, IdHash, Link, Original, Snapshot};
+use super::snapshot::{Coded, IdHash, Link, Original, Snapshot};
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
 use super::{Publication, receipts, receipts_v1};
 
@@ -278,7 +278,7 @@ impl Publication {
     }
 
     /// The place among `ids` of the first that the snapshot in memory lacks. It reads their originals,
-    /// so that a patch which couldn't be published is refused.
+    /// so that a patch of a lost original is refused.
     pub async fn first_absent(&self, ids: &[String]) -> Result<Option<usize>> {
         let hashes = &Vec::from_iter(ids.iter().map(|id| IdHash::of(id).0));
         let keys = &Vec::from_iter(BTreeSet::from_iter(hashes.iter().copied()));
@@ -292,12 +292,8 @@ impl Publication {
     /// A record as it was given, if the snapshot in memory has it.
     pub async fn record(&self, id: &str) -> Result<Option<RawRecord>> {
         self.reading(0, |snapshot| async move {
-            let Some(place) = snapshot.trees.catalog.get(&self.blobs, IdHash::of(id).0).await?
-            else {
-                return Ok(None);
-            };
-            let serial = decode::<CatalogEntry>(&place)?.serial;
-            let original = snapshot.trees.originals.get(&self.blobs, serial.into()).await?;
+            let found = snapshot.originals_of(&self.blobs, &[IdHash::of(id).0]).await?;
+            let original = found.into_values().next();
             original.map(|original| Ok(decode::<Original>(&original)?.into())).transpose()
         })
         .await
@@ -305,19 +301,21 @@ impl Publication {
 
     /// Every record of the newest version as it was given, oldest first, a few megabytes at a time.
     pub fn export(self: Arc<Self>) -> BoxStream<'static, Result<Vec<RawRecord>>> {
-        let next = |(this, scan): (Arc<Self>, Option<Scan>)| async move {
-            let mut scan = match scan {
-                Some(scan) => scan,
+        let next = |(this, begun): (Arc<Self>, Option<(Latest, Scan)>)| async move {
+            let (snapshot, mut scan) = match begun {
+                Some(begun) => begun,
                 None => {
                     // As text they take three times as much.
                     let bytes = this.shared.tuning.blob_bytes / 4;
-                    this.refresh().await?.trees.originals.scan(0, bytes)
+                    let snapshot = this.refresh().await?;
+                    (snapshot.clone(), snapshot.trees.originals.scan(0, bytes))
                 }
             };
             let Some(originals) = scan.next(&this.blobs).await? else { return Ok(None) };
+            let originals = snapshot.with_pending_payloads(&this.blobs, originals).await?;
             let given =
                 originals.iter().map(|(_, original)| Ok(decode::<Original>(original)?.into()));
-            Ok(Some((given.collect::<Result<_>>()?, (this, Some(scan)))))
+            Ok(Some((given.collect::<Result<_>>()?, (this, Some((snapshot, scan))))))
         };
         stream::try_unfold((self, None), next).boxed()
     }

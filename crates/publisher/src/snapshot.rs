@@ -125,7 +125,7 @@ impl Snapshot {
             by_serial.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial), IdHash(id));
         }
         let serials = Vec::from_iter(by_serial.keys().copied());
-        let originals = trees.originals.get_many(blobs, &serials).await?;
+        let originals = self.originals_at(blobs, &serials).await?;
         Ok(originals.into_iter().map(|(serial, original)| (by_serial[&serial], original)).collect())
     }
 
@@ -176,6 +176,7 @@ impl State for Snapshot {
 
 /// A snapshot's sorted maps, or something for each of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(bound(serialize = "T: Serialize + Default + PartialEq"))]
 pub struct Trees<T = Tree> {
     /// [`IdHash`] to [`CatalogEntry`].
     pub catalog: T,
@@ -202,10 +203,17 @@ pub struct Trees<T = Tree> {
     pub timestamps: T,
     /// Device and version to receipts.
     pub receipts: T,
+    /// Serial number to the [payload](super::pending_payloads) that replaces its [`Original`]'s.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pending_payloads: T,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl<T> Trees<T> {
-    pub fn each(&self) -> [&T; 12] {
+    pub fn each(&self) -> [&T; 13] {
         let Trees {
             catalog,
             cells,
@@ -219,6 +227,7 @@ impl<T> Trees<T> {
             receipts_v1,
             timestamps,
             receipts,
+            pending_payloads,
         } = self;
         [
             catalog,
@@ -233,10 +242,11 @@ impl<T> Trees<T> {
             receipts_v1,
             timestamps,
             receipts,
+            pending_payloads,
         ]
     }
 
-    pub fn each_mut(&mut self) -> [&mut T; 12] {
+    pub fn each_mut(&mut self) -> [&mut T; 13] {
         let Trees {
             catalog,
             cells,
@@ -250,6 +260,7 @@ impl<T> Trees<T> {
             receipts_v1,
             timestamps,
             receipts,
+            pending_payloads,
         } = self;
         [
             catalog,
@@ -264,6 +275,7 @@ impl<T> Trees<T> {
             receipts_v1,
             timestamps,
             receipts,
+            pending_payloads,
         ]
     }
 }

@@ -147,8 +147,10 @@ async fn check(space: &Space, blobs: &Blobs, snapshot: &Snapshot) -> Result<Vec<
         decode::<CatalogEntry>(place).map(|place| catalogued.add(IdHash(id), place))
     })
     .await?;
+    let pending = snapshot.all_pending_payloads(blobs).await?;
     visit(blobs, &trees.originals, |serial, original| {
         let Original { id, payload, .. } = decode(original)?;
+        let payload = pending.get(&serial).map_or(Ok(payload), |pending| decode(pending))?;
         given.add(IdHash::of(id), (serial as u64, id, payload));
         Ok(())
     })

@@ -59,6 +59,10 @@ impl Draft<'_> {
         if has_empty_version(&self.snapshot, commits) {
             self.salvage_originals().await?;
         }
+        let is_new_version = self.version > self.snapshot.manifest.version;
+        if is_new_version && commits.iter().all(|commit| commit.to_whole_region().is_none()) {
+            Box::pin(self.settle_pending_payloads()).await?;
+        }
         let first_serial = self.snapshot.next_serial;
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| &commit.changes));
         let last = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
@@ -87,7 +91,7 @@ impl Draft<'_> {
         self.write(net).await?;
         Box::pin(self.write_replayed(unshared)).await?;
         self.snapshot.slot = last;
-        if self.version > self.snapshot.manifest.version && !self.losses.originals {
+        if is_new_version && !self.losses.originals {
             self.check_recall(first_serial).await
         } else {
             Ok(())
@@ -121,7 +125,10 @@ impl Draft<'_> {
     }
 
     /// A record that stays as it is costs devices nothing, and one that keeps its vector keeps its code.
-    async fn write_unpacked(&mut self, changes: NetChanges<'_>) -> Result<()> {
+    async fn write_unpacked(&mut self, mut changes: NetChanges<'_>) -> Result<()> {
+        if self.losses.originals {
+            Box::pin(self.patch_lost_originals(&mut changes)).await?;
+        }
         let kept = changes.0.iter().filter(|(_, change)| !matches!(change, NetChange::Delete));
         let compares =
             |change: &NetChange| !self.losses.originals || matches!(change, NetChange::Patch(_));
@@ -185,6 +192,9 @@ impl Draft<'_> {
                 let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(&coded)?);
                 self.remove(cell, id, &record);
                 self.edits.originals.insert(serial.into(), None);
+                if self.snapshot.may_have_pending_payload(serial.into()) {
+                    self.edits.pending_payloads.insert(serial.into(), None);
+                }
                 self.snapshot.unerased = Some(self.version);
                 if let Some(new) = patched.get(&id) {
                     let serial = self.add_original(encode(new));

@@ -173,8 +173,11 @@ impl Draft<'_> {
             for (id, anchor) in encoded.anchors {
                 self.add_anchor(id, anchor)?;
             }
+            let serials = fresh.iter().map(|arrival| arrival.serial.into()).collect();
+            let pending = self.snapshot.pending_payloads(&self.blobs, serials).await?;
             for (arrival, code) in fresh.iter().zip(&encoded.codes) {
                 let Original { id, payload, .. } = decode(&arrival.original)?;
+                let payload = pending.get(&arrival.serial.into()).map_or(payload, String::as_str);
                 let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
                 self.insert(arrival.cell, arrival.id, encode(&coded))?;
             }

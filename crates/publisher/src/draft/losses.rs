@@ -14,13 +14,14 @@ use cellsync_store::Result;
 use super::Draft;
 use super::batch_check::RegionCheck;
 use crate::snapshot::{Snapshot, Trees};
-use crate::storage::{Blobs, RunWriter, Tree, decode_cbor};
+use crate::storage::{Blobs, RunWriter, Tree, decode_cbor, encode, unless_damaged};
 use crate::timestamps::{CaptureKey, IdState};
 use crate::{receipts, receipts_v1};
 
 /// What a snapshot is known to have lost a part of.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Losses {
+    /// Originals, or their pending payloads.
     pub originals: bool,
     /// Any tree that follows from the originals.
     pub codes: bool,
@@ -48,7 +49,7 @@ impl Losses {
             &snapshot.trees;
         let old_catalogs = snapshot.epoch_ends.iter().map(|(_, catalog)| catalog);
         Ok(Losses {
-            originals: any(vec![originals]).await?,
+            originals: any(vec![originals, &snapshot.trees.pending_payloads]).await?,
             codes: any(vec![catalog, cells, table, anchors, anchor_uses]).await?,
             centroids: snapshot.centroids.is_some_and(|extent| blobs.damage.is_lost(&extent)),
             packs: any(old_catalogs.chain([packs]).collect()).await?,
@@ -123,10 +124,12 @@ impl Draft<'_> {
             return Ok(());
         }
         self.flush().await?;
-        let serials = self.snapshot.live_serials(&self.blobs).await?;
+        let serials = Vec::from_iter(self.snapshot.live_serials(&self.blobs).await?);
+        let pending = self.snapshot.pending_payloads(&self.blobs, serials.clone()).await;
+        let Some(pending) = unless_damaged(pending)? else { return Ok(()) };
         let trees = &mut self.snapshot.trees;
         let sound = trees.originals.sound_blocks(&mut self.writer).await?;
-        let (serials, mut run) = (Vec::from_iter(serials), RunWriter::default());
+        let mut run = RunWriter::default();
         let batches = sound.batches(&self.blobs, &serials).await?;
         for serials in &batches {
             if sound.get_many(&self.blobs, serials).await?.len() < serials.len() {
@@ -140,7 +143,10 @@ impl Draft<'_> {
             self.writer.upload_full().await?;
         }
         (trees.originals, self.losses.originals) = (run.finish(&mut self.writer).into(), false);
-        self.writer.upload_all().await
+        trees.pending_payloads = Tree::default();
+        self.edits.pending_payloads =
+            pending.iter().map(|(&serial, payload)| (serial, Some(encode(payload)))).collect();
+        self.flush().await
     }
 
     /// Receipts don't keep every delete, so an id's highest winner stands in for its tombstone. That

@@ -12,6 +12,7 @@ mod import;
 mod last_writer;
 mod losses;
 mod pack;
+mod pending_payloads;
 mod recall_check;
 mod repartition;
 mod rollback;
@@ -207,6 +208,7 @@ impl<'a> Draft<'a> {
         self.drop_codes();
         let snapshot = &mut self.snapshot;
         snapshot.trees.originals = Tree::default();
+        snapshot.trees.pending_payloads = Tree::default();
         snapshot.forget_packs_before(self.version);
         // Without its link an earlier version can't be read, even once the name is used again.
         snapshot.trees.links.trim(self.version.into());
@@ -357,7 +359,13 @@ impl<'a> Draft<'a> {
 /// Each tree with its edits, in two families that share no blob. Codes can be made from originals, and
 /// timestamps and receipts from each other, so no one blob may hold both of a pair.
 fn families(trees: &mut Trees, mut edits: Trees<Edits>) -> [Vec<(&mut Tree, Edits)>; 2] {
-    let is_source = Trees { originals: true, timestamps: true, digests: true, ..Trees::default() };
+    let is_source = Trees {
+        originals: true,
+        pending_payloads: true,
+        timestamps: true,
+        digests: true,
+        ..Trees::default()
+    };
     let mut families = [Vec::new(), Vec::new()];
     for ((tree, edits), &is_source) in
         trees.each_mut().into_iter().zip(edits.each_mut()).zip(is_source.each())

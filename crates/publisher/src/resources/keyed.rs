@@ -4,7 +4,8 @@ use cellsync_codec::Key;
 use cellsync_protocol::{CellRecords, Held, KeyedRecords, seal};
 use cellsync_store::{Error, Result};
 
-use super::{CatalogEntry, Coded, Entry, IdHash, Publication, RegionMetadata, Snapshot, decode};
+use super::{Coded, Entry, IdHash, Publication, RegionMetadata, Snapshot, decode};
+use crate::snapshot::CatalogEntry;
 
 /// The most keys that a request may name. Each may lie in a block of its own.
 const MAX_KEYS: usize = 512;

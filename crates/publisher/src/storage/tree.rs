@@ -68,7 +68,10 @@ impl Tree {
         if keys.len() <= most_blocks {
             return Ok(vec![keys]);
         }
-        let ranges = self.block_ranges(blobs).await?;
+        // A lost index must fail only the keys of its own run.
+        let indexed = self.runs.iter().filter(|run| !blobs.damage.is_lost(&run.index));
+        let indexed = self.with_runs(indexed.copied().collect());
+        let ranges = indexed.block_ranges(blobs).await?;
         let range_of = |key| ranges.partition_point(|range| *range.start() <= key);
         let (mut batches, mut start, mut blocks) = (Vec::new(), 0, 1);
         for (end, pair) in (1..).zip(keys.windows(2)) {

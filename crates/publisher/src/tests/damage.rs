@@ -419,15 +419,101 @@ async fn only_a_tablet_that_lacks_receipts_which_are_gone_from_the_log_too_is_to
     check_goes_on(&mut world, &node, in_step).await;
 }
 
-/// A known bug: a patch reads its original before it is confirmed, and again to be published.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "put that object back from a backup")]
-async fn a_patch_is_published_though_its_original_is_lost_just_after_it_was_confirmed() {
-    let (mut world, _) = written_region().await;
-    world.log([Change::Patch { id: "0".into(), payload: "1".into() }]);
+/// A region that has published patches of the record 0, whose original is lost, and of the sound 145.
+/// It comes with a backup from before the loss.
+async fn patched_after_loss() -> (World, Tablet, BTreeMap<Path, Bytes>) {
+    let (mut world, mut tablet) = written_region().await;
+    let backup = blobs(&world).await;
+    world.log(["0", "145"].map(|id| Change::Patch { id: id.into(), payload: "1".into() }));
     remove_parts(&world).await;
     let node = world.node();
     world.publish(&node).await;
+    tablet.sync(&world, &node).await;
+    (world, tablet, backup)
+}
+
+async fn put_back(world: &World, backup: BTreeMap<Path, Bytes>) {
+    for (path, bytes) in backup {
+        world.objects.put(&path, bytes.into()).await.unwrap();
+    }
+}
+
+/// Checks that a new node gives exactly the model's records, by every way of reading them.
+async fn check_whole(world: &mut World, tablet: &mut Tablet) {
+    let (node, records) = (world.node(), world.model.lock().records.clone());
+    let region = node.region(REGION);
+    world.publish(&node).await;
+    tablet.sync(world, &node).await;
+    let exported: Vec<_> = region.clone().export().try_concat().await.unwrap();
+    let part = region.stage(part_of(&exported)).await.unwrap();
+    assert_eq!(region.preview_import(&[part]).await.unwrap().changed, 0);
+    assert!(BTreeMap::from_iter(exported.into_iter().map(|it| (it.id.clone(), it))) == records);
+    assert_eq!(region.record("0").await.unwrap().as_ref(), records.get("0"));
+    let faults = region.verify().await.unwrap();
+    assert!(faults.iter().all(|fault| fault.contains("in an earlier version")), "{faults:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_is_published_though_its_original_is_lost_just_after_it_was_confirmed() {
+    let (mut world, mut tablet, backup) = patched_after_loss().await;
+    let region = world.node().region(REGION);
+    assert!(matches!(region.record("0").await, Err(Error::Damaged(_))));
+    assert_eq!(region.record("145").await.unwrap().unwrap().payload, "1");
+    put_back(&world, backup).await;
+    check_whole(&mut world, &mut tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollbacks_undo_and_bring_back_the_patch_of_an_original_that_was_lost() {
+    let (mut world, mut tablet, backup) = patched_after_loss().await;
+    put_back(&world, backup).await;
+    for version in [world.head() - 1, world.head(), world.head() - 1] {
+        world.log([Change::Rollback(Undo::to(version))]);
+        check_whole(&mut world, &mut tablet).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn encoding_a_region_again_keeps_the_patch_of_an_original_that_was_lost() {
+    let (mut world, mut tablet, backup) = patched_after_loss().await;
+    put_back(&world, backup).await;
+    let node = node_without(&mut world, |trees| [&trees.cells]).await;
+    world.log([Change::Rollback(Undo::to(world.head()))]);
+    world.publish(&node).await;
+    check_whole(&mut world, &mut tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_payload_that_a_patch_replaced_is_erased_once_its_lost_original_is_back() {
+    let (mut world, mut tablet, backup) = patched_after_loss().await;
+    let before = world.head() - 1;
+    let replaced = world.model.lock().versions[&before]["0"].payload.clone();
+    put_back(&world, backup).await;
+    world.log([Change::Delete("1".into())]);
+    check_whole(&mut world, &mut tablet).await;
+    for _ in 0..8 {
+        tokio::time::sleep(world.tuning.erase_every).await;
+        world.node().region(REGION).collect().await.unwrap();
+    }
+    for (path, bytes) in blobs(&world).await {
+        assert!(!bytes.windows(replaced.len()).any(|it| it == replaced.as_bytes()), "{path}");
+    }
+    check_whole(&mut world, &mut tablet).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn importing_again_mends_a_patched_record_without_its_original_or_its_pending_payload() {
+    for loses_payload in [false, true] {
+        let (mut world, mut tablet, _) = patched_after_loss().await;
+        let node = match loses_payload {
+            true => node_without(&mut world, |trees| [&trees.pending_payloads]).await,
+            false => world.node(),
+        };
+        let again = world.records(0..140);
+        world.import(&node, again).await;
+        world.publish(&node).await;
+        check_whole(&mut world, &mut tablet).await;
+    }
 }
 
 /// A log whose first read never returns.

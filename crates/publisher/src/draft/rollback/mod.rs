@@ -21,7 +21,7 @@ use super::changes::NetChanges;
 use crate::metadata::RegionMetadata;
 use crate::rollback::SKIPPED;
 use crate::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
-use crate::storage::{Entry, decode, decode_cbor};
+use crate::storage::{Entry, decode, decode_cbor, encode};
 use crate::timestamps::{CaptureKey, IdState};
 
 /// How a snapshot differs from the one that a rollback starts from.
@@ -132,6 +132,8 @@ impl Draft<'_> {
             [const { Vec::new() }; 5];
         let was_encoded_anew = self.snapshot.codes.extra_bits != base.codes.extra_bits;
         let catalogs = [&self.snapshot.trees.catalog, &base.trees.catalog];
+        let pending_now = self.snapshot.all_pending_payloads(&blobs).await?;
+        let pending_then = base.all_pending_payloads(&blobs).await?;
         let mut scan = catalogs[0].scan_beside(catalogs[1], bytes);
         while let Some(pairs) = scan.next(&blobs).await? {
             for (id, pair) in pairs {
@@ -140,8 +142,10 @@ impl Draft<'_> {
                 let (now, then) = (now?, then?);
                 if since.spares(&IdHash(id)) {
                     spared.extend(now.map(|now| u128::from(now.serial)));
-                // A serial number stands for one content, for good.
-                } else if now.map(|now| now.serial) != then.map(|then| then.serial) {
+                // A serial number stands for one content for good, but for a pending payload.
+                } else if now.map(|now| (now.serial, pending_now.get(&now.serial.into())))
+                    != then.map(|then| (then.serial, pending_then.get(&then.serial.into())))
+                {
                     removed.extend(now.map(|_| id));
                     keys.extend(then.map(|then| IdHash(id).within(then.cell)));
                     serials.extend(then.map(|then| u128::from(then.serial)));
@@ -196,6 +200,9 @@ impl Draft<'_> {
             for (serial, original) in base.trees.originals.get_many(&blobs, serials).await? {
                 self.edit_bytes += original.len();
                 self.edits.originals.insert(serial, Some(original));
+            }
+            for (serial, payload) in base.pending_payloads(&blobs, serials.into()).await? {
+                self.edits.pending_payloads.insert(serial, Some(encode(&payload)));
             }
             self.flush_if_large().await?;
         }

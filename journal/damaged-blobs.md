@@ -42,7 +42,8 @@ A loss that only a read meets needs a version too. The finder can't just publish
 
 ## What failed
 
-- Skipping every logged import with a lost part. A fault test showed a copy without its last snapshots serving a version that lacked a confirmed import. Only a caller who still waits proves that it is unconfirmed.
+- Skipping every logged import with a lost part. A fault test showed a copy without its last snapshots serving a version that lacked a confirmed import. Skipping it only for a caller who still waited left the region stopped if that caller had gone.
+  The log now notes that an import is published before it is confirmed, at the cost of one slot. An object beside the log would not do, since a copy that lacks the snapshots may lack that too.
 - A missing blob of the newest version was answered as "no longer kept". A search replica then asked for the same step again, with no pause. It is now an error of damage.
 - The first repair found its writer's first name by listing. That fails when two neighbouring blobs are missing, so a writer now counts its blobs from 0.
 - It also read back its own flushed runs from the store. A draft that came out differently then blamed sound blobs, and the repair never ended. It now compares

@@ -26,7 +26,7 @@ Release builds of 9591a51 and bce00392 were timed in turn, three times each, on 
 | A rollback of the second import | 1.03, 1.28, 1.00 | 1.03, 1.50, 1.79 |
 | `verify` | 0.35, 0.31, 0.55 | 0.52, 0.60, 0.71 |
 
-The first reading also regressed: in a log that had lost its last slot, it asked for that slot for ever. It now calls that damage: `a_rollback_is_refused_if_the_log_has_lost_its_last_slot`. That tester's script hung before.
+The first reading also regressed: in a log that had lost its last slot, it asked for that slot for ever. It now calls that damage: `a_rollback_is_refused_if_the_log_has_lost_its_last_published_slot`. That tester's script hung before.
 
 ## Damage in the newest version
 

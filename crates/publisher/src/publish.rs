@@ -119,8 +119,7 @@ impl Publication {
         outcome
     }
 
-    /// Publishes the import that was logged as `version`, for its caller. Only then is it skipped if a part
-    /// is damaged: any other import may have been confirmed, in a store that has lost its snapshot since.
+    /// Publishes the import that was logged as `version`, for its caller. It fails if the import was skipped.
     pub async fn publish_import(
         &self,
         version: u64,
@@ -280,8 +279,8 @@ impl Publication {
                 Some(Change::Rollback(_)) if is_repeat => break error,
                 Some(Change::Rollback(_)) => is_repeat = true,
                 Some(Change::Import { parts, .. })
-                    if self.awaited_import.load(Relaxed) == version
-                        && self.parts.are_damaged(parent, parts).await? =>
+                    if self.parts.are_damaged(parent, parts).await?
+                        && self.may_skip_import(history, last).await? =>
                 {
                     break error;
                 }
@@ -295,6 +294,15 @@ impl Publication {
         draft.replace_losses(history).await?;
         draft.skip_version();
         self.commit(parent, draft).await
+    }
+
+    /// An `import` that is yet to be published may have been confirmed, in a store that has lost its last
+    /// snapshots. Where the log can't tell, only a caller who still waits shows that it wasn't.
+    async fn may_skip_import(&self, history: &dyn History, import: &Commit) -> Result<bool> {
+        Ok(match history.is_relied_on(import).await? {
+            Some(is_relied_on) => !is_relied_on,
+            None => self.awaited_import.load(Relaxed) == import.version,
+        })
     }
 
     /// How many of the first `commits` go into one snapshot, so that its pack is about one step.

@@ -63,6 +63,8 @@ pub enum Op {
         parts: Vec<Digest>,
         timestamps: Timestamps,
     },
+    /// The import that made this version is published. None is confirmed before this is logged.
+    ImportPublished(u64),
     /// The back office's writes after version `to` are undone.
     Rollback {
         request: Digest,
@@ -272,6 +274,7 @@ impl Op {
             | Op::DeletedBefore { .. }
             | Op::Reused(_)
             | Op::Archive { .. }
+            | Op::ImportPublished(_)
             | Op::Pad
             | Op::Fence { .. }
             | Op::Generation { .. } => version,

@@ -147,6 +147,12 @@ pub trait History: Send + Sync {
         commits.ok_or_else(|| Error::Damaged("the log ends before what was published of it".into()))
     }
 
+    /// Whether anything that is confirmed may rest on the import of this commit. A log from before store
+    /// format 4 can't tell.
+    async fn is_relied_on(&self, _import: &Commit) -> Result<Option<bool>> {
+        Ok(None)
+    }
+
     /// Every device that has ever uploaded in sync format 1.
     async fn devices_of_format_1(&self) -> Result<Vec<String>>;
 

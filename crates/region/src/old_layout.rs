@@ -156,7 +156,11 @@ impl OldOp {
                 let (upload, fingerprints) = (OldUpload::of(upload)?, fingerprints.clone());
                 OldOp::StoredUpload { upload, object, fingerprints }
             }
-            Op::Reserve | Op::Rewind(_) | Op::Reused(_) | Op::DeletedBefore { .. } => return None,
+            Op::Reserve
+            | Op::ImportPublished(_)
+            | Op::Rewind(_)
+            | Op::Reused(_)
+            | Op::DeletedBefore { .. } => return None,
             _ if !op.timestamps().is_empty() => return None,
             Op::Change { request, body, upserts, .. } => OldOp::Change { request, body, upserts },
             Op::Import { request, ref parts, .. } => {

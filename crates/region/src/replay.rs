@@ -7,7 +7,7 @@ use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Frame, Timestamp, WriteId};
 use cellsync_protocol::{Collection, capture_id};
 use cellsync_store::log::Slot;
-use cellsync_store::{Result, stored};
+use cellsync_store::{Format, Result, stored};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,6 +40,26 @@ impl History for Replay {
         let head = self.region.head().await?;
         let devices = head.state.devices.iter().filter(|(_, device)| device.has_used_format_1);
         Ok(devices.map(|(name, _)| name.clone()).collect())
+    }
+
+    async fn is_relied_on(&self, import: &Commit) -> Result<Option<bool>> {
+        let (log, mut last) = (&self.region.log, import.slot);
+        if log.read(last, last).await?[0].format < Some(Format::Fourth) {
+            return Ok(None);
+        }
+        let confirms = |op: &Op| matches!(*op, Op::ImportPublished(it) if it == import.version);
+        // A patch is checked against what is published, which may have had the import's records.
+        let is_patch = |logged: &LoggedChange| matches!(logged.change, Change::Patch { .. });
+        while let commits @ [.., newest] = &self.after(last).await?[..] {
+            let slots = log.read(last + 1, newest.slot).await?;
+            if slots.iter().flat_map(|slot| &slot.entry.ops).any(confirms)
+                || commits.iter().flat_map(|commit| &commit.changes).any(is_patch)
+            {
+                return Ok(Some(true));
+            }
+            last = newest.slot;
+        }
+        Ok(Some(false))
     }
 
     async fn floor(&self) -> Result<u64> {
@@ -164,6 +184,7 @@ fn decode(
             Op::Settings(_)
             | Op::Reserve
             | Op::Archive { .. }
+            | Op::ImportPublished(_)
             | Op::Pad
             | Op::Fence { .. }
             | Op::Generation { .. }

@@ -204,7 +204,12 @@ impl RegionState {
             Op::Generation { device, generation } => {
                 self.fences.set_generation(device, *generation);
             }
-            Op::Upload(_) | Op::Change { .. } | Op::Restore { .. } | Op::Pad | Op::Carried(_) => {}
+            Op::Upload(_)
+            | Op::Change { .. }
+            | Op::Restore { .. }
+            | Op::ImportPublished(_)
+            | Op::Pad
+            | Op::Carried(_) => {}
         }
     }
 

@@ -37,6 +37,8 @@ pub enum Write {
         /// The highest time of each device, as read before the commit.
         times: DeviceTimes,
     },
+    /// The import that made this version is published, and is about to be confirmed.
+    ImportPublished(u64),
     Rollback {
         ticket: Ticket,
         to: u64,
@@ -215,6 +217,7 @@ impl Write {
                 }
                 Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
             }
+            &Write::ImportPublished(version) => Op::ImportPublished(version),
             Write::Pad => Op::Pad,
             Write::Acknowledge(cursor) if cursor.passed() <= state.acknowledged.passed() => {
                 return Ok(nothing);

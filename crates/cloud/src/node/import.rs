@@ -9,6 +9,7 @@ use cellsync_protocol::Digest;
 use cellsync_publisher::ImportIds;
 use cellsync_region::history::{Change, History};
 use cellsync_region::{Head, Replay, Ticket, Write};
+use cellsync_store::Format;
 use cellsync_store::overtaken;
 use futures::FutureExt;
 
@@ -80,6 +81,10 @@ impl Cloud {
         // The log holds only the parts' names, so an import is confirmed by its publication.
         if !served.publication.accepts(parts).await? {
             return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
+        }
+        // A store that loses its last snapshots must still show that the import can't be skipped.
+        if self.context.store.format() >= Format::Fourth {
+            served.log().submit(Write::ImportPublished(version)).await?;
         }
         // Later writes may be published by now, and every copy of the request gets one answer.
         let count = served.publication.count_at(version).await?.ok_or_else(|| {

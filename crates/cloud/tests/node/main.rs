@@ -11,6 +11,7 @@ mod feed;
 mod gone_back;
 mod jobs;
 mod keys;
+mod lost_parts;
 mod openapi;
 mod overload;
 mod promotions;

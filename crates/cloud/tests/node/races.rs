@@ -13,7 +13,7 @@ const CHANGE: &str = "POST /v1/regions/north/changes";
 const DELETE: &str = "DELETE /v1/regions/north";
 
 /// The body of an import of `ids`, which may not overwrite.
-async fn stage(node: &Member, ids: impl IntoIterator<Item = impl ToString>) -> Value {
+pub async fn stage(node: &Member, ids: impl IntoIterator<Item = impl ToString>) -> Value {
     let mut part = ImportPart::new();
     for id in ids.into_iter().map(|id| id.to_string()) {
         part.push(&id, "\"imported\"", &vector(&id));

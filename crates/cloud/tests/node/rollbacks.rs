@@ -121,10 +121,12 @@ async fn a_rollback_that_was_skipped_counts_neither_for_a_restore_nor_for_a_prom
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rollback_is_refused_if_the_log_has_lost_its_last_slot() {
+async fn a_rollback_is_refused_if_the_log_has_lost_its_last_published_slot() {
     let (cluster, good, _) = with_superseded_blob().await;
-    let last = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
-    cluster.objects.delete(&last.into()).await.unwrap();
+    // The log ends with an import, and the note that it is published.
+    for slot in cluster.stored("regions/north/slots").await.into_keys().rev().take(2) {
+        cluster.objects.delete(&slot.into()).await.unwrap();
+    }
     assert_eq!(cluster.start_idle().await.ask(ROLL_BACK, json!({"version": good})).await.0, 410);
 }
 

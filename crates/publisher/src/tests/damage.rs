@@ -266,13 +266,12 @@ async fn a_logged_import_whose_part_is_lost_is_refused_and_stops_no_region() {
     assert_eq!(world.publish(&node).await.count, 1);
 }
 
-/// A known bug: only its caller shows that an import was never confirmed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "put that object back from a backup")]
 async fn a_logged_import_that_has_lost_a_part_and_its_caller_stops_no_region() {
     let mut world = with_lost_import().await;
-    let node = world.node();
-    world.publish(&node).await;
+    let (node, import) = (world.node(), world.head());
+    assert_eq!(world.publish(&node).await.count, 0);
+    assert_eq!(node.region(REGION).skipped_rollbacks(import).await.unwrap(), [import]);
 }
 
 #[tokio::test(start_paused = true)]

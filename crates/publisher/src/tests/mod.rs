@@ -71,6 +71,11 @@ impl History for ModelLog {
         Ok(self.lock().receipts.keys().cloned().collect())
     }
 
+    /// The model confirms no import.
+    async fn is_relied_on(&self, _: &Commit) -> Result<Option<bool>> {
+        Ok(Some(false))
+    }
+
     async fn floor(&self) -> Result<u64> {
         Ok(self.lock().floor)
     }

@@ -99,6 +99,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`Cloud.patch` gave records each other's payloads if its ids were a set](patch-paired-a-set-with-payloads.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
+- [The status said `complete` after a search had missed a capture](status-missed-a-failed-read.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
 - [A node once stopped publishing an import](publication-that-stopped.md)
 - [A step finished with the receipts of another history](receipts-of-another-history.md)

@@ -12,6 +12,7 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, options: SyncOptions) 
     let recover = |core: &Core| {
         // The status shows any error, once upkeep has met it too.
         core.regions.load_full().all.iter().for_each(|region| _ = region.recover(Retry::Awaited));
+        core.context.view.load_full().regions.iter().for_each(|region| region.retry_failed_reads());
         core.show_news();
     };
     engine.offload(recover).await;

@@ -81,7 +81,10 @@ impl Region {
             segments.entry(segment).or_default().push((slot.key, (slot.number, slot.location)));
         }
         let (log, space) = (self.log.clone(), self.context.space.clone());
-        (!segments.is_empty()).then_some(Unloaded { log, space, segments })
+        let view = self.context.view.load();
+        let shown = view.region(&self.name).and_then(|shown| shown.unloaded.as_ref());
+        let failed_reads = shown.map(|shown| shown.failed_reads.clone()).unwrap_or_default();
+        (!segments.is_empty()).then_some(Unloaded { log, space, segments, failed_reads })
     }
 
     /// Puts the newest captures that the index lacks in the memtable. If that takes it past its limit,

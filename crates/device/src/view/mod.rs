@@ -72,7 +72,16 @@ impl RegionView {
 
     /// Whether a search covers all that it should.
     fn covers_all(&self) -> bool {
-        self.is_complete() && !self.lacks_captures
+        self.is_complete()
+            && !self.lacks_captures
+            && !self.unloaded.as_ref().is_some_and(Unloaded::has_failed_read)
+    }
+
+    /// Lets the status become complete again with no search, once the disk has recovered.
+    pub fn retry_failed_reads(&self) {
+        if let Some(unloaded) = self.unloaded.as_ref().filter(|it| it.has_failed_read()) {
+            unloaded.visit(|_| true, |_| {});
+        }
     }
 
     /// The record with this id, as far as it can be read.

@@ -174,8 +174,7 @@ impl Tablet {
                 Err(error)
                     if error.kind() == ErrorKind::Storage
                         && (self.has_opened_in_outage || !self.missed_captures().is_empty())
-                        // Only a search notices that it can't read a capture which is in no index.
-                        && !(engine.status().complete && self.contents(engine)?.1.complete) =>
+                        && !engine.status().complete =>
                 {
                     return Ok(Some(listed).filter(|_| !self.has_unreadable_log()));
                 }

@@ -358,10 +358,8 @@ async fn a_call_that_was_cut_short_before_an_outage_comes_back_durable_and_whole
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the status says that answers are complete")]
-async fn the_status_is_incomplete_once_a_search_has_missed_a_capture_that_no_index_has() {
-    let site = Site::new("hold").await;
+/// A tablet with the held captures 100 to 139, which only its log has.
+async fn with_unindexed_captures(site: &Site) -> Tablet {
     let tablet = site.tablet().await;
     tablet.sync().await;
     tablet.add(100..140);
@@ -373,12 +371,62 @@ async fn the_status_is_incomplete_once_a_search_has_missed_a_capture_that_no_ind
     }
     while !tablet.engine.scrub(1 << 20).unwrap() {}
     assert_eq!(tablet.found(), set((0..50).chain(100..140)));
+    tablet
+}
 
-    Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
-    assert!(!tablet.found_in(cellsync::Scope::All).contains(&100));
-    let refusal = tablet.engine.list(cellsync::List::default()).err();
-    assert!(
-        !tablet.engine.status().complete,
-        "the status says that answers are complete: {refusal:?}"
-    );
+#[tokio::test(start_paused = true)]
+async fn the_status_is_incomplete_once_a_search_has_missed_a_capture_that_no_index_has() {
+    for outage in OUTAGES {
+        let site = Site::new("hold").await;
+        let tablet = with_unindexed_captures(&site).await;
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+        outage.begin(&tablet.disk, &segment);
+        assert!(!tablet.found_in(cellsync::Scope::All).contains(&100));
+        assert!(!tablet.engine.status().complete, "the status says that answers are complete");
+        tablet.engine.delete(&["t/139"]).unwrap();
+        assert!(!tablet.engine.status().complete, "a write made the status forget");
+
+        outage.end(&tablet.disk, &segment);
+        assert_eq!(tablet.found_in(cellsync::Scope::All), set((0..50).chain(100..139)));
+        assert!(tablet.engine.status().complete);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_is_incomplete_while_a_list_fails_for_a_capture_that_no_index_has() {
+    for pending in [false, true] {
+        let site = Site::new("hold").await;
+        let tablet = with_unindexed_captures(&site).await;
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+        Outage::ReadError.begin(&tablet.disk, &segment);
+        let list = cellsync::List { pending, limit: 100, ..Default::default() };
+        assert_eq!(tablet.engine.list(list).unwrap_err().kind(), ErrorKind::Storage);
+        assert!(!tablet.engine.status().complete);
+
+        Outage::ReadError.end(&tablet.disk, &segment);
+        assert_eq!(tablet.engine.list(list).unwrap().records.len(), if pending { 40 } else { 90 });
+        assert!(tablet.sync().await.complete);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list ended without some captures")]
+async fn a_list_that_has_passed_over_an_unreadable_capture_does_not_end_as_if_whole() {
+    let site = Site::new("hold").await;
+    let tablet = with_unindexed_captures(&site).await;
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    tablet.finish_upkeep();
+    let list = cellsync::List { limit: 100, ..Default::default() };
+    let mut page = tablet.engine.list(list).unwrap();
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.sync().await;
+
+    let mut listed = page.records.len();
+    while let Ok(next) = tablet.engine.list(cellsync::List { after: Some(&page.next), ..list }) {
+        if next.records.is_empty() {
+            return assert_eq!(listed, 90, "the list ended without some captures");
+        }
+        (listed, page) = (listed + next.records.len(), next);
+    }
 }

@@ -73,6 +73,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A listing missed both a name that was replaced and its successor](listing-missed-both-names.md)
 - [Commands took a login page for the cloud's answer](login-page-taken-for-success.md)
 - [A filter on a 20-digit number matched its neighbours](long-integers-in-filters.md)
+- [What `match` found depended on a payload's case](match-depended-on-case.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
 - [One misplaced string took 25 times its length](long-string-quoted-in-an-error.md)
 - [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)

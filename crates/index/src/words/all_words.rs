@@ -2,13 +2,42 @@
 
 use std::ops::{BitAnd, BitOr};
 
-use super::split::{Span, Split, for_each_term, spaced_codes};
+use super::split::{Span, Split, Word, for_each_term, spaced_codes};
 use super::term::Term;
 use crate::records::field_index::{Bitmap, Matches};
+use crate::records::set_bits;
 use crate::records::word_index::Postings;
 
-/// The ways in which a string may have one word. Each is some terms, all of which it must have.
-type Spellings = Vec<Vec<Term>>;
+/// The ways in which a string may have one word.
+#[derive(Clone, Debug)]
+struct Spellings {
+    /// Each is some terms. A string that has all of them has the word.
+    sure: Vec<Vec<Term>>,
+    /// A code and its pieces, which a string must have side by side. The index has no term for most
+    /// runs of pieces, so only the string can tell.
+    run: Option<(Term, Vec<Term>)>,
+}
+
+impl Spellings {
+    fn of(word: &Word<'_>) -> Spellings {
+        let Some(whole) = word.whole() else {
+            return Spellings { sure: vec![word.pairs().map(Span::term).collect()], run: None };
+        };
+        let (mut sure, mut run) = (Vec::from_iter(whole.forms().map(|term| vec![term])), None);
+        // `oil-filled` is also two words, but a code's pieces may be those of other codes.
+        match Vec::from_iter(word.parts().map(Span::term)) {
+            pieces if pieces.is_empty() => {}
+            pieces if word.has_digit() => run = Some((whole.term(), pieces)),
+            pieces => sure.push(pieces),
+        }
+        Spellings { sure, run }
+    }
+
+    /// Each is some terms. A string that has the word has all the terms of one.
+    fn possible(&self) -> impl Iterator<Item = &Vec<Term>> {
+        self.sure.iter().chain(self.run.as_ref().map(|(_, pieces)| pieces))
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct AllWords {
@@ -21,7 +50,8 @@ pub(crate) struct AllWords {
 impl AllWords {
     pub fn new(field: &str, text: &str) -> AllWords {
         let (words, field) = (Split::with(text, spellings), Term::of_field(field));
-        let mut terms = Vec::from_iter(words.iter().flatten().flatten().copied().chain([field]));
+        let terms = words.iter().flat_map(Spellings::possible).flatten();
+        let mut terms = Vec::from_iter(terms.copied().chain([field]));
         terms.sort_unstable();
         terms.dedup();
         AllWords { words, field, terms }
@@ -40,7 +70,10 @@ impl AllWords {
         let mut has = vec![false; self.terms.len()];
         for_each_term(string, |term| _ = self.terms.binary_search(&term).map(|at| has[at] = true));
         let is_spelled = |terms: &Vec<Term>| terms.iter().all(|term| has[self.position(term)]);
-        self.words.iter().all(|spellings| spellings.iter().any(is_spelled))
+        let has_run = |(code, pieces): &(Term, Vec<Term>)| {
+            is_spelled(pieces) && Split::with(string, |split| split.has_run(*code, pieces))
+        };
+        self.words.iter().all(|it| it.sure.iter().any(is_spelled) || it.run.iter().any(has_run))
     }
 
     /// Marks the rows of a shard that pass, given its postings of [`AllWords::terms`].
@@ -57,13 +90,20 @@ impl AllWords {
             in_field.for_each(|one| one.rows.mark(&mut rows));
             rows
         };
-        let with_word = |word: usize| {
-            let spellings = self.words[word].iter();
-            combine(spellings.map(|it| combine(it.iter().map(with_term), u64::bitand)), u64::bitor)
-        };
-        matches.sure = combine((0..self.words.len()).map(with_word), u64::bitand);
+        let with_all = |terms| combine(Vec::as_slice(terms).iter().map(with_term), u64::bitand);
+        let (mut sure, mut possible) = (Vec::new(), Vec::new());
+        for word in &self.words {
+            let spelled = combine(word.sure.iter().map(with_all), u64::bitor);
+            let with_pieces = word.run.iter().map(|(_, pieces)| with_all(pieces));
+            possible.push(combine(with_pieces.chain([spelled]), u64::bitor));
+            sure.push(spelled);
+        }
+        let [sure, possible] = [sure, possible].map(|rows| combine(rows.into_iter(), u64::bitand));
+        let unsure = set_bits(possible.iter().zip(&sure).map(|(possible, sure)| possible & !sure));
+        matches.unsure.extend(unsure.map(|row| row as u16));
+        matches.sure = sure;
         // The index doesn't say whether two terms are in the same one of a field's strings.
-        if self.words.iter().flatten().flatten().nth(1).is_some() {
+        if self.words.iter().flat_map(|word| &word.sure).flatten().nth(1).is_some() {
             several_strings.rows.for_each(|row| matches.doubt(row));
         }
     }
@@ -75,21 +115,11 @@ impl AllWords {
 
 fn spellings(split: &Split) -> Vec<Spellings> {
     let words = Vec::from_iter(split.words());
-    let mut all = Vec::from_iter(words.iter().map(|word| {
-        let Some(whole) = word.whole() else { return vec![word.pairs().map(Span::term).collect()] };
-        // `oil-filled` is also two words, but a code's pieces may be those of other codes.
-        let parts = Vec::from_iter(word.parts().filter(|_| !word.has_digit()).map(Span::term));
-        whole
-            .forms()
-            .map(|term| vec![term])
-            .chain([parts])
-            .filter(|terms| !terms.is_empty())
-            .collect()
-    }));
+    let mut all = Vec::from_iter(words.iter().map(Spellings::of));
     for (run, code) in spaced_codes(&words) {
         all[run]
             .iter_mut()
-            .for_each(|spellings| spellings.extend(code.forms().map(|term| vec![term])));
+            .for_each(|spellings| spellings.sure.extend(code.forms().map(|term| vec![term])));
     }
     all
 }

@@ -90,6 +90,12 @@ fn is_ignored(character: char) -> bool {
     }
 }
 
+/// A digit of any script as ASCII's. Unicode keeps each set of digits together, from zero to nine.
+pub(super) fn ascii_digit(digit: char) -> u8 {
+    let below = ('\0'..digit).rev().take_while(|&other| Class::of(other) == Class::Digit);
+    b'0' + (below.count() % 10) as u8
+}
+
 /// Appends a letter in lower case. Going by way of upper case makes `ß` and `ss` one, and `ς` and `σ`.
 pub(super) fn push_folded(letter: char, folded: &mut Vec<u8>) {
     let lower = letter.to_lowercase().flat_map(char::to_uppercase).flat_map(char::to_lowercase);

@@ -85,7 +85,8 @@ impl TextQuery {
         for word in &words {
             word.for_each_inner_code(|code| add(code, if_code(code, Role::InnerCode)));
             word.pairs().for_each(|pair| add(pair, Role::Word));
-            let role = word.whole().map_or(Role::Word, |whole| Role::PartOf(whole.term()));
+            let whole = word.whole().filter(|_| !word.falls_apart_if_spaced());
+            let role = whole.map_or(Role::Word, |whole| Role::PartOf(whole.term()));
             word.parts().for_each(|part| add(part, role));
         }
         let is_suspect = |(run, code): &&(Range<usize>, Span<'_>)| {
@@ -146,10 +147,11 @@ fn is_code(span: Span<'_>) -> bool {
     code_length(span) >= LEAST_CODE_LENGTH
 }
 
-/// Zero with no digit. Otherwise it counts the characters, and one more if any is a letter.
+/// Zero with no digit. Otherwise it counts the letters and digits, and one more if any is a letter.
 fn code_length(span: Span<'_>) -> usize {
     let text = span.text();
-    let length = text.chars().count() + usize::from(text.contains(char::is_alphabetic));
+    let length =
+        text.matches(|it| it != '.').count() + usize::from(text.contains(char::is_alphabetic));
     if text.contains(char::is_numeric) { length } else { 0 }
 }
 

@@ -5,13 +5,20 @@
 
 use std::cell::Cell;
 
-use super::fold::{Class, Gap, push_folded, without_accents};
+use super::fold::{Class, Gap, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
 /// Letters and digits that take turns more often than this, as in a hash, are one piece.
 const MOST_TURNS: usize = 4;
 /// The longest label, such as `ARR` or `P/N`, that is joined to a number across a space.
 const LABEL_BYTES: usize = 6;
+/// Words that prose puts before numbers. Joined to one, each would rank as a rare code does.
+const STOP_WORDS: [&str; 24] = [
+    "about", "after", "and", "are", "as", "at", "by", "for", "from", "had", "has", "in", "is",
+    "of", "on", "or", "over", "since", "than", "the", "to", "until", "was", "with",
+];
+/// The last is Arabic's.
+const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
 
 #[derive(Clone, Copy)]
 struct Piece {
@@ -20,13 +27,13 @@ struct Piece {
     end: usize,
     class: Class,
     gap_before: Gap,
-    ends_in_capital: bool,
 }
 
 /// A string's pieces.
 #[derive(Default)]
 pub(super) struct Split {
-    /// The pieces back to back, so that a run of them is a slice. A term's worth of zeros follows.
+    /// The pieces with only decimal points between them, so that a run of them is a slice. A term's
+    /// worth of zeros follows.
     folded: Vec<u8>,
     pieces: Vec<Piece>,
 }
@@ -48,7 +55,12 @@ impl Split {
         let (mut rest, mut gap, mut unbroken_from) = (text, Gap::Space, 0);
         while let Some(first) = rest.chars().next() {
             match Class::of(first) {
-                Class::Gap(more) => (gap, rest) = (gap.max(more), &rest[first.len_utf8()..]),
+                Class::Gap(more) => {
+                    if is_decimal_point(text, text.len() - rest.len()) {
+                        self.folded.push(b'.');
+                    }
+                    (gap, rest) = (gap.max(more), &rest[first.len_utf8()..]);
+                }
                 class => {
                     if gap != Gap::None || class == Class::Unspaced {
                         self.merge_turns(unbroken_from);
@@ -65,20 +77,22 @@ impl Split {
     /// Adds the piece that `text` starts with, and returns what follows it.
     #[inline]
     fn take_piece<'t>(&mut self, text: &'t str, class: Class, gap_before: Gap) -> &'t str {
-        let (start, mut len, mut last) = (self.folded.len(), 0, ' ');
+        let (start, mut len) = (self.folded.len(), 0);
         for character in text.chars().take_while(|&character| Class::of(character) == class) {
-            (len, last) = (len + character.len_utf8(), character);
+            len += character.len_utf8();
             if character.is_ascii() {
                 self.folded.push(character.to_ascii_lowercase() as u8);
                 continue;
             }
-            push_folded(character, &mut self.folded);
+            match class {
+                Class::Digit => self.folded.push(ascii_digit(character)),
+                _ => push_folded(character, &mut self.folded),
+            }
             if class == Class::Unspaced {
                 break;
             }
         }
-        let (end, ends_in_capital) = (self.folded.len(), last.is_uppercase());
-        self.pieces.push(Piece { start, end, class, gap_before, ends_in_capital });
+        self.pieces.push(Piece { start, end: self.folded.len(), class, gap_before });
         &text[len..]
     }
 
@@ -86,10 +100,20 @@ impl Split {
     #[inline]
     fn merge_turns(&mut self, first: usize) {
         if self.pieces.len() > first + MOST_TURNS {
+            let end = self.pieces[self.pieces.len() - 1].end;
             self.pieces.truncate(first + 1);
             let merged = &mut self.pieces[first];
-            (merged.end, merged.class) = (self.folded.len(), Class::Digit);
+            (merged.end, merged.class) = (end, Class::Digit);
         }
+    }
+
+    /// Whether it has a code's `pieces` side by side, whatever spaces or punctuation part them.
+    pub fn has_run(&self, code: Term, pieces: &[Term]) -> bool {
+        self.pieces.windows(pieces.len()).any(|run| {
+            let run = Word { folded: &self.folded, pieces: run };
+            run.parts().map(Span::term).eq(pieces.iter().copied())
+                && run.through(run).term() == code
+        })
     }
 
     pub fn words(&self) -> impl Iterator<Item = Word<'_>> {
@@ -100,6 +124,21 @@ impl Split {
         };
         self.pieces.chunk_by(is_one_word).map(|pieces| Word { folded: &self.folded, pieces })
     }
+}
+
+/// Whether the character at byte `at` starts a fraction. One before exactly three digits may only
+/// group thousands, and one of several is part of a date or a code, as in `15.03.25`.
+fn is_decimal_point(text: &str, at: usize) -> bool {
+    let is_digit = |character| Class::of(character) == Class::Digit;
+    let (before, rest) = text.split_at(at);
+    let Some(after) = rest.strip_prefix(DECIMAL_POINTS) else { return false };
+    let earlier = before.trim_end_matches(is_digit).strip_suffix('.');
+    let later = after.trim_start_matches(is_digit).strip_prefix('.');
+    let is_one_of_several = (rest.starts_with('.')
+        && earlier.is_some_and(|it| it.ends_with(is_digit)))
+        || later.is_some_and(|it| it.starts_with(is_digit));
+    let decimals = after.chars().take_while(|&character| is_digit(character)).count();
+    before.ends_with(is_digit) && !matches!(decimals, 0 | 3) && !is_one_of_several
 }
 
 /// A stretch of folded text.
@@ -207,8 +246,16 @@ impl<'a> Word<'a> {
     /// Whether it and the next word are written as a code is, such as `ARR 7613` but not `in 1987`.
     fn is_code_with(self, next: Word<'_>) -> bool {
         next.pieces[0].class == Class::Digit
-            && self.pieces.iter().all(|piece| piece.ends_in_capital)
             && self.is_label()
+            && !STOP_WORDS.contains(&self.through(self).text())
+    }
+
+    /// Whether it is letters and a number that get no joint term across a space, as `AT-1000` is.
+    pub fn falls_apart_if_spaced(self) -> bool {
+        let (label, number) = self.pieces.split_at(1);
+        let [label, number] = [label, number].map(|pieces| Word { pieces, ..self });
+        self.pieces.iter().take(2).map(|piece| piece.class).eq([Class::Letter, Class::Digit])
+            && !label.is_code_with(number)
     }
 }
 

@@ -345,10 +345,62 @@ fn a_damaged_word_index_gives_right_answers_and_is_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "match misses arr 7614")]
 fn match_finds_a_code_that_a_payload_has_in_small_letters_with_a_space() {
     let filter = Filter::try_from(json!({"note": {"match": "ARR-7614"}})).unwrap();
     for note in ["ARR 7614", "arr 7614"] {
         assert!(filter.matches(&json!({"note": note}).to_string()), "match misses {note}");
+    }
+}
+
+/// Asserts which texts match a note, in either case, both from the word index and from its payload.
+fn assert_matches(note: &str, passing: &[&str], failing: &[&str]) {
+    for note in [note.to_lowercase(), note.to_uppercase()] {
+        let index = notes(&[&note]);
+        for text in passing.iter().chain(failing) {
+            let filter = Filter::try_from(json!({"note": {"match": text}})).unwrap();
+            let by_payload = filter.matches(&json!({"note": note}).to_string());
+            let by_index = matching(&index, "note", text).contains(&0);
+            assert_eq!([by_payload, by_index], [passing.contains(text); 2], "{text} in {note}");
+        }
+    }
+}
+
+#[test]
+fn match_finds_a_code_whose_pieces_are_side_by_side_and_in_order() {
+    assert_matches("AB-12-CD-34-EF-56", &["AB12-CD34", "cd34ef56"], &["AB12-EF56", "CD34-AB12"]);
+    assert_matches("ARR - 7621", &["arr7621", "ARR-7621"], &["7621-ARR", "ARR-762"]);
+    assert_matches("transformer 12 leaks", &["leaks transformer-12"], &["dry transformer-12"]);
+    assert_matches("AT 1000 and ARR 2000", &["at1000 arr2000"], &["ARR-1000", "at2000"]);
+}
+
+#[test]
+fn digits_of_every_script_are_the_same_digits() {
+    assert_matches("محول ٧٦٩٩", &["7699", "۷۶۹۹", "७६९९"], &["7698"]);
+    assert_matches("ARR-1234567890", &["arr١٢٣٤٥٦٧٨٩٠", "๑๒๓๔๕๖๗๘๙๐"], &[]);
+}
+
+#[test]
+fn a_decimal_point_is_not_ignored() {
+    for note in ["1.5 kV", "1,5 kV", "U=1.5kV", "0.5-1.5 kV", "It was 1.5.", "١٫٥"] {
+        assert_matches(note, &["1.5", "1,5"], &["15", "5.1", "15kV"]);
+    }
+    assert_matches("15 kV on 1 5", &["15kV"], &["1.5"]);
+    assert_matches("1,500 V on 15.03.25", &["1500", "15-03-25", "150325"], &[]);
+}
+
+#[test]
+fn the_case_of_a_payload_does_not_change_its_score() {
+    let index = notes(&["ARR 7614 IN 1987", "arr 7614 in 1987", "ARR-7615"]);
+    for (text, bonus) in [("arr7614", 16.0), ("in1987", 0.0)] {
+        let hits = search(&[&index.snapshot()], text, json!({}), 10);
+        assert!(matches!(hits[..], [(_, a), (_, b)] if a == b && a.floor() == bonus), "{hits:?}");
+    }
+}
+
+#[test]
+fn text_finds_a_code_with_a_space_though_another_record_has_it_with_a_hyphen() {
+    for spaced in ["pump 12", "AT 1000", "transformer 12"] {
+        let code = spaced.replace(' ', "-");
+        assert_eq!(found(&notes(&[&code, spaced]), &code).len(), 2, "{code}");
     }
 }

@@ -19,6 +19,9 @@ use crate::{Error, List, MAX_LIST, Page, Record, Result};
 /// How many times as many pending captures are read when too few of the last have matched.
 const ROUND_GROWTH: usize = 32;
 
+/// Begins the cursor of a list whose earlier pages may have passed over captures. No region's name has it.
+const GAP_MARK: &str = "~";
+
 pub fn list(core: &Core, list: List<'_>) -> Result<Page> {
     loop {
         let view = core.context.view.load_full();
@@ -36,6 +39,8 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
         return Err(Error::Invalid(format!("limit is {limit}, but must be from 1 to {MAX_LIST}")));
     }
     let (after, context) = (after.unwrap_or_default(), &core.context);
+    let has_gap = after.starts_with(GAP_MARK);
+    let after = after.strip_prefix(GAP_MARK).unwrap_or(after);
     let (last_region, last_id) = match after.split_once('/') {
         None if after.is_empty() => ("", ""),
         Some((region, id)) if check_name(region).is_ok() => (region, id),
@@ -55,14 +60,18 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
-    // An empty page says that the list is whole.
-    if records.is_empty() && view.regions_in(scope)?.iter().any(|region| region.lacks_captures) {
-        return Err(Error::Damaged(
-            "the list can't end, as the disk doesn't give some captures for now".into(),
-        ));
-    }
-    let next =
-        records.last().map_or(after.to_owned(), |last| format!("{}/{}", last.region, last.id));
+    let lacks_captures = view.regions_in(scope)?.iter().any(|region| region.lacks_captures);
+    let cant_end = |why| Err(Error::Damaged(format!("the list can't end, as {why}")));
+    let next = match records.last() {
+        Some(last) => {
+            let mark = if has_gap || lacks_captures { GAP_MARK } else { "" };
+            format!("{mark}{}/{}", last.region, last.id)
+        }
+        // An empty page says that the list is whole.
+        None if lacks_captures => return cant_end("the disk doesn't give some captures for now"),
+        None if has_gap => return cant_end("its earlier pages may lack captures: start it again"),
+        None => after.to_owned(),
+    };
     Ok(Page { records, next })
 }
 

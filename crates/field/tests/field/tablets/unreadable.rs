@@ -410,7 +410,6 @@ async fn the_status_is_incomplete_while_a_list_fails_for_a_capture_that_no_index
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the list ended without some captures")]
 async fn a_list_that_has_passed_over_an_unreadable_capture_does_not_end_as_if_whole() {
     let site = Site::new("hold").await;
     let tablet = with_unindexed_captures(&site).await;
@@ -422,11 +421,17 @@ async fn a_list_that_has_passed_over_an_unreadable_capture_does_not_end_as_if_wh
     Outage::ReadError.end(&tablet.disk, &segment);
     tablet.sync().await;
 
-    let mut listed = page.records.len();
-    while let Ok(next) = tablet.engine.list(cellsync::List { after: Some(&page.next), ..list }) {
-        if next.records.is_empty() {
-            return assert_eq!(listed, 90, "the list ended without some captures");
+    let refusal = loop {
+        match tablet.engine.list(cellsync::List { after: Some(&page.next), ..list }) {
+            Ok(next) => page = next,
+            Err(refusal) => break refusal,
         }
-        (listed, page) = (listed + next.records.len(), next);
-    }
+        assert!(!page.records.is_empty(), "the list ended without some captures");
+    };
+    assert_eq!(refusal.kind(), ErrorKind::Storage);
+
+    let whole = tablet.engine.list(list).unwrap();
+    assert_eq!(whole.records.len(), 90);
+    let end = tablet.engine.list(cellsync::List { after: Some(&whole.next), ..list }).unwrap();
+    assert!(end.records.is_empty());
 }

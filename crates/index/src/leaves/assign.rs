@@ -1,14 +1,9 @@
-//! Choosing the leaves that hold a point's two copies.
-//!
-//! The primary copy goes to the nearest leaf. A query misses that leaf when it lies along the point's
-//! residual, so the spilled copy goes to a near leaf from which the residual is at right angles to
-//! that one (SOAR).
+//! Choosing the leaf that holds a point's primary copy, which is the nearest.
 
 use std::sync::Arc;
 
 use cellsync_codec::Metric;
-use cellsync_kernels::groups::{greater, lesser};
-use cellsync_kernels::{Isa, dense, signs};
+use cellsync_kernels::{Isa, signs};
 use rayon::prelude::*;
 
 use super::branch::Branch;
@@ -19,15 +14,9 @@ use super::route::{LeafPosition, Probe, Router};
 use super::tree::Tree;
 use crate::records::{Records, Row};
 
-/// How much a second leaf loses for a residual that is parallel to the first.
-const PARALLEL_LOSS: f32 = 3.0;
-
-/// No copy is spilled if its loss is this many times the primary's squared distance. The limit is
-/// higher for a point that lies far out in its leaf, since those are what hard queries miss.
-const WORST_LOSS: f32 = 3.25;
-
-/// How many of the nearest leaves a routed point considers for its spilled copy.
-pub(super) const SPILL_CANDIDATES: usize = 32;
+/// How many of the nearest leaves a point is routed to. The estimates are noisy, and a point that fits
+/// no leaf well is about as near to dozens.
+pub(super) const CANDIDATES: usize = 32;
 
 /// A member that is farther from its own centroid than from this many others is misplaced.
 const NEAREST_LEAVES: usize = 3;
@@ -45,17 +34,11 @@ pub(crate) struct Assignment {
     pub primary: LeafPosition,
     /// The squared distance to that leaf's centroid.
     pub distance: f32,
-    pub spilled: Option<LeafPosition>,
     /// Whether many other leaves are about as near, so that its neighbours may be in any of them.
     pub is_tied: bool,
 }
 
 impl Assignment {
-    /// The primary leaf, and then any other.
-    pub(super) fn leaves(self) -> impl Iterator<Item = LeafPosition> {
-        [self.primary].into_iter().chain(self.spilled)
-    }
-
     /// Chooses from the leaves around a point, nearest first.
     pub(super) fn among(branches: &[Arc<Branch>], nearest: &[Probe]) -> Assignment {
         // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
@@ -63,55 +46,31 @@ impl Assignment {
         else {
             return Assignment::default();
         };
-        let usual = branches[primary.branch as usize].mean_variance(primary.leaf);
-        let outlying = usual.map_or(1.0, |usual| lesser(greater(distance / usual, 1.0), 2.0));
-        let (mut least, mut spilled) = (WORST_LOSS * outlying * distance, None);
-        for other in others {
-            if other.distance >= least {
-                break;
-            }
-            let [a, b] = [primary, other.position].map(|leaf| &leaf.of(branches).centroid);
-            // Searches read only the primary copies in a loose leaf.
-            if b.shape.is_loose() {
-                continue;
-            }
-            let product = (distance + other.distance - squared_distance(a, b)) / 2.0;
-            let loss = other.distance + PARALLEL_LOSS * (product / distance) * product;
-            if loss < least {
-                (least, spilled) = (loss, Some(other.position));
-            }
-        }
         let mut rivals =
             others.iter().filter(|it| !it.position.of(branches).centroid.shape.is_loose());
         let is_tied = rivals.nth(RIVALS - 1).is_some_and(|last| last.distance < TIED * distance);
-        Assignment { primary, distance, spilled, is_tied }
-    }
-}
-
-impl Router {
-    /// Where a point belongs among `branches`, of which there must be one at least.
-    pub fn assign(&mut self, branches: &[Arc<Branch>], point: &[f32], spills: bool) -> Assignment {
-        let count = if spills { SPILL_CANDIDATES } else { 1 };
-        Assignment::among(branches, self.nearest(branches, point, count))
+        Assignment { primary, distance, is_tied }
     }
 }
 
 impl Tree {
-    /// Both leaves of each row, with only a few points in memory.
+    /// The leaf of each row, with only a few points in memory.
     pub(super) fn assign(&self, rows: &[Row], records: &Records) -> Vec<Assignment> {
         let assign = |router: &mut Router, rows| {
             let points = Points::of_rows(records, rows);
-            Vec::from_iter(points.iter().map(|point| router.assign(&self.branches, point, true)))
+            Vec::from_iter(points.iter().map(|point| {
+                Assignment::among(&self.branches, router.nearest(&self.branches, point, CANDIDATES))
+            }))
         };
         rows.par_chunks(THREAD_POINTS).map_init(Router::default, assign).flatten_iter().collect()
     }
 
-    /// Each point's leaves, and about the `k` nearest rows by their one-bit codes, live or not. Those
+    /// Each point's leaf, and about the `k` nearest rows by their one-bit codes, live or not. Those
     /// include its near-duplicates, which were given the same leaves.
     pub fn survey(&self, points: &[&[f32]], k: usize) -> Vec<(Assignment, Vec<Row>)> {
         let loose = Vec::from_iter(self.loose_leaves());
         let survey = |router: &mut Router, point: &&[f32]| {
-            let leaves = router.nearest(&self.branches, point, SPILL_CANDIDATES);
+            let leaves = router.nearest(&self.branches, point, CANDIDATES);
             let mut nearest =
                 Vec::from_iter(leaves.iter().take(NEAREST_LEAVES).map(|it| it.position));
             // Its near-duplicates may be strays, whose leaves need not be near.
@@ -164,23 +123,5 @@ pub(super) fn misplacement_test(
             let nearest = router.nearest_widely(branches, point, NEAREST_LEAVES);
             nearest.get(NEAREST_LEAVES - 1).is_some_and(|last| now > SLIP * last.distance)
         }
-    }
-}
-
-fn squared_distance(a: &Centroid, b: &Centroid) -> f32 {
-    let isa = Isa::best();
-    match (a.floats(), b.floats()) {
-        (Some(a), Some(b)) => dense::squared_distance(isa, a, b),
-        (None, None) => {
-            let [x, y] = [a, b].map(|centroid| bytemuck::cast_slice(&centroid.coordinates));
-            let product = dense::dot_i8(isa, x, y) as f32 * a.shape.step * b.shape.step;
-            a.shape.square + b.shape.square - 2.0 * product
-        }
-        (Some(floats), None) => {
-            let mut other = vec![0.0; floats.len()];
-            b.decode(&mut other);
-            dense::squared_distance(isa, floats, &other)
-        }
-        (None, Some(_)) => squared_distance(b, a),
     }
 }

@@ -11,17 +11,20 @@
 //! | 20 each | the [`Head`] of its own centroid, then of each leaf's |
 //! | 4 | how many leaves it has |
 
+use std::sync::Arc;
+
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::{Metric, Space};
 use cellsync_kernels::signs::{LANES, block_bytes};
 
-use super::centroid::{Centroid, Encoder, Shape};
+use super::centroid::{Centroid, Encoder, Shape, aligned};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
 
-/// The records that are nearest to one centroid, and spilled copies of others nearby.
+/// The records that are nearest to one centroid, or else a [residual list](super::residual). A leaf
+/// that release 0.2.0 made also has second copies of records nearby.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
@@ -64,6 +67,11 @@ impl Leaf {
     pub fn lists(&self, width: usize) -> [PostingList<'_>; 2] {
         self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
     }
+
+    /// How many entries it has, live or dead.
+    pub fn len(&self, width: usize) -> usize {
+        self.lists(width).iter().map(|list| list.rows.len()).sum()
+    }
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -73,7 +81,7 @@ struct Head {
     shape: Shape,
 }
 
-/// Some leaves that lie near each other.
+/// Some leaves that lie near each other. Either all are residual lists, or none is.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
     pub centroid: Centroid,
@@ -86,6 +94,7 @@ pub(crate) struct Branch {
     pub variances: Vec<f32>,
     /// The positions of the leaves that are [loose](Shape::is_loose).
     pub loose: Vec<u32>,
+    pub is_residual: bool,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -153,8 +162,15 @@ impl Branch {
             by_product,
             variances,
             loose,
+            is_residual: leaves.iter().any(|leaf| leaf.centroid.shape.is_residual()),
             leaves,
         })
+    }
+
+    /// A branch for routing to `leaves`, which is kept in memory alone.
+    pub fn in_memory(space: &Space, leaves: &[Leaf]) -> Arc<Branch> {
+        let blob = aligned(&Branch::write(space, 0, leaves));
+        Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
@@ -169,14 +185,15 @@ impl Branch {
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
     }
 
+    /// The positions of those `branches` that have residual lists, or of the others.
+    pub fn positions(branches: &[Arc<Branch>], is_residual: bool) -> impl Iterator<Item = u32> {
+        (0..branches.len() as u32)
+            .filter(move |&at| branches[at as usize].is_residual == is_residual)
+    }
+
     /// Whether its own blob is still as it was read.
     pub fn is_intact(&self, trust: Trust) -> bool {
         self.check.passes(&self.blob, trust)
-    }
-
-    /// The mean squared distance of a leaf's members from its centroid, which isn't kept under dot.
-    pub fn mean_variance(&self, leaf: u32) -> Option<f32> {
-        self.by_product.is_empty().then(|| self.variances[leaf as usize])
     }
 
     /// The blocks of the codes of its leaves' centroids.
@@ -196,7 +213,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::leaves::centroid::aligned;
 
     proptest! {
         #[test]

@@ -1,4 +1,4 @@
-//! Making new leaves for many rows at once. These are *loose*: they have no spilled copies, so every
+//! Making new leaves for many rows at once. These are *loose*: they have no second copies, so every
 //! search scans them until the next rebuild.
 
 use cellsync_kernels::{Isa, dense};
@@ -115,7 +115,7 @@ impl Tree {
     /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
     /// every topic make wide leaves, which a search for one of those rows would rank too low.
     fn is_improved_by(&self, leaf: &NewLeaf, cluster: &[usize], points: &Points) -> bool {
-        if self.branches.is_empty() {
+        if self.is_empty() {
             return true;
         }
         let sample = cluster.iter().step_by(cluster.len().div_ceil(SAMPLED));
@@ -125,8 +125,8 @@ impl Tree {
         let own: f32 =
             sample.iter().map(|p| dense::squared_distance(Isa::best(), p, &centroid)).sum();
         let mut router = Router::default();
-        let old: f32 =
-            sample.iter().map(|p| router.assign(&self.branches, p, false).distance).sum();
+        let nearest = |point| Some(router.nearest(&self.branches, point, 1).first()?.distance);
+        let old: f32 = sample.iter().copied().filter_map(nearest).sum();
         // A centroid has been pulled towards each of its own members.
         let unpulled = 1.0 - 1.0 / cluster.len() as f32;
         own < 1.05 * old * unpulled * unpulled

@@ -45,13 +45,20 @@ pub(crate) struct Shape {
     /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
     /// since one long member outweighs any number of short ones.
     pub variance: f32,
-    /// In a loose leaf, the squared distance of the farthest member that it was made for. Any other
-    /// leaf has [`Shape::NO_RADIUS`].
+    /// In a loose leaf, the squared distance of the farthest member that it was made for. A residual
+    /// list has [`Shape::RESIDUAL`], and any other leaf [`Shape::NO_RADIUS`].
     pub radius: f32,
 }
 
 impl Shape {
     pub const NO_RADIUS: f32 = -1.0;
+    pub const RESIDUAL: f32 = -2.0;
+
+    /// Whether it is that of a [residual list](super::residual).
+    #[inline]
+    pub fn is_residual(&self) -> bool {
+        self.radius == Shape::RESIDUAL
+    }
 
     /// Whether its members are strays or came in bulk, so that they may be nearer to other leaves.
     #[inline]
@@ -111,6 +118,15 @@ impl Centroid {
         let step = dense::quantize(isa, &mean, origin(mean.len()), &mut bytes);
         let square = dense::dot_i8(isa, &bytes, &bytes) as f32 * step * step;
         Centroid { shape: Shape { step, square, variance, radius }, coordinates: aligned(&bytes) }
+    }
+
+    /// The unit vector along `vector`, with no members. It is never tight.
+    pub fn direction(vector: &[f32]) -> Centroid {
+        let (isa, mut bytes) = (Isa::best(), vec![0; vector.len()]);
+        dense::quantize(isa, vector, origin(vector.len()), &mut bytes);
+        let step = (dense::dot_i8(isa, &bytes, &bytes).max(1) as f32).sqrt().recip();
+        let shape = Shape { step, square: 1.0, variance: 0.0, radius: Shape::NO_RADIUS };
+        Centroid { shape, coordinates: aligned(&bytes) }
     }
 
     /// One that has no members yet, from another's [`Shape::step`] and coordinates, if they make sense.

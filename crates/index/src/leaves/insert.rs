@@ -1,6 +1,6 @@
 //! Adding rows to a tree: one by one to the leaves that it has, unless they are many.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellsync_kernels::signs::LANES;
@@ -36,7 +36,7 @@ const THREAD_LEAVES: usize = 4;
 type Arrivals = (LeafPosition, Vec<Entry>);
 
 impl Tree {
-    /// Adds live rows, and says how many went into new leaves, with no spilled copy.
+    /// Adds live rows, and says how many went into new leaves, with no second copy.
     pub fn insert(
         &mut self,
         rows: &[Row],
@@ -54,7 +54,7 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<usize> {
-        let is_bulk = rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty());
+        let is_bulk = rows.len() >= BULK_ROWS || (self.is_empty() && !rows.is_empty());
         let left = if is_bulk { &self.bulk_load(rows, load, records, store)? } else { rows };
         self.insert_singly(left, records, store)?;
         Ok(rows.len() - left.len())
@@ -73,7 +73,8 @@ impl Tree {
         Ok(())
     }
 
-    /// Adds each of `rows` to its leaves, or to the strays. Leaves that they outgrow are made anew.
+    /// Adds each of `rows` to its leaf and to a residual list, or else to a loose leaf. Leaves that
+    /// they outgrow are made anew.
     pub fn insert_at(
         &mut self,
         rows: &[Row],
@@ -82,27 +83,26 @@ impl Tree {
         store: &mut BlobStore,
     ) -> Result<()> {
         let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
-        let (mut outgrown, mut strays) = (BTreeSet::new(), Vec::new());
+        let (mut fitting, mut strays) = (Vec::new(), Vec::new());
         for (&row, assigned) in rows.iter().zip(assignments) {
-            let is_loose = self.leaf(assigned.primary).centroid.shape.is_loose();
-            if !is_loose && !self.fits(assigned) {
-                strays.push(row);
-                continue;
+            let centroid = &self.leaf(assigned.primary).centroid;
+            if !centroid.shape.is_loose() {
+                if !self.fits(assigned) {
+                    strays.push(row);
+                    continue;
+                }
+                fitting.push((row, centroid));
             }
-            for (position, is_primary) in assigned.leaves().zip([true, false]) {
-                arrivals.entry(position).or_default().push(Entry { row, is_primary });
-            }
+            arrivals.entry(assigned.primary).or_default().push(Entry { row, is_primary: true });
+        }
+        for (row, list) in self.residual_lists_for(&fitting, records) {
+            arrivals.entry(list).or_default().push(Entry { row, is_primary: false });
         }
         self.place_strays(&strays, &mut arrivals, records, store)?;
         let arrivals = Vec::from_iter(arrivals);
         self.merge(&arrivals, records, store)?;
-        for &(position, _) in &arrivals {
-            let lists = self.leaf(position).lists(self.width());
-            let primaries = lists.iter().map(PostingList::primaries).sum();
-            if parts_for(primaries, lists.iter().map(|list| list.rows.len()).sum()) > 1 {
-                outgrown.insert(position);
-            }
-        }
+        let positions = arrivals.iter().map(|&(position, _)| position);
+        let outgrown = positions.filter(|&at| parts_for(self.leaf(at).len(self.width())) > 1);
         self.split(&Vec::from_iter(outgrown), records, store)
     }
 

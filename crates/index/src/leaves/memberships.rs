@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::branch::{Branch, Leaf};
-use super::centroid::Centroid;
+use super::centroid::{Centroid, Shape};
 use super::new_leaf::{Batch, NewLeaf};
 use super::points::{Points, piece_len};
 use super::posting_list::{Entry, Order, PostingList};
@@ -40,19 +40,19 @@ const MOST_OFFSET: f32 = 0.2;
 /// Stands for a member that has died.
 const NOBODY: u32 = u32::MAX;
 
-/// A posting list's primary and then its spilled copies, in the order of their blocks. Each is a
+/// A posting list's primary and then its second copies, in the order of their blocks. Each is a
 /// position among the fingerprints, in 4 bytes.
 #[derive(Serialize, Deserialize)]
 struct List<'a> {
     #[serde(borrow)]
     primaries: Cow<'a, [u8]>,
     #[serde(borrow)]
-    spilled: Cow<'a, [u8]>,
+    seconds: Cow<'a, [u8]>,
 }
 
 impl List<'_> {
     fn len(&self) -> usize {
-        (self.primaries.len() + self.spilled.len()) / size_of::<u32>()
+        (self.primaries.len() + self.seconds.len()) / size_of::<u32>()
     }
 }
 
@@ -73,6 +73,7 @@ pub(crate) struct Memberships<'a> {
     /// Each record's [`Records::fingerprints`] in 8 bytes, rising.
     #[serde(borrow)]
     fingerprints: Cow<'a, [u8]>,
+    /// A branch with no primary copy is one of residual lists.
     #[serde(borrow)]
     branches: Vec<Vec<DescribedLeaf<'a>>>,
 }
@@ -85,12 +86,12 @@ impl Memberships<'_> {
         let mut positions = vec![NOBODY; records.end() as usize];
         (0..).zip(&sorted).for_each(|(position, &(_, row))| positions[row as usize] = position);
         let describe = |list: PostingList<'_>| {
-            let [primaries, spilled] = [true, false].map(|is_primary| {
+            let [primaries, seconds] = [true, false].map(|is_primary| {
                 let copies = list.entries().filter(|entry| entry.is_primary == is_primary);
                 let copies = copies.filter_map(|entry| positions.get(entry.row as usize));
                 copies.flat_map(|position| position.to_le_bytes()).collect()
             });
-            List { primaries, spilled }
+            List { primaries, seconds }
         };
         let leaves = |branch: &Arc<Branch>| {
             let assigned = branch.leaves.iter().filter(|leaf| !leaf.centroid.shape.is_loose());
@@ -130,14 +131,16 @@ impl Memberships<'_> {
         let mut new = Tree { branches: Arc::default(), totals, has_gaps: false, ..tree.clone() };
         let (mut deltas, mut farthest) = (BTreeMap::new(), Vec::new());
         for members in &self.branches {
-            let members = members.iter().filter_map(|leaf| rows.take(leaf, new.width()));
+            let mut lists = members.iter().flat_map(|leaf| &leaf.lists);
+            let is_residual = lists.all(|list| list.primaries.is_empty());
+            let members = members.iter().filter_map(|it| rows.take(it, is_residual, new.width()));
             let members = Vec::from_iter(members);
             let made: Vec<_> =
                 members.par_iter().map(|one| one.leaf(&new.space, records)).collect();
             let mut leaves = Vec::new();
             for ((leaf, row), Members { delta, .. }) in made.into_iter().zip(members) {
                 let leaf = leaf.store(&mut new, store)?;
-                farthest.push((leaf.number, row));
+                farthest.extend(row.map(|row| (leaf.number, row)));
                 deltas.extend((!delta.is_empty()).then_some((leaf.number, delta)));
                 leaves.push(leaf);
             }
@@ -182,21 +185,29 @@ impl Rows {
         positions.as_chunks().0.iter().filter_map(row).filter(|&row| row != NOBODY).collect()
     }
 
-    /// A leaf's members, unless it makes no sense or has no primary copy.
-    fn take(&mut self, leaf: &DescribedLeaf<'_>, width: usize) -> Option<Members> {
-        let centroid = Centroid::from_coordinates(leaf.step, &leaf.coordinates, width)?;
+    /// A leaf's members, unless it makes no sense or has no copy of the kind that it is for.
+    fn take(
+        &mut self,
+        leaf: &DescribedLeaf<'_>,
+        is_residual: bool,
+        width: usize,
+    ) -> Option<Members> {
+        let mut centroid = Centroid::from_coordinates(leaf.step, &leaf.coordinates, width)?;
+        if is_residual {
+            centroid.shape.radius = Shape::RESIDUAL;
+        }
         let [base, delta] = &leaf.lists;
         (base.len() + delta.len() <= piece_len(width)).then_some(())?;
-        let primaries = self.place(base);
-        primaries.first()?;
-        let entries = |primaries: Vec<Row>, spilled: Vec<Row>| {
+        let (primaries, seconds) = (self.place(base), self.among(&base.seconds));
+        if is_residual { &seconds } else { &primaries }.first()?;
+        let entries = |primaries: Vec<Row>, seconds: Vec<Row>| {
             let of = |is_primary| move |row| Entry { row, is_primary };
             Vec::from_iter(
-                primaries.into_iter().map(of(true)).chain(spilled.into_iter().map(of(false))),
+                primaries.into_iter().map(of(true)).chain(seconds.into_iter().map(of(false))),
             )
         };
-        let delta = entries(self.place(delta), self.among(&delta.spilled));
-        let entries = entries(primaries, self.among(&base.spilled));
+        let delta = entries(self.place(delta), self.among(&delta.seconds));
+        let entries = entries(primaries, seconds);
         // Each member that is missing would shift all the later blocks.
         let order = if entries.len() == base.len() { Order::AsGiven } else { Order::Arranged };
         Some(Members { centroid, base: entries, order, delta })
@@ -213,16 +224,20 @@ impl Rows {
 /// What goes into one leaf.
 struct Members {
     centroid: Centroid,
-    /// It starts with a primary copy.
+    /// It starts with a primary copy, or in a residual list with a second one.
     base: Vec<Entry>,
     order: Order,
     delta: Vec<Entry>,
 }
 
 impl Members {
-    /// The leaf with its base alone, and its farthest member.
-    fn leaf(&self, space: &Space, records: &Records) -> (NewLeaf, Row) {
+    /// The leaf with its base alone, and its farthest primary copy.
+    fn leaf(&self, space: &Space, records: &Records) -> (NewLeaf, Option<Row>) {
         let batch = Batch::decode(&self.base, records);
+        if self.centroid.shape.is_residual() {
+            let all = Vec::from_iter(0..self.base.len());
+            return (batch.residual_list(space, &all, self.order), None);
+        }
         let mut middle = vec![0.0; space.width()];
         self.centroid.decode(&mut middle);
         let distance = |point: &[f32]| dense::squared_distance(Isa::best(), point, &middle);
@@ -234,7 +249,7 @@ impl Members {
         if offset > MOST_OFFSET * leaf.centroid.shape.variance {
             leaf = batch.leaf(space, &Vec::from_iter(0..self.base.len()), self.order);
         }
-        (leaf, farthest.expect("it has a primary copy").0.row)
+        (leaf, farthest.map(|(entry, _)| entry.row))
     }
 }
 

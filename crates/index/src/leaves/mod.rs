@@ -1,7 +1,7 @@
 //! An inverted file (IVF) of one-bit codes: small *leaves* of rows around local centroids.
 //!
-//! Every live row has a *primary* copy in its nearest leaf, and most have a *spilled* copy in
-//! another. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
+//! Every live row has a *primary* copy in its nearest leaf, and most have a *second* copy in a
+//! `residual` list. Both hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
 //! to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones out, and `rebuild`
 //! clusters it afresh, unless `memberships` say how another index did. All of it follows from the
 //! records, so whatever is damaged is made again.
@@ -20,6 +20,7 @@ mod purge;
 mod query;
 mod reassign;
 mod rebuild;
+mod residual;
 mod route;
 mod strays;
 mod tree;

@@ -8,7 +8,8 @@ use super::assign;
 use super::branch::{Branch, Leaf};
 use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
-use super::posting_list::{self, Entry, Order};
+use super::posting_list::{self, Entry, Order, PostingList};
+use super::reassign::Cluster;
 use super::tree::{LISTS, Tree};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
@@ -17,14 +18,15 @@ use crate::records::{Records, Row};
 /// How many primary copies a leaf is made with.
 pub(super) const LEAF_ROWS: usize = 192;
 
-/// A leaf with fewer live primary copies isn't worth a visit.
+/// A leaf with fewer live rows isn't worth a visit.
 pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
 
-/// Into how many leaves these entries should go. A spilled copy weighs half as much as a primary, and
-/// a leaf is left whole until it weighs almost twice what it was made with.
-pub(super) fn parts_for(primaries: usize, entries: usize) -> usize {
-    let (weight, usual) = (primaries + entries, 3 * LEAF_ROWS);
-    if 4 * weight < 7 * usual { 1 } else { (weight + usual / 2) / usual }
+/// A leaf with more entries is split.
+const MOST_ENTRIES: usize = 512;
+
+/// Into how many leaves so many entries should go.
+pub(super) fn parts_for(entries: usize) -> usize {
+    if entries <= MOST_ENTRIES { 1 } else { 2 * entries / MOST_ENTRIES }
 }
 
 /// Entries and their points.
@@ -49,11 +51,10 @@ impl<'a> Batch<'a> {
 
     /// The positions of the entries, in as many clusters as they need leaves.
     pub fn clusters(&self) -> Vec<Vec<usize>> {
-        let primaries = self.entries.iter().filter(|entry| entry.is_primary).count();
-        self.points.cluster(parts_for(primaries, self.entries.len()))
+        self.points.cluster(parts_for(self.entries.len()))
     }
 
-    /// The centroid of a cluster's primary copies, or of its spilled ones if it has no others.
+    /// The centroid of a cluster's primary copies, or of its second ones if it has no others.
     pub fn centroid(&self, space: &Space, cluster: &[usize]) -> Centroid {
         let has_primary = cluster.iter().any(|&at| self.entries[at].is_primary);
         let members = cluster.iter().filter(|&&at| self.entries[at].is_primary == has_primary);
@@ -62,6 +63,13 @@ impl<'a> Batch<'a> {
 
     pub fn leaf(&self, space: &Space, cluster: &[usize], order: Order) -> NewLeaf {
         self.leaf_around(space, self.centroid(space, cluster), cluster, order)
+    }
+
+    /// A residual list of some second copies, around their mean.
+    pub fn residual_list(&self, space: &Space, cluster: &[usize], order: Order) -> NewLeaf {
+        let mut centroid = self.centroid(space, cluster);
+        centroid.shape.radius = Shape::RESIDUAL;
+        self.leaf_around(space, centroid, cluster, order)
     }
 
     fn leaf_around(
@@ -98,7 +106,7 @@ impl<'a> Batch<'a> {
                 return self.leaf(space, &cluster, Order::Arranged);
             }
             let mut centroid = self.centroid(space, &cluster);
-            centroid.shape.radius = Shape::NO_RADIUS;
+            centroid.shape.radius = old.shape.radius;
             let (misplaced, kept): (Vec<usize>, Vec<usize>) = {
                 let mut is_misplaced = assign::misplacement_test(branches, [old, &centroid]);
                 cluster.iter().partition(|&&at| {
@@ -113,6 +121,12 @@ impl<'a> Batch<'a> {
 }
 
 impl NewLeaf {
+    /// Its centroid and its rows.
+    pub fn cluster(&self, width: usize) -> Cluster {
+        let rows = PostingList::new(&self.blob, width).entries().map(|entry| entry.row);
+        Cluster { centroid: self.centroid.clone(), rows: rows.collect() }
+    }
+
     /// Puts it in the blob store. It is in no branch yet.
     pub fn store(self, tree: &mut Tree, store: &mut BlobStore) -> Result<Leaf> {
         let mut leaf = Leaf::bare(tree.take_number(), self.centroid);

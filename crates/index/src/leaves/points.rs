@@ -7,6 +7,7 @@ use cellsync_kernels::{Isa, dense, prefetch};
 use rayon::prelude::*;
 
 use super::branch::Leaf;
+use super::centroid::Centroid;
 use crate::records::{Records, Row};
 
 /// The memory that one piece of points takes.
@@ -66,9 +67,13 @@ impl Points {
         width: usize,
         leaves: impl ExactSizeIterator<Item = &'a Leaf>,
     ) -> Points {
-        let mut values = vec![0.0; leaves.len() * width];
-        for (point, leaf) in values.chunks_mut(width).zip(leaves) {
-            leaf.centroid.decode(point);
+        Points::of(width, leaves.map(|leaf| &leaf.centroid))
+    }
+
+    pub fn of<'a>(width: usize, centroids: impl ExactSizeIterator<Item = &'a Centroid>) -> Points {
+        let mut values = vec![0.0; centroids.len() * width];
+        for (point, centroid) in values.chunks_mut(width).zip(centroids) {
+            centroid.decode(point);
         }
         Points { width, values }
     }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | whole blocks | the *block centroids*: a code for the mean of each block below, if there are over two |
 //! | 4 for each lane of those | that block's variance, as in [`super::centroid::Shape`] |
-//! | whole blocks | the codes, the rows' primary copies before their spilled ones |
+//! | whole blocks | the codes, the rows' primary copies before any second ones |
 //! | 4 for each code | its row |
 //! | 4 | how many are primary copies |
 

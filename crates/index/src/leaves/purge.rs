@@ -20,13 +20,11 @@ impl Tree {
     pub fn purge(&mut self, branch: u32, records: &Records, store: &mut BlobStore) -> Result<()> {
         let (mut worn, mut dwindled, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
         for position in self.positions(branch) {
-            let lists = self.leaf(position).lists(self.width());
-            let held: usize = lists.iter().map(|list| list.primaries()).sum();
-            let entries = self.entries(position, records, store)?;
-            let live: Vec<Row> = entries.iter().filter(|e| e.is_primary).map(|e| e.row).collect();
+            let held = self.leaf(position).len(self.width());
+            let live = self.entries(position, records, store)?;
             if live.len() < FEWEST_ROWS && live.len() * 2 <= held {
                 dwindled.push(position);
-                unplaced.extend(live);
+                unplaced.extend(live.iter().filter(|one| one.is_primary).map(|one| one.row));
             } else if held.saturating_sub(live.len()) * 2 * DEAD_ONE_IN > held {
                 worn.push((position, Vec::new()));
             }

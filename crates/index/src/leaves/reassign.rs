@@ -9,7 +9,7 @@ use cellsync_codec::kmeans;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, Least, Panel, Rounded};
 
-use super::assign::{Assignment, SPILL_CANDIDATES};
+use super::assign::{Assignment, CANDIDATES};
 use super::branch::Branch;
 use super::centroid::Centroid;
 use super::points::Points;
@@ -24,8 +24,8 @@ const MUCH_NEARER: f32 = 0.85;
 pub(super) enum Effort {
     /// For moving the centroids: the nearest of those around the cluster's own.
     Rough,
-    /// For making the leaves. The best leaf to spill to is often about another topic than the
-    /// cluster's, so each row looks through branches of its own.
+    /// For making the leaves. The nearest leaf may be about another topic than the cluster's, so
+    /// each row looks through branches of its own.
     Final,
 }
 
@@ -50,11 +50,9 @@ pub(super) struct Targets<'a> {
 
 impl<'a> Targets<'a> {
     pub fn new(branches: &'a [Arc<Branch>], width: usize) -> Targets<'a> {
-        let mut centroids = vec![0.0; branches.len() * width];
-        let points = centroids.chunks_mut(width).zip(branches);
-        points.for_each(|(point, branch)| branch.centroid.decode(point));
-        let middle = kmeans::mean(centroids.chunks(width));
-        Targets { branches, panel: Panel::new(Isa::best(), &centroids, &middle), middle }
+        let centroids = Points::of(width, branches.iter().map(|branch| &branch.centroid));
+        let middle = kmeans::mean(centroids.iter());
+        Targets { branches, panel: Panel::new(Isa::best(), &centroids.values, &middle), middle }
     }
 
     /// A row for each of `points`, with about its squared distance to each branch.
@@ -71,7 +69,7 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    /// The leaves of each live row among `targets`.
+    /// The leaf of each live row among `targets`.
     pub fn reassign(
         &self,
         targets: &Targets<'_>,
@@ -105,10 +103,7 @@ fn assign_around(
             let mut distances = targets.distances(&points.values);
             let assign = |(point, distances)| {
                 let choice = BranchChoice { distances, nearest: SEARCHED_BRANCHES, known: &known };
-                Assignment::among(
-                    branches,
-                    router.nearest_in(branches, choice, point, SPILL_CANDIDATES),
-                )
+                Assignment::among(branches, router.nearest_in(branches, choice, point, CANDIDATES))
             };
             points.iter().zip(distances.chunks_mut(targets.panel.row_len())).map(assign).collect()
         }
@@ -117,7 +112,7 @@ fn assign_around(
     let mut worst = Vec::from_iter(0..assignments.len());
     worst.sort_by_key(|&at| assignments[at].distance.to_bits());
     let (mut allowance, count) =
-        (ROUTED_ROWS, if effort == Effort::Final { SPILL_CANDIDATES } else { 1 });
+        (ROUTED_ROWS, if effort == Effort::Final { CANDIDATES } else { 1 });
     while let Some(at) = worst.pop_if(|_| allowance > 0) {
         let routed =
             Assignment::among(branches, router.nearest_widely(branches, points.get(at), count));

@@ -1,11 +1,11 @@
 //! Bringing all the leaves to the quality of one k-means over the whole index, a step at a time.
 //!
 //! A few quick rounds give each [`Cluster`]'s rows to their nearest centroids, and then move, split or
-//! drop the centroids, all in memory. A last round finds both of each row's leaves and writes new
-//! leaves, beside the old ones that searches go on using, and then swaps them. An interrupted
-//! rebuild starts again.
+//! drop the centroids, all in memory. A last round finds each row's leaf and writes new leaves, beside
+//! the old ones that searches go on using. The residual lists follow, and then all are swapped in. An
+//! interrupted rebuild starts again.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -13,12 +13,12 @@ use cellsync_codec::Space;
 use rayon::prelude::*;
 
 use super::branch::{Branch, Leaf};
-use super::centroid::{Shape, aligned};
+use super::centroid::Shape;
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf, parts_for};
 use super::points::piece_len;
 use super::posting_list::{Entry, Order};
 use super::reassign::{Cluster, Effort, Targets};
-use super::route::LeafPosition;
+use super::residual::{self, Grouping, push_sparingly};
 use super::tree::{self, Totals, Tree};
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -30,11 +30,15 @@ const ROUNDS: u32 = 2;
 /// How many clusters are reassigned in a step.
 const STEP_CLUSTERS: usize = 128;
 
-/// The primary and the spilled copies that a leaf has been given.
-type Members = [Vec<Row>; 2];
+/// A round splits a cluster of more rows, into parts of about so many.
+const MOST_ROWS: usize = 288;
+const PART_ROWS: usize = 165;
+
+/// The rows that a leaf has been given.
+type Members = Vec<Row>;
 
 /// A rebuild under way.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Rebuild {
     /// It covers the rows before this.
     end: Row,
@@ -46,10 +50,14 @@ pub(crate) struct Rebuild {
     clusters: Vec<Cluster>,
     /// By branch and leaf of `branches`, until each branch is gathered.
     members: Vec<Vec<Members>>,
-    /// What has been gathered: the next round's clusters, or at last each branch's leaves.
+    /// What has been gathered: the next round's clusters, and at last each branch's leaves.
     next: Vec<Cluster>,
     leaves: Vec<Vec<Leaf>>,
-    /// Rows that those leaves have left out, or that damage had taken from the old ones.
+    /// The residual lists: while their rows are chosen, until they are stored, and after.
+    grouping: Option<Grouping>,
+    groups: Vec<Vec<Row>>,
+    lists: Vec<Leaf>,
+    /// Rows that the new leaves have left out, or that damage had taken from the old ones.
     unplaced: Vec<Row>,
 }
 
@@ -68,7 +76,8 @@ impl Rebuild {
             rows.shrink_to_fit();
             Cluster { centroid: leaf.centroid.clone(), rows }
         };
-        let clusters = tree.leaves().map(cluster).collect();
+        let own = tree.leaves().filter(|leaf| !leaf.centroid.shape.is_residual());
+        let clusters = own.map(cluster).collect();
         let lost =
             (0..records.end()).filter(|&row| records.is_live(row) && !is_listed[row as usize]);
         // Each round reads every record twice, in no order, which is slow if they are on the disk.
@@ -84,21 +93,22 @@ impl Rebuild {
         let most = clusters.iter().map(|cluster| cluster.rows.len()).max().unwrap_or(0);
         let kept = clusters.iter().filter(|cluster| cluster.rows.len() >= most.min(FEWEST_ROWS));
         let target = |cluster: &Cluster| {
-            // No copy is spilled to a loose leaf, and those that a rebuild makes are not loose.
+            // The leaves that a rebuild makes are not loose.
             let mut centroid = cluster.centroid.clone();
             centroid.shape.radius = Shape::NO_RADIUS;
             Leaf::bare(0, centroid)
         };
         let branches = routing_branches(space, &Vec::from_iter(kept.map(target)));
         let members = branches.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
-        let (members, next, leaves, unplaced) =
-            (members.collect(), Vec::new(), Vec::new(), Vec::new());
-        Rebuild { end, rounds_left, branches, clusters, members, next, leaves, unplaced }
+        let members = members.collect();
+        Rebuild { end, rounds_left, branches, clusters, members, ..Rebuild::default() }
     }
 
-    /// Whether its next step writes leaves, which no search reaches until the swap.
+    /// Whether it is writing leaves and lists, which no search reaches until the swap.
     pub fn is_making_leaves(&self) -> bool {
-        self.rounds_left == 0 && self.clusters.is_empty() && !self.members.is_empty()
+        self.rounds_left == 0
+            && self.clusters.is_empty()
+            && !(self.members.is_empty() && self.grouping.is_none() && self.groups.is_empty())
     }
 
     /// Takes one step, and returns what is left to do, or at last how many rows are loose.
@@ -115,6 +125,14 @@ impl Rebuild {
                 0 => self.make_leaves(&members, tree, records, store)?,
                 _ => self.move_centroids(&members, &tree.space, records),
             }
+        } else if let Some(grouping) = self.grouping.take() {
+            match grouping.step(&tree.space, records) {
+                ControlFlow::Continue(rest) => self.grouping = Some(rest),
+                ControlFlow::Break(groups) => self.groups = groups,
+            }
+        } else if !self.groups.is_empty() {
+            let lists = residual::make_lists(&tree.space, &mut self.groups, records);
+            self.lists.extend(store_all(lists, tree, store)?);
         } else if self.rounds_left == 0 {
             return self.swap(tree, records, store).map(ControlFlow::Break);
         } else if self.next.is_empty() {
@@ -135,27 +153,17 @@ impl Rebuild {
         let assignments =
             clusters.par_iter().flat_map_iter(|one| one.reassign(&targets, effort, records));
         for (row, assigned) in assignments.collect::<Vec<_>>() {
-            for (copy, position) in assigned.leaves().enumerate() {
-                self.enlist(row, copy, position);
-            }
+            let at = assigned.primary;
+            push_sparingly(&mut self.members[at.branch as usize][at.leaf as usize], row);
         }
-    }
-
-    fn enlist(&mut self, row: Row, copy: usize, position: LeafPosition) {
-        let rows = &mut self.members[position.branch as usize][position.leaf as usize][copy];
-        // Doubling would leave a third of a tablet's largest allocation unused.
-        if rows.len() == rows.capacity() {
-            rows.reserve_exact(16 + rows.len() / 8);
-        }
-        rows.push(row);
     }
 
     /// Makes the next round's clusters from the members of one branch.
     fn move_centroids(&mut self, members: &[Members], space: &Space, records: &Records) {
         let clusters = |entries: &[Entry]| -> Vec<Cluster> {
             let batch = Batch::decode(entries, records);
-            // Leave room for the spilled copies, so that the last round seldom has to split.
-            let clusters = batch.points.cluster(parts_for(entries.len(), 5 * entries.len() / 2));
+            let parts = (entries.len() + PART_ROWS / 2) / PART_ROWS;
+            let clusters = batch.points.cluster(if entries.len() < MOST_ROWS { 1 } else { parts });
             let cluster = |cluster: &Vec<usize>| Cluster {
                 centroid: batch.centroid(space, cluster),
                 rows: cluster.iter().map(|&at| entries[at].row).collect(),
@@ -178,9 +186,8 @@ impl Rebuild {
         let new_leaves = |(members, old): (&Members, &Leaf)| -> Vec<NewLeaf> {
             // Every member was given to its nearest centroid.
             let (entries, old) = (live_entries(members, records), old.centroid.clone());
-            let primaries = entries.iter().filter(|entry| entry.is_primary).count();
             // Moving the centroid once more would misplace a few members, and each would start a delta.
-            if primaries > 0 && parts_for(primaries, entries.len()) == 1 {
+            if !entries.is_empty() && parts_for(entries.len()) == 1 {
                 return vec![Batch::decode(&entries, records).leaf_at(
                     &tree.space,
                     &old,
@@ -192,18 +199,19 @@ impl Rebuild {
             entries.par_chunks(piece(&tree.space)).flat_map_iter(successors).collect()
         };
         let groups = members.par_iter().zip(&self.branches[self.members.len()].leaves);
-        let mut leaves = Vec::new();
-        for leaf in groups.flat_map_iter(new_leaves).collect::<Vec<_>>() {
-            self.unplaced.extend(&leaf.evicted);
-            // Compaction may move a stored blob, so it is looked up at the swap.
-            let Leaf { number, centroid, .. } = leaf.store(tree, store)?;
-            leaves.push(Leaf::bare(number, centroid));
+        let leaves: Vec<NewLeaf> = groups.flat_map_iter(new_leaves).collect();
+        self.unplaced.extend(leaves.iter().flat_map(|leaf| &leaf.evicted));
+        self.next.extend(leaves.iter().map(|leaf| leaf.cluster(tree.width())));
+        self.leaves.push(store_all(leaves, tree, store)?);
+        if self.members.is_empty() {
+            self.branches.clear();
+            self.grouping = Grouping::new(&tree.space, take(&mut self.next), records);
         }
-        self.leaves.push(leaves);
         Ok(())
     }
 
     fn swap(mut self, tree: &mut Tree, records: &Records, store: &mut BlobStore) -> Result<usize> {
+        self.leaves.extend(tree::into_branches(&tree.space, &self.lists));
         self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, store));
         tree.has_gaps = self.leaves.iter().flatten().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
@@ -224,17 +232,18 @@ fn piece(space: &Space) -> usize {
     piece_len(space.width()) / 4
 }
 
-fn live_entries([primaries, spilled]: &Members, records: &Records) -> Vec<Entry> {
-    let of = |is_primary| move |&row| Entry { row, is_primary };
-    let all = primaries.iter().map(of(true)).chain(spilled.iter().map(of(false)));
-    all.filter(|entry| records.is_live(entry.row)).collect()
+fn live_entries(rows: &Members, records: &Records) -> Vec<Entry> {
+    Entry::primaries(&Vec::from_iter(rows.iter().copied().filter(|&row| records.is_live(row))))
+}
+
+/// Stores leaves, and returns them bare. Compaction may move a blob, so each is looked up at the swap.
+fn store_all(leaves: Vec<NewLeaf>, tree: &mut Tree, store: &mut BlobStore) -> Result<Vec<Leaf>> {
+    let stored = leaves.into_iter().map(|leaf| leaf.store(tree, store));
+    stored.map(|leaf| leaf.map(|leaf| Leaf::bare(leaf.number, leaf.centroid))).collect()
 }
 
 /// Branches for routing to `centroids`, kept in memory alone.
 pub(super) fn routing_branches(space: &Space, centroids: &[Leaf]) -> Vec<Arc<Branch>> {
-    let branch = |leaves: Vec<Leaf>| {
-        let blob = aligned(&Branch::write(space, 0, &leaves));
-        Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))
-    };
-    tree::into_branches(space, centroids).into_par_iter().map(branch).collect()
+    let groups = tree::into_branches(space, centroids).into_par_iter();
+    groups.map(|leaves| Branch::in_memory(space, &leaves)).collect()
 }

@@ -82,9 +82,20 @@ impl LeafLanes {
         branches: &[Arc<Branch>],
         chosen: &[u32],
         query: &PreparedQuery,
-        mut each: impl FnMut(&Branch, BranchEstimator<'_>),
+        each: impl FnMut(&Branch, BranchEstimator<'_>),
     ) {
         self.blocks.clear();
+        self.estimate_more(branches, chosen, query, each);
+    }
+
+    /// [`LeafLanes::estimate`], in lanes that follow those that there are.
+    pub fn estimate_more(
+        &mut self,
+        branches: &[Arc<Branch>],
+        chosen: &[u32],
+        query: &PreparedQuery,
+        mut each: impl FnMut(&Branch, BranchEstimator<'_>),
+    ) {
         let ahead = |at: usize| chosen.get(at).map(|&number| &*branches[number as usize]);
         for (at, &number) in chosen.iter().enumerate() {
             ahead(at + 3).inspect(|&later| prefetch(std::slice::from_ref(later)));
@@ -148,15 +159,30 @@ pub(super) struct Router {
 }
 
 impl Router {
-    /// About the `count` leaves that are nearest by squared distance, nearest first.
+    /// About the `count` leaves that are nearest by squared distance, nearest first. None is a
+    /// residual list.
     pub fn nearest(&mut self, branches: &[Arc<Branch>], point: &[f32], count: usize) -> &[Probe] {
-        self.query.set(point, Metric::L2);
-        self.chosen.clear();
-        self.chosen.extend(0..branches.len() as u32);
+        self.start(point, Branch::positions(branches, false));
         self.nearest_in_chosen(branches, count)
     }
 
-    /// The same, but in a vast index among the nearest branches only. A rebuild routes some rows of
+    /// About the nearest residual list.
+    pub fn nearest_list(
+        &mut self,
+        branches: &[Arc<Branch>],
+        point: &[f32],
+    ) -> Option<LeafPosition> {
+        self.start(point, Branch::positions(branches, true));
+        Some(self.nearest_in_chosen(branches, 1).first()?.position)
+    }
+
+    fn start(&mut self, point: &[f32], chosen: impl Iterator<Item = u32>) {
+        self.query.set(point, Metric::L2);
+        self.chosen.clear();
+        self.chosen.extend(chosen);
+    }
+
+    /// [`Router::nearest`], but in a vast index among the nearest branches only. A rebuild routes some rows of
     /// every leaf, and so would otherwise take time by the square of the rows.
     pub fn nearest_widely(
         &mut self,
@@ -164,12 +190,15 @@ impl Router {
         point: &[f32],
         count: usize,
     ) -> &[Probe] {
-        if branches.len() <= WIDE_BRANCHES {
+        if Branch::positions(branches, false).count() <= WIDE_BRANCHES {
             return self.nearest(branches, point, count);
         }
         self.query.set(point, Metric::L2);
-        let mut distances =
-            Vec::from_iter(branches.iter().map(|it| self.query.distance(&it.centroid)));
+        let distance = |branch: &Arc<Branch>| match branch.is_residual {
+            true => f32::INFINITY,
+            false => self.query.distance(&branch.centroid),
+        };
+        let mut distances = Vec::from_iter(branches.iter().map(distance));
         distances.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
         let choice = BranchChoice { distances: &mut distances, nearest: WIDE_BRANCHES, known: &[] };
         self.nearest_in(branches, choice, point, count)

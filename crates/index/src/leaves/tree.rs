@@ -106,6 +106,20 @@ impl Tree {
         (self.totals.bytes as f32 / code_bytes / leaves.max(1) as f32).max(1.0)
     }
 
+    /// Whether it has no leaf that could take a primary copy.
+    pub fn is_empty(&self) -> bool {
+        self.branches.iter().all(|branch| branch.is_residual)
+    }
+
+    /// Whether release 0.2.0 made its leaves, which put second copies in ordinary ones. Nearly all
+    /// of those have some, so it reads only a few.
+    pub fn predates_residual_lists(&self) -> bool {
+        let assigned = self.leaves().filter(|leaf| !leaf.centroid.shape.is_loose());
+        let mut bases = assigned.take(16).map(|leaf| leaf.list(Leaf::BASE, self.width()));
+        self.branches.iter().all(|branch| !branch.is_residual)
+            && bases.any(|base| base.primaries() < base.rows.len())
+    }
+
     pub fn width(&self) -> usize {
         self.space.width()
     }

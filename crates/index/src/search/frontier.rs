@@ -17,12 +17,15 @@ pub(super) struct Frontier {
     variances: Vec<f32>,
     /// As of the last [`Frontier::rank`].
     ranks: Vec<f32>,
+    /// Among leaves, the lane of the first residual list.
+    lists_from: Option<usize>,
 }
 
 impl Frontier {
     pub fn clear(&mut self) {
         self.means.clear();
         self.variances.clear();
+        self.lists_from = None;
     }
 
     pub fn shrink_to(&mut self, lanes: usize) {
@@ -49,13 +52,24 @@ impl Frontier {
         self.means.len()
     }
 
+    /// Notes that the groups to come are residual lists.
+    pub fn start_residual_lists(&mut self) {
+        self.lists_from = Some(self.lanes());
+    }
+
+    /// The lanes before any residual list's. Their leaves hold every row once.
+    pub fn primary_lanes(&self) -> usize {
+        self.lists_from.unwrap_or(self.lanes())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.means.iter().all(|mean| !mean.is_finite())
     }
 
     /// About the mean distances that a tenth of the groups are within, and that half are.
     pub fn quantiles(&self) -> Option<[f32; 2]> {
-        let sample = self.means.iter().step_by((self.lanes() / SAMPLED_GROUPS) | 1);
+        let means = &self.means[..self.primary_lanes()];
+        let sample = means.iter().step_by((means.len() / SAMPLED_GROUPS) | 1);
         let mut sample = Vec::from_iter(sample.copied().filter(|mean| mean.is_finite()));
         let places = [sample.len() / 10, sample.len() / 2];
         (!sample.is_empty())
@@ -113,7 +127,8 @@ impl Frontier {
         (!lanes.is_empty()).then(|| (mean / lanes.len() as f32, variance / lanes.len() as f32))
     }
 
-    /// [`groups::weigh`], for members nearer than `limit`.
+    /// [`groups::weigh`], for members nearer than `limit`. A residual list's width says little of its
+    /// rows, so each is taken to weigh as the average leaf does.
     pub fn weigh(&self, query: &PreparedQuery, limit: f32, dimensions: [f32; 2]) -> [f32; 2] {
         let residual = match query.metric() {
             Metric::L2 => [0.0, f32::INFINITY],
@@ -123,7 +138,9 @@ impl Frontier {
             Metric::Dot => [query.squared_length() / 4.0; 2],
         };
         let reach = Reach { limit, residual };
-        groups::weigh(Isa::best(), &self.means, &self.variances, reach, dimensions)
+        let end = self.primary_lanes();
+        groups::weigh(Isa::best(), &self.means[..end], &self.variances[..end], reach, dimensions)
+            .map(|weight| weight * (self.lanes() as f32 / end.max(1) as f32))
     }
 
     /// Takes in the estimates of the centroids of groups with these `variances`.

@@ -10,7 +10,7 @@ use super::frontier::Frontier;
 use super::rivals;
 use super::scope::Scope;
 use super::stop::StopRule;
-use crate::leaves::{LeafLanes, Probe};
+use crate::leaves::{Branch, LeafLanes, Probe};
 
 /// A row was assigned to its nearest leaf. This many leave room for the leaves made since then.
 const OWN_LEAVES: usize = 6;
@@ -35,7 +35,8 @@ pub(super) struct OwnLeaves {
     pub rivals: f32,
 }
 
-/// Puts every leaf but the loose on the frontier, and finds the query's own among them.
+/// Puts every leaf but the loose on the frontier, and finds the query's own among them. The residual
+/// lists follow, since none of them is a row's own.
 pub(super) fn rank_leaves(
     scope: &Scope<'_>,
     lanes: &mut LeafLanes,
@@ -47,7 +48,7 @@ pub(super) fn rank_leaves(
     if !branches.iter().all(|branch| branch.is_intact(trust)) {
         scope.note_damage();
     }
-    let mut picked = Vec::from_iter(0..branches.len() as u32);
+    let mut picked = Vec::from_iter(Branch::positions(branches, false));
     lanes.estimate(branches, &picked, query, |branch, estimator| {
         let start = leaves.lanes() as u32;
         estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
@@ -74,5 +75,10 @@ pub(super) fn rank_leaves(
     let rivals = rivals::count(scope, &probes);
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
+    leaves.start_residual_lists();
+    let lists = Vec::from_iter(Branch::positions(branches, true).filter(|_| is_ranked));
+    lanes.estimate_more(branches, &lists, query, |branch, estimator| {
+        estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
+    });
     OwnLeaves { probes, distance, loose, rivals }
 }

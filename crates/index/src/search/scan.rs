@@ -122,7 +122,7 @@ impl<'a> Scan<'a> {
         shards[0].open(&scope, &own.probes, own.distance);
         shards[0].scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY);
         let exhaustive =
-            (scope.part.rule == StopRule::EXHAUSTIVE).then(|| 0..unopened.lanes() as u32);
+            (scope.part.rule == StopRule::EXHAUSTIVE).then(|| 0..unopened.primary_lanes() as u32);
         let (leaves, own_distance) = (own.probes.len(), own.distance);
         let mut scan = Scan {
             scope,
@@ -233,7 +233,7 @@ impl<'a> Scan<'a> {
         let next = (MOST_GROWTH * chosen).clamp(FLOOR, LONG_ROUND.max(2.0 * chosen));
         // A short last round would cost more than it saved.
         let target = if budget < 1.5 * next { budget } else { next };
-        let all = 0..self.unopened.lanes() as u32;
+        let all = 0..self.unopened.primary_lanes() as u32;
         // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
         let is_firm =
             budget == f32::INFINITY || chosen * FIRM_ONE_IN >= self.scope.part.rows as f32;
@@ -309,7 +309,7 @@ impl<'a> Scan<'a> {
     /// Takes an exhaustive scan about `codes` further.
     fn scan_in_order(&mut self, codes: usize, workers: &mut Workers, harvest: &mut Harvest) {
         let share = codes as f32 / self.scope.part.rows as f32;
-        let count = 1 + (share.min(1.0) * self.unopened.lanes() as f32) as usize;
+        let count = 1 + (share.min(1.0) * self.unopened.primary_lanes() as f32) as usize;
         let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));
         self.scan_primaries(&next, workers, harvest);
         self.chosen += codes;

@@ -12,7 +12,10 @@ use crate::records::Records;
 use crate::search::Calibrated;
 
 /// The seed of the checksum that follows a hint, so one of any other format fails it.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
+/// Release 0.2.0's hints are laid out alike. That release would drop a newer one's residual lists,
+/// and with them the second copies that its recall needs.
+const FORMAT_WITHOUT_LISTS: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Hint<'a> {
@@ -71,6 +74,8 @@ impl SearchIndex {
 
 fn read(bytes: &[u8]) -> Option<Hint<'_>> {
     let (body, &checksum) = bytes.split_last_chunk()?;
-    let is_intact = xxh3_64_with_seed(body, FORMAT) == u64::from_le_bytes(checksum);
+    let is_intact = [FORMAT, FORMAT_WITHOUT_LISTS]
+        .into_iter()
+        .any(|seed| xxh3_64_with_seed(body, seed) == u64::from_le_bytes(checksum));
     is_intact.then(|| postcard::from_bytes(body).ok())?
 }

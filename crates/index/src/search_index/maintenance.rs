@@ -34,7 +34,7 @@ enum Job {
     /// The branches before this one are still to be purged.
     Purge(u32),
     /// With the [`churn`] when it began.
-    Rebuild(Rebuild, u64),
+    Rebuild(Box<Rebuild>, u64),
     Calibrate(Trials),
 }
 
@@ -83,7 +83,12 @@ impl Maintenance {
         } else {
             let is_unmeasured =
                 records.count() >= SMALL_ROWS && index.estimated_recall(records).is_none();
-            (is_unmeasured || !index.is_settled(records)).then_some(Need::Calibration)
+            // An older release's leaves are as right as today's, so they serve until nothing else is due.
+            let is_outdated =
+                || records.count() > LARGE_ROWS && index.tree.predates_residual_lists();
+            (is_unmeasured || !index.is_settled(records))
+                .then_some(Need::Calibration)
+                .or_else(|| is_outdated().then_some(Need::Rebuild))
         }
     }
 
@@ -99,7 +104,7 @@ impl Maintenance {
             (Some((job, _)), _) => job,
             (None, Some(Need::Purge)) => Job::Purge(u32::MAX),
             (None, Some(Need::Rebuild)) => {
-                Job::Rebuild(Rebuild::new(&index.tree, records, store), churn(records))
+                Job::Rebuild(Rebuild::new(&index.tree, records, store).into(), churn(records))
             }
             (None, Some(Need::Calibration)) => Job::Calibrate(Trials::new(index.part(records))),
             (None, None) => return Ok(()),
@@ -136,7 +141,9 @@ impl Maintenance {
             }
             Job::Rebuild(rebuild, began_at) => {
                 match rebuild.step(&mut index.tree, records, store)? {
-                    ControlFlow::Continue(rest) => return Ok(Some(Job::Rebuild(rest, began_at))),
+                    ControlFlow::Continue(rest) => {
+                        return Ok(Some(Job::Rebuild(rest.into(), began_at)));
+                    }
                     ControlFlow::Break(loose) => {
                         index.drift = Drift { rebuilt_at: began_at, loose };
                         index.hides_strays = false;

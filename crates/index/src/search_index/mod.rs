@@ -44,7 +44,7 @@ const UNMEASURED_ONE_IN: usize = 32;
 struct Drift {
     /// The [`churn`] at that time.
     rebuilt_at: u64,
-    /// Rows added in bulk. They have no spilled copies, and a nearer leaf may exist.
+    /// Rows added in bulk. They have no second copies, and a nearer leaf may exist.
     loose: usize,
 }
 
@@ -117,9 +117,9 @@ impl SearchIndex {
         self.finish(records, store)
     }
 
-    /// Each point's leaves and about its `k` nearest rows, or nothing if there are no leaves.
+    /// Each point's leaf and about its `k` nearest rows, or nothing if there are no leaves.
     pub fn survey(&self, points: &[&[f32]], k: usize) -> Vec<(Assignment, Vec<Row>)> {
-        if self.tree.branches.is_empty() { Vec::new() } else { self.tree.survey(points, k) }
+        if self.tree.is_empty() { Vec::new() } else { self.tree.survey(points, k) }
     }
 
     /// [`SearchIndex::insert`] for live rows with the assignments of a survey, since which nothing
@@ -247,7 +247,7 @@ mod tests {
     use crate::{Index, Original};
 
     #[test]
-    fn a_rebuild_spills_copies() {
+    fn a_rebuild_makes_second_copies() {
         let space = Space::new(64, Metric::L2, 1).unwrap();
         let mut index = Index::open(MemoryDisk::new(1), Path::new("/index"), space).unwrap();
         let mut random = ChaCha8Rng::seed_from_u64(1);

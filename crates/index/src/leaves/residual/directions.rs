@@ -1,0 +1,102 @@
+//! The directions that many rows' residuals share, found by spherical k-means on small batches.
+
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+
+use crate::leaves::branch::{Branch, Leaf};
+use crate::leaves::centroid::Centroid;
+use crate::leaves::points::{Points, THREAD_POINTS};
+use crate::leaves::route::Router;
+
+/// How many batches train the directions.
+pub(super) const BATCHES: usize = 64;
+
+/// In these batches, a direction with under a quarter of the usual weight is given up to halve one
+/// with over twice that. Earlier weights say too little, and later halves would have no time to part.
+const BALANCING: std::ops::Range<usize> = BATCHES / 8..BATCHES * 7 / 8;
+const STARVED: f32 = 0.25;
+const CROWDED: f32 = 2.0;
+
+/// Unit vectors, coded as the leaves of one branch so that a [`Router`] finds the nearest.
+#[derive(Debug)]
+pub(super) struct Directions([Arc<Branch>; 1]);
+
+impl Directions {
+    /// The directions of one vector or more.
+    fn of(space: &Space, vectors: &Points) -> Directions {
+        let vectors = vectors.values.par_chunks(vectors.width).with_min_len(THREAD_POINTS);
+        let leaves: Vec<Leaf> = vectors.map(|it| Leaf::bare(0, Centroid::direction(it))).collect();
+        Directions([Branch::in_memory(space, &leaves)])
+    }
+
+    pub fn count(&self) -> usize {
+        self.0[0].leaves.len()
+    }
+
+    /// The number of the direction that is nearest to a `unit` vector, and their cosine.
+    pub fn nearest(&self, router: &mut Router, unit: &[f32]) -> (usize, f32) {
+        let nearest = router.nearest(&self.0, unit, 1).first();
+        nearest.map_or((0, 0.0), |it| (it.position.leaf as usize, 1.0 - it.distance / 2.0))
+    }
+}
+
+/// The k-means, between two batches.
+#[derive(Debug)]
+pub(super) struct Training {
+    /// For each direction, the weighted sum of the vectors that chose it, and the sum of the weights.
+    sums: Points,
+    weights: Vec<f32>,
+    /// How many batches have ended.
+    pub batches: usize,
+    /// As of the end of the last batch.
+    pub directions: Directions,
+}
+
+impl Training {
+    /// Starts with a direction for each of `seeds`, which must not be empty.
+    pub fn new(space: &Space, seeds: Points) -> Training {
+        let (weights, directions) = (vec![1.0; seeds.iter().len()], Directions::of(space, &seeds));
+        Training { sums: seeds, weights, batches: 0, directions }
+    }
+
+    /// Adds some unit vectors of a batch to their nearest directions.
+    pub fn add(&mut self, units: &Points) {
+        let nearest = |router: &mut Router, unit| self.directions.nearest(router, unit).0;
+        let each = units.values.par_chunks(units.width).with_min_len(THREAD_POINTS);
+        let chosen: Vec<usize> = each.map_init(Router::default, nearest).collect();
+        let Training { sums: Points { width, values: sums }, weights, batches, .. } = self;
+        let (width, usual) = (*width, weights.iter().sum::<f32>() / weights.len() as f32);
+        let is_starved = |&at: &usize| BALANCING.contains(batches) && weights[at] < STARVED * usual;
+        let mut starved = Vec::from_iter((0..weights.len()).filter(is_starved));
+        for (unit, mut at) in units.iter().zip(chosen) {
+            if let Some(half) = starved.pop_if(|_| weights[at] > CROWDED * usual) {
+                sums[at * width..][..width].iter_mut().for_each(|sum| *sum /= 2.0);
+                sums.copy_within(at * width..(at + 1) * width, half * width);
+                weights[at] /= 2.0;
+                (weights[half], at) = (weights[at], half);
+            }
+            sums[at * width..][..width].iter_mut().zip(unit).for_each(|(sum, value)| *sum += value);
+            weights[at] += 1.0;
+        }
+    }
+
+    /// Moves the directions. A batch weighs about as the square of its number, since the first ones
+    /// chose among poor directions.
+    pub fn end_batch(&mut self, space: &Space) {
+        self.batches += 1;
+        let kept = self.batches as f32 / (self.batches + 2) as f32;
+        self.sums.values.iter_mut().chain(&mut self.weights).for_each(|value| *value *= kept);
+        self.directions = Directions::of(space, &self.sums);
+    }
+}
+
+/// Scales a vector to unit length, unless it has none. Returns the length that it had.
+pub(super) fn normalize(vector: &mut [f32]) -> f32 {
+    let length = dense::dot(Isa::best(), vector, vector).sqrt();
+    let scale = if length > 0.0 { length.recip() } else { 0.0 };
+    vector.iter_mut().for_each(|value| *value *= scale);
+    length
+}

@@ -2,11 +2,15 @@
 //!
 //! A pool's scope waits for each of its tasks to be picked up, and waking a thread can take longer
 //! than such a job. Here the caller does the job itself, and waits only for helpers that have joined in.
+//!
+//! On a busy machine Linux wakes a thread on its waker's core, and a whole team ends up on one. So the
+//! cores are dealt into *seats*, each with a helper that keeps to it. The caller takes the seat that it
+//! is on, and that seat's helper sleeps.
 
 #![allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -18,8 +22,6 @@ const HELPER_PATIENCE: Duration = Duration::from_millis(1);
 const CALLER_PATIENCE: Duration = Duration::from_micros(200);
 /// How often a waiting thread looks for each time that it reads the clock.
 const LOOKS: u32 = 256;
-/// Stands for the core of a thread that is asleep.
-const NO_CORE: usize = usize::MAX;
 
 type Job = &'static (dyn Fn(usize) + Sync);
 
@@ -31,15 +33,17 @@ struct Shared {
     posted: AtomicU64,
     /// How many [`Standby`]s there are.
     standbys: AtomicUsize,
-    /// The core that each thread was last seen on, the caller first.
-    cores: Vec<AtomicUsize>,
+    /// Each seat's cores, if the system tells them.
+    seats: Vec<Vec<usize>>,
+    /// Each seat's helper, unless the system refused the thread.
+    helpers: OnceLock<Vec<Option<Thread>>>,
+    /// The core that the caller was last seen on.
+    callers_core: AtomicUsize,
 }
 
 /// Its threads last as long as the process.
 pub struct Team {
     shared: Arc<Shared>,
-    /// It wakes the other helpers, since a wake-up costs its caller tens of microseconds.
-    first: Option<Thread>,
 }
 
 /// Keeps a team's helpers awake between jobs. They sleep as soon as the last one is dropped.
@@ -53,48 +57,45 @@ impl Drop for Standby {
 }
 
 impl Team {
-    /// Starts one helper or more, or as many as the system allows.
-    pub fn new(name: &str, helpers: usize) -> Team {
-        let cores = (0..=helpers).map(|_| NO_CORE.into()).collect();
-        let shared = Arc::new(Shared { cores, ..Shared::default() });
-        let spawn = |number: usize, others: Vec<Thread>| {
-            let shared = shared.clone();
-            let builder = thread::Builder::new().name(name.into());
-            Some(builder.spawn(move || shared.help(number, &others)).ok()?.thread().clone())
+    /// Starts the helpers, so that so many `threads` can run a job, with the caller's.
+    pub fn new(name: &str, threads: usize) -> Team {
+        let cores = hints::allowed_cores();
+        let seat = |number| cores.iter().copied().skip(number).step_by(threads).collect();
+        let shared =
+            Arc::new(Shared { seats: (0..threads).map(seat).collect(), ..Shared::default() });
+        let spawn = |seat| {
+            let (shared, builder) = (shared.clone(), thread::Builder::new().name(name.into()));
+            Some(builder.spawn(move || shared.help(seat)).ok()?.thread().clone())
         };
-        let others = (2..=helpers).filter_map(|number| spawn(number, Vec::new())).collect();
-        Team { first: spawn(1, others), shared }
+        shared.helpers.get_or_init(|| (0..threads).map(spawn).collect());
+        Team { shared }
     }
 
     /// How many threads may run a job, with the caller's.
     pub fn threads(&self) -> usize {
-        self.shared.cores.len()
+        self.shared.seats.len()
     }
 
     /// Wakes the helpers, for jobs that are about to come.
     pub fn stand_by(&self) -> Standby {
         self.shared.standbys.fetch_add(1, Ordering::Relaxed);
-        self.wake();
+        // A wake-up costs tens of microseconds, so the first helper wakes the others.
+        self.shared.helpers_after(self.shared.seat_caller()).take(1).for_each(Thread::unpark);
         Standby(self.shared.clone())
     }
 
-    fn wake(&self) {
-        self.shared.note_core(0);
-        self.first.iter().for_each(Thread::unpark);
-    }
-
     /// Runs `job` on this thread, and on each helper that is ready before it has ended here. It is
-    /// given the thread's number, which is 0 for this one.
+    /// given the number of the thread's seat.
     #[allow(unsafe_code)]
     pub fn run(&mut self, job: &(dyn Fn(usize) + Sync)) {
         // SAFETY: helpers use the job only while they hold the lock for reading. `Posted` takes it
         // back under the lock for writing before this function returns or unwinds.
         let lasting = unsafe { std::mem::transmute::<&(dyn Fn(usize) + Sync), Job>(job) };
-        let _posted = Posted(&self.shared);
+        let (_posted, seat) = (Posted(&self.shared), self.shared.seat_caller());
         self.shared.set(Some(lasting));
         self.shared.posted.fetch_add(1, Ordering::Release);
-        self.wake();
-        job(0);
+        self.shared.helpers_after(seat).for_each(Thread::unpark);
+        job(seat);
     }
 }
 
@@ -106,41 +107,60 @@ impl Shared {
         *spun.unwrap_or_else(|| self.job.write().unwrap_or_else(PoisonError::into_inner)) = job;
     }
 
-    fn note_core(&self, number: usize) -> Option<usize> {
-        let core = hints::current_core()?;
-        if self.cores[number].load(Ordering::Relaxed) != core {
-            self.cores[number].store(core, Ordering::Relaxed);
+    /// Notes where this thread is, and returns its seat.
+    fn seat_caller(&self) -> usize {
+        self.callers_core.store(hints::current_core().unwrap_or(0), Ordering::Relaxed);
+        self.callers_seat()
+    }
+
+    fn callers_seat(&self) -> usize {
+        let core = self.callers_core.load(Ordering::Relaxed);
+        self.seats.iter().position(|cores| cores.contains(&core)).unwrap_or(0)
+    }
+
+    /// The helpers of all other seats but the caller's.
+    fn helpers_after(&self, seat: usize) -> impl Iterator<Item = &Thread> {
+        let (count, taken) = (self.seats.len(), self.callers_seat());
+        let others = (1..count).map(move |step| (seat + step) % count);
+        others
+            .filter(move |&other| other != taken)
+            .filter_map(|other| self.helpers.get()?[other].as_ref())
+    }
+
+    /// Whether a seat's helper should stay awake. It doesn't yield where it can tell that it isn't
+    /// holding up the caller, since background work would then keep the core for milliseconds.
+    fn is_wanted(&self, seat: usize) -> bool {
+        if self.standbys.load(Ordering::Relaxed) == 0 || seat == self.callers_seat() {
+            return false;
         }
-        Some(core)
-    }
-
-    /// Whether a helper can stay awake without holding up a teammate on the same core.
-    ///
-    /// Yielding would do that too, but it gives the core to background work for milliseconds.
-    fn may_keep_core(&self, number: usize) -> bool {
-        let Some(core) = self.note_core(number) else {
+        let core = hints::current_core();
+        if core.is_none() {
             thread::yield_now();
-            return true;
-        };
-        self.cores.iter().filter(|other| other.load(Ordering::Relaxed) == core).count() == 1
+        }
+        core != Some(self.callers_core.load(Ordering::Relaxed))
     }
 
-    fn help(&self, number: usize, others: &[Thread]) {
-        let is_wanted = || self.standbys.load(Ordering::Relaxed) > 0;
-        let may_wait = || is_wanted() && self.may_keep_core(number);
+    fn help(&self, seat: usize) {
+        hints::keep_to_cores(&self.seats[seat]);
         let mut seen = 0;
         loop {
-            others.iter().filter(|_| is_wanted()).for_each(Thread::unpark);
             let news = || Some(self.posted.load(Ordering::Acquire)).filter(|&now| now != seen);
-            let Some(posted) = spin(HELPER_PATIENCE, may_wait, news) else {
-                self.cores[number].store(NO_CORE, Ordering::Relaxed);
-                thread::park();
+            let Some(posted) = spin(HELPER_PATIENCE, || self.is_wanted(seat), news) else {
+                self.sleep(seat);
                 continue;
             };
             seen = posted;
             if let Ok(Some(job)) = self.job.try_read().as_deref() {
-                job(number);
+                job(seat);
             }
+        }
+    }
+
+    fn sleep(&self, seat: usize) {
+        thread::park();
+        let is_first = seat == (self.callers_seat() + 1) % self.seats.len();
+        if is_first && self.is_wanted(seat) {
+            self.helpers_after(seat).for_each(Thread::unpark);
         }
     }
 }
@@ -177,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_job_has_ended_on_every_thread_when_run_returns() {
-        let mut team = Team::new("test", 3);
+        let mut team = Team::new("test", 4);
         let _standby = team.stand_by();
         for tasks in (0..2000).map(|round| round % 50) {
             let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));

@@ -23,6 +23,12 @@ pub fn uncached_runs(_: &[u8]) -> usize {
     0
 }
 
+pub fn allowed_cores() -> Vec<usize> {
+    Vec::new()
+}
+
+pub fn keep_to_cores(_: &[usize]) {}
+
 pub fn current_core() -> Option<usize> {
     None
 }

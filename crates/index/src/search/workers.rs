@@ -15,8 +15,8 @@ pub(super) const SHARES: usize = 12;
 
 /// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
 static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
-    let helpers = std::thread::available_parallelism().ok()?.get().min(MOST_THREADS) - 1;
-    (helpers > 0).then(|| Mutex::new(Team::new("cellsync-search", helpers)))
+    let threads = std::thread::available_parallelism().ok()?.get().min(MOST_THREADS);
+    (threads > 1).then(|| Mutex::new(Team::new("cellsync-search", threads)))
 });
 
 /// Wakes the helpers, unless another search has them. A thread of a pool gets none, since it is one of

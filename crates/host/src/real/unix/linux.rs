@@ -10,6 +10,7 @@ use std::path::Path;
 
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 // The bindings to some C libraries, such as Android's, lack these.
 const MADV_PAGEOUT: i32 = 21;
@@ -109,6 +110,19 @@ pub fn lower_priority() {
         libc::sched_setscheduler(0, SCHED_BATCH, &std::mem::zeroed());
         libc::setpriority(libc::PRIO_PROCESS, 0, 10);
     }
+}
+
+/// The cores that this thread may run on.
+pub fn allowed_cores() -> Vec<usize> {
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+}
+
+/// Has this thread run only on some of its [`allowed_cores`].
+pub fn keep_to_cores(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    let _ = sched_setaffinity(None, &set);
 }
 
 /// The core that this thread is running on.

@@ -9,6 +9,8 @@ mod early_checks;
 mod error;
 mod filter;
 mod leaves;
+mod links;
+pub use links::lab;
 mod originals;
 mod query;
 mod raw_json;

@@ -9,6 +9,7 @@ mod cache;
 pub mod dense;
 pub mod groups;
 mod isa;
+pub mod lines;
 pub mod signs;
 mod simd;
 pub mod trellis;

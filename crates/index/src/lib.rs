@@ -9,8 +9,6 @@ mod early_checks;
 mod error;
 mod filter;
 mod leaves;
-mod links;
-pub use links::lab;
 mod originals;
 mod query;
 mod raw_json;

@@ -9,7 +9,6 @@ mod cache;
 pub mod dense;
 pub mod groups;
 mod isa;
-pub mod lines;
 pub mod signs;
 mod simd;
 pub mod trellis;

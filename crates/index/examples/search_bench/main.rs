@@ -108,69 +108,6 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
-    if let Ok(runs) = std::env::var("RUNS") {
-        let mut snapshot = snapshot;
-        let read = kinds
-            .iter()
-            .map(|kind| read_kind(&corpus, &folder, kind, k))
-            .collect::<Result<Vec<_>>>()?;
-        println!("{kinds:?}");
-        let mut common = String::new();
-        for one in runs.split_whitespace() {
-            if let Some((path, rest)) = one.split_once(':') {
-                cellsync_index::lab::set(rest);
-                common = rest.to_string();
-                if path.is_empty() {
-                    continue;
-                }
-                println!("{one}");
-                cellsync_index::lab::attach(
-                    &mut snapshot,
-                    &format!("/work/scratch/links/{path}.picks"),
-                    |bytes| {
-                        let mut map = memmap2::MmapMut::map_anon(bytes.len()).unwrap();
-                        map.advise(memmap2::Advice::HugePage).unwrap();
-                        map.copy_from_slice(bytes);
-                        bytes::Bytes::from_owner(map)
-                    },
-                );
-                continue;
-            }
-            cellsync_index::lab::set(&format!("{common}+{one}"));
-            print!("{one:28}");
-            let mut last = String::new();
-            for (kind, (queries, kth)) in kinds.iter().zip(&read) {
-                let run =
-                    Run { parts: &[&snapshot], queries, k, filter: None, pause, counts_pages };
-                if cellsync_index::lab::tune("P", 0.0) > 0.0 {
-                    use rayon::prelude::*;
-                    let all: Vec<String> = queries
-                        .par_chunks(kth.len() / 4)
-                        .zip(kth.par_chunks(kth.len() / 4))
-                        .map(|(queries, kth)| {
-                            Run { queries, ..run }.measure(&corpus, kth).unwrap().to_string()
-                        })
-                        .collect();
-                    print!(
-                        " {:.4}",
-                        all.iter().map(|it| it[7..13].parse::<f32>().unwrap()).sum::<f32>()
-                            / all.len() as f32
-                    );
-                    last = all[0].clone();
-                    continue;
-                }
-                let outcome = run.measure(&corpus, kth)?;
-                last = format!("{outcome} {}", outcome.traffic());
-                if cellsync_index::lab::tune("V", 0.0) > 0.0 {
-                    print!("\n{kind:15} {last}");
-                } else {
-                    print!(" {}", &last[8..13]);
-                }
-            }
-            println!("{}", &last[14..]);
-        }
-        return Ok(());
-    }
     let unfiltered = options.filters.is_empty().then_some(None);
     for cut in options.filters.iter().copied().map(Some).chain(unfiltered) {
         let filter = cut.map(Cut::filter).transpose()?;

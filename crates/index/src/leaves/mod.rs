@@ -34,5 +34,5 @@ pub(crate) use self::points::Points;
 pub(crate) use self::posting_list::PostingList;
 pub(crate) use self::query::{CodeTerms, LocalTable, PreparedQuery, SIGN_ERROR};
 pub(crate) use self::rebuild::Rebuild;
-pub(crate) use self::route::{LeafLanes, LeafPosition, Probe, Router};
+pub(crate) use self::route::{LeafLanes, LeafPosition, Probe};
 pub(crate) use self::tree::{Totals, Tree};

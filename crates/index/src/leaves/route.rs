@@ -140,7 +140,7 @@ impl LeafLanes {
 }
 
 /// So many `nearest` branches, and those that are `known` to be near.
-pub(crate) struct BranchChoice<'a> {
+pub(super) struct BranchChoice<'a> {
     /// From the point to each branch, padded to whole blocks with infinity.
     pub distances: &'a mut [f32],
     pub nearest: usize,
@@ -149,7 +149,7 @@ pub(crate) struct BranchChoice<'a> {
 
 /// Routes one record after another. Reusing one avoids allocation.
 #[derive(Debug, Default)]
-pub(crate) struct Router {
+pub(super) struct Router {
     query: PreparedQuery,
     chosen: Vec<u32>,
     lanes: LeafLanes,

@@ -19,7 +19,6 @@ mod searcher;
 mod shard;
 mod stop;
 mod traffic;
-mod walk;
 mod workers;
 
 use std::sync::Arc;
@@ -90,21 +89,6 @@ pub(crate) struct Part<'a> {
     pub rows: usize,
     pub codes_per_leaf: f32,
     pub rule: StopRule,
-    pub links: Option<&'a crate::links::Links>,
-}
-
-pub(crate) fn nearest_within(
-    part: Part<'_>,
-    point: &[f32],
-    hidden: u32,
-    k: usize,
-    budget: f32,
-) -> Vec<(f32, u32)> {
-    let task = Task { parts: &[part], point, k, selections: None, hidden: Some(hidden) };
-    Searcher::with(|searcher| {
-        searcher.scan(task, |_, _, _| budget);
-        searcher.best().iter().map(|it| (it.distance, it.row)).collect()
-    })
 }
 
 /// An index of no more rows is taken to be in memory, since finding out takes system calls.
@@ -146,12 +130,6 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
     let is_sparse =
         parts.first().is_some_and(|it| it.records.anchors().space().is_sparse(query.point));
     for part in &mut parts {
-        if crate::lab::tune("NORES", 0.0) > 0.0 {
-            static PLAIN: std::sync::OnceLock<Vec<Arc<Branch>>> = std::sync::OnceLock::new();
-            part.branches = PLAIN.get_or_init(|| {
-                part.branches.iter().filter(|it| !it.is_residual).cloned().collect::<Vec<_>>()
-            });
-        }
         let share = part.rows as f32 / rows.max(1) as f32;
         part.rule = if is_sparse { StopRule::EXHAUSTIVE } else { part.rule.with_slack(share) };
     }
@@ -189,9 +167,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
     Searcher::with(|searcher| {
         let work = match selections {
             Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true),
-            _ => searcher.scan(task, |part, now, _| {
-                part.rule.budget(now).min(crate::lab::tune("SCAN", f32::INFINITY))
-            }),
+            _ => searcher.scan(task, |part, now, _| part.rule.budget(now)),
         };
         let found = Found { hits: hits(searcher.best()), work };
         if found.hits.len() == k && found.hits[k - 1].distance.abs() >= least {

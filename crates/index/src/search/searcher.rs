@@ -44,7 +44,6 @@ pub(super) struct Searcher {
     memories: Vec<ScanMemory>,
     harvest: Harvest,
     reranker: Reranker,
-    walk: super::walk::Walk,
 }
 
 impl Searcher {
@@ -73,7 +72,7 @@ impl Searcher {
     ) -> Work {
         let Task { parts, point, k, selections, .. } = task;
         self.start(task);
-        let Searcher { query, memories, harvest, reranker, walk } = self;
+        let Searcher { query, memories, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let rows: usize = parts.iter().map(|part| part.rows).sum();
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
@@ -116,13 +115,7 @@ impl Searcher {
                 is_going |= scan.advance(budget, &mut workers, harvest);
             }
         }
-        let mut leaves: usize = scans.iter().map(Scan::leaves).sum();
-        if parts[0].links.is_some() && crate::lab::tune("B", 1.0) > 0.0 {
-            let (lines, followed) =
-                walk.run(parts, 0, point, &mut harvest.candidates, reranker, &mut workers);
-            harvest.scanned += lines;
-            leaves = followed;
-        }
+        let leaves: usize = scans.iter().map(Scan::leaves).sum();
         memories.extend(scans.into_iter().rev().map(Scan::into_memory));
         reranker.rerank(parts, &harvest.candidates, |one| one.bound, &mut workers);
         // A page that failed just now may be of a leaf that had passed its check.

@@ -72,7 +72,6 @@ pub(crate) struct SearchIndex {
     /// Whether an older release has added rows since the last rebuild. It left strays in the
     /// ordinary leaves, so no stop rule holds until the next.
     hides_strays: bool,
-    pub links: Option<crate::links::Links>,
 }
 
 /// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
@@ -93,8 +92,7 @@ impl SearchIndex {
             Some((.., hides_strays)) => hides_strays,
             None => !tree.branches.is_empty() && churn(records) > drift.rebuilt_at,
         };
-        let mut index =
-            SearchIndex { tree, drift, calibration, generation: 0, hides_strays, links: None };
+        let mut index = SearchIndex { tree, drift, calibration, generation: 0, hides_strays };
         index.tree.has_gaps |= index.tree.totals.primaries < records.count();
         if index.tree.has_gaps {
             index.finish(records, store)?;
@@ -214,7 +212,6 @@ impl SearchIndex {
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         Part {
             records,
-            links: self.links.as_ref(),
             branches: &self.tree.branches,
             rows: self.tree.totals.primaries,
             codes_per_leaf: self.tree.codes_per_leaf(),

@@ -42,7 +42,9 @@ impl Work {
                 let seconds = asked.and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
                 Work::Read(Duration::from_secs(seconds.unwrap_or(0).min(MAX_HOLD_SECONDS)))
             }
-            ["v1", "regions", _, "search"] | ["peer", .., "streams"] => Work::Read(Duration::ZERO),
+            ["v1", "regions", _, "search"] | ["peer", .., "streams" | "status"] => {
+                Work::Read(Duration::ZERO)
+            }
             ["v1", "regions", ..] if request.method() == Method::GET => Work::Read(Duration::ZERO),
             _ => Work::Job,
         }

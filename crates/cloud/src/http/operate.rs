@@ -20,6 +20,7 @@ use super::jobs::JobId;
 use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
 use crate::control::{Control, Subject};
+use crate::node::status::{RegionAnswer, RegionQuery};
 use crate::requests::{Attempt, Scope};
 
 /// A balancer should send nothing to a node that can't reach the store.
@@ -141,6 +142,15 @@ pub(super) async fn ping(
 ) -> Answer<impl IntoResponse> {
     check_peer(&headers)?;
     Ok(cloud.cluster.answer_ping(ping.new, &headers))
+}
+
+/// Another node wants the status of regions that this one writes.
+pub(super) async fn regions_status(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    Json(queries): Json<Vec<RegionQuery>>,
+) -> Answer<Json<Vec<RegionAnswer>>> {
+    Ok(Json(cloud.regions_status_here(access.control(), queries).await?))
 }
 
 /// Another node is putting the status together.

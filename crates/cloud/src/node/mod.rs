@@ -22,7 +22,7 @@ mod revocation;
 mod rollback;
 mod rollout;
 mod served;
-mod status;
+pub(crate) mod status;
 mod upkeep;
 mod vectors;
 mod verify;

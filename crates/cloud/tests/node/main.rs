@@ -23,6 +23,7 @@ mod rollbacks;
 mod search;
 mod shared_objects;
 mod slow_store;
+mod status;
 mod storage;
 mod sync;
 mod upgrade;

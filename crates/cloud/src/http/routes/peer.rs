@@ -7,6 +7,7 @@ use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
 use crate::http::{defer, features, operate, regions, relay, release_0_2, search, upload};
 use crate::node::health::UNSAVED_PATH;
+use crate::node::status::REGIONS_STATUS_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let upload = serve
@@ -19,6 +20,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/peer/v2/regions/{region}/upload", post(upload::serve_writer_call)),
         ("/peer/v2/regions/{region}/streams", post(upload::serve_writer_call)),
         ("/peer/v2/search", serve.here(Need::Peer, post(search::serve_share))),
+        (REGIONS_STATUS_PATH, serve.here(Need::Peer, post(operate::regions_status))),
         (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cellsync_admin::{Condition, DeviceStatus};
 use cellsync_protocol::v2::Download;
 use cellsync_store::context::Moment;
+use serde::{Deserialize, Serialize};
 
 use super::download_size;
 use crate::control::{Control, Device};
@@ -18,7 +19,7 @@ const SHARED_FOR_MS: u64 = 2 * SILENT_AFTER_MS;
 const LOW_SPACE_BYTES: u64 = 256 << 20;
 
 /// How far a region has got, and so how far behind its tablets are.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Progress {
     /// The version of its last confirmed write.
     pub version: u64,

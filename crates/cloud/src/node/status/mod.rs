@@ -1,27 +1,26 @@
 //! The whole cloud at a glance, for `cellsync status` and the fleet page.
 
 mod condition;
+mod regions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cellsync_admin::{DeviceStatus, NodeStatus, RegionStatus, Status};
 use cellsync_store::context::Moment;
 use condition::{Evidence, Progress};
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+pub(crate) use regions::{REGIONS_STATUS_PATH, RegionAnswer, RegionQuery};
 
 use super::Cloud;
 use super::health::{DeviceReports, Report, UNSAVED_PATH};
 use crate::control::Control;
 use crate::{Error, Result};
 
-const PARALLEL_REGIONS: usize = 32;
 /// A link of 200 kbps.
 const LINK_BYTES_PER_S: u64 = 25_000;
 /// A tablet whose link is up for this share of the day only just keeps up.
 const WARNING_PERCENT: u64 = 25;
 /// A tablet that has polled this lately is online. A poll may be held for ten minutes.
-const ONLINE_MS: u64 = 15 * 60 * 1000;
+pub(super) const ONLINE_MS: u64 = 15 * 60 * 1000;
 /// An online tablet should have less than this to download.
 const WARNING_BACKLOG_BYTES: u64 = 5 * 60 * LINK_BYTES_PER_S;
 /// The most devices that one warning names.
@@ -43,13 +42,8 @@ impl Cloud {
             }
         }
         let readers_of = |region: &str| readers.get(region).map_or(&[][..], Vec::as_slice);
-        let names: Vec<String> = control.regions.iter().cloned().collect();
-        let regions = stream::iter(names).map(|name| {
-            let readers = readers_of(&name);
-            self.region_status(control, name, readers)
-        });
-        let regions: Vec<_> = regions.buffered(PARALLEL_REGIONS).try_collect().await?;
-        let (regions, progress) = by_region(regions);
+        let queries = control.regions.iter().map(|name| RegionQuery::new(name, readers_of(name)));
+        let (regions, progress) = self.regions_status(control, queries.collect()).await?;
 
         let now = self.context.now();
         let evidence = Evidence { control, heard: &heard, progress: &progress, now };
@@ -80,11 +74,11 @@ impl Cloud {
     /// One device's line of the status. It reads only that device's regions.
     pub async fn device_status(&self, control: &Control, name: &str) -> Result<DeviceStatus> {
         let (device, heard) = (control.device(name)?, &self.device_reports().await?);
-        let regions = device.regions.iter().map(|region| async move {
-            let report = heard.reports.get(&(name.into(), region.clone()));
-            self.region_status(control, region.clone(), &[report]).await
-        });
-        let (_, progress) = &by_region(try_join_all(regions).await?);
+        let query = |region: &String| {
+            RegionQuery::new(region, &[heard.reports.get(&(name.into(), region.clone()))])
+        };
+        let queries = device.regions.iter().map(query).collect();
+        let (_, progress) = &self.regions_status(control, queries).await?;
         let now = self.context.now();
         Ok(Evidence { control, heard, progress, now }.device_status(name, device))
     }
@@ -104,58 +98,6 @@ impl Cloud {
         });
         status.collect()
     }
-
-    /// There is none for a region that is deleted.
-    async fn region_status(
-        &self,
-        control: &Control,
-        name: String,
-        readers: &[Option<&Report>],
-    ) -> Result<Option<(RegionStatus, Progress)>> {
-        let state = &self.region(&name).head().await?.state;
-        if state.is_deleted() {
-            return Ok(None);
-        }
-        let held = readers.iter().flatten().map(|report| report.holds.unwrap_or(0));
-        let held = Vec::from_iter(BTreeSet::from_iter(held));
-        let (manifest, code_loss, download_bytes_per_s, backlogs) = match control.collection() {
-            Some(_) => {
-                let publication = &self.served(control, &name)?.publication;
-                let published = publication.published(state.version).await?;
-                // Damage is for `verify` to report, and mustn't hide the rest.
-                let backlogs = publication.backlogs(&held).await.unwrap_or_default();
-                let rate = published.download_bytes_per_s as u64;
-                (published.manifest, published.code_loss, rate, backlogs)
-            }
-            None => Default::default(),
-        };
-        let status = RegionStatus {
-            name,
-            version: state.version,
-            published: manifest.version,
-            epoch: manifest.epoch,
-            count: manifest.count,
-            code_loss,
-            captures: state.mode,
-            confirmed_captures: state.captures,
-            download_bytes_per_s,
-            devices: readers.len(),
-        };
-        let backlogs = held.into_iter().zip(backlogs).collect();
-        let stranded_captures =
-            if readers.is_empty() { state.captures_since_deletion() } else { 0 };
-        Ok(Some((status, Progress { version: state.version, backlogs, stranded_captures })))
-    }
-}
-
-fn by_region(
-    regions: Vec<Option<(RegionStatus, Progress)>>,
-) -> (Vec<RegionStatus>, BTreeMap<String, Progress>) {
-    let split = |(status, progress): (RegionStatus, _)| {
-        let name = status.name.clone();
-        (status, (name, progress))
-    };
-    regions.into_iter().flatten().map(split).unzip()
 }
 
 /// The warning for tokens that more than one tablet uses.

@@ -4,12 +4,12 @@
 //! so that any node can publish whatever a region's log holds.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cellsync_codec::Cell;
-use cellsync_host::File;
+use cellsync_host::{File, Host};
 use cellsync_store::Result;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -154,22 +154,22 @@ impl Spill {
     }
 
     fn write_to_disk(&mut self, bytes: &[u8]) -> std::io::Result<Location> {
+        let host = &self.overflow.blobs().context.host;
         let file = match &self.file {
             Some(file) => file.clone(),
-            None => self.file.insert(self.nameless_file()?).clone(),
+            None => self.file.insert(nameless_file(host, &self.dir)?).clone(),
         };
         let offset = self.file_bytes;
         file.write_at(offset, bytes)?;
         self.file_bytes += bytes.len() as u64;
         Ok(Location::Disk { file, offset, checksum: xxh3_64(bytes) })
     }
+}
 
-    /// A file whose room comes back when it is closed, however the process ends.
-    fn nameless_file(&self) -> std::io::Result<Arc<dyn File>> {
-        let host = &self.overflow.blobs().context.host;
-        let path = self.dir.join(format!("{:016x}", u64::from_le_bytes(host.random())));
-        let file = host.disk.create(&path)?;
-        host.disk.remove_file(&path)?;
-        Ok(file)
-    }
+/// A file whose room comes back when it is closed, however the process ends.
+pub(super) fn nameless_file(host: &Host, dir: &Path) -> std::io::Result<Arc<dyn File>> {
+    let path = dir.join(format!("{:016x}", u64::from_le_bytes(host.random())));
+    let file = host.disk.create(&path)?;
+    host.disk.remove_file(&path)?;
+    Ok(file)
 }

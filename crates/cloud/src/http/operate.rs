@@ -148,8 +148,10 @@ pub(super) async fn ping(
 pub(super) async fn regions_status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    Json(queries): Json<Vec<RegionQuery>>,
+    body: Body,
 ) -> Answer<Json<Vec<RegionAnswer>>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let queries: Vec<RegionQuery> = serde_json::from_slice(&body).map_err(ApiError::invalid)?;
     Ok(Json(cloud.regions_status_here(access.control(), queries).await?))
 }
 

@@ -193,11 +193,15 @@ impl HealthRecords {
     /// The newest that any node has heard of each device. `others` is what they had not saved.
     pub async fn gather(&self, others: Vec<Bytes>) -> Result<DeviceReports> {
         let unsaved = self.unsaved.lock().clone();
-        let others = others.iter().filter_map(|bytes| stored::open(&self.path, bytes).ok());
-        let others = others.map(|(saved, _): (Saved, _)| saved.open(&self.context));
-        let saved = self.saved().await?.into_iter().map(|(_, heard)| heard);
-        let all = saved.chain(others).chain([unsaved]);
-        Ok(all.reduce(DeviceReports::merge).unwrap_or_default())
+        let (path, context, host) = (self.path.clone(), self.context.clone(), &self.context.host);
+        // A large fleet's reports take long enough to hold up other requests.
+        let open_others = host.offload(move || {
+            let others = others.iter().filter_map(|bytes| stored::open(&path, bytes).ok());
+            Vec::from_iter(others.map(|(saved, _): (Saved, _)| saved.open(&context)))
+        });
+        let (others, saved) = tokio::join!(biased; open_others, self.saved());
+        let all = saved?.into_iter().map(|(_, heard)| heard).chain(others).chain([unsaved]);
+        Ok(host.offload(|| all.reduce(DeviceReports::merge).unwrap_or_default()).await)
     }
 
     /// Removes the objects of nodes that have nothing newer to say than the others.

@@ -57,31 +57,41 @@ impl Vectors for Captures {
     }
 }
 
-/// Checks that a region's feed has every capture of its light clients once, in order and bit for bit.
+/// Checks that a region's feed has every capture of its light clients once, and bit for bit.
 pub struct FeedCheck<'a> {
     layout: &'a Layout,
     captures: &'a Captures,
-    /// By name, each client's number and how many of its captures have been read.
-    clients: BTreeMap<String, (usize, u64)>,
-    verdicts: Verdicts,
+    /// By name, each client's number and whether each of its captures has been read.
+    clients: BTreeMap<String, (usize, Vec<bool>)>,
+    /// Captures that come before their client's previous one. That breaks no promise, since an
+    /// upload may overtake another.
+    pub ahead_of_their_turn: u64,
+    pub verdicts: Verdicts,
 }
 
 impl<'a> FeedCheck<'a> {
     pub fn new(layout: &'a Layout, captures: &'a Captures, region: &str) -> FeedCheck<'a> {
         let index = layout.regions.iter().position(|name| name == region);
         let clients = (0..layout.clients).filter(|&client| Some(layout.region_of(client)) == index);
-        let clients = clients.map(|client| (layout.client_name(client), (client, 0))).collect();
-        FeedCheck { layout, captures, clients, verdicts: Verdicts::default() }
+        let unread = |client| (client, vec![false; layout.captures_of(client) as usize]);
+        let clients = clients.map(|client| (layout.client_name(client), unread(client))).collect();
+        FeedCheck {
+            layout,
+            captures,
+            clients,
+            ahead_of_their_turn: 0,
+            verdicts: Verdicts::default(),
+        }
     }
 
     /// Reads the whole feed, a long one from several nodes at once. The real tablets' captures go
     /// into the region's history.
     pub fn read(
-        mut self,
+        &mut self,
         cloud: &Cloud,
         office: &Client,
         confirmed: &BTreeMap<String, u64>,
-    ) -> Result<Verdicts> {
+    ) -> Result<()> {
         let (recorder, mut others) = (&office.recorder, Vec::new());
         let began = recorder.clock.now();
         let expected = self.clients.len() * self.layout.backlog as usize;
@@ -110,28 +120,33 @@ impl<'a> FeedCheck<'a> {
         for (skipped, page) in [(0, others), (length, Vec::new())] {
             recorder.record(Party::Cloud, began, ended, Call::Feed { skipped, answer: Ok(page) });
         }
-        Ok(self.finish(confirmed))
+        self.finish(confirmed);
+        Ok(())
     }
 
     /// Checks the feed's next capture if it is a light client's, and says whether it was.
     fn take(&mut self, stored: &Stored) -> bool {
-        let name = stored.id.split_once('/').map_or("", |(name, _)| name);
-        let Some((client, read)) = self.clients.get_mut(name) else { return false };
-        let expected = Captures::record(name, *client, *read);
-        *read += 1;
-        let is_right = stored.id == expected.id
+        let (name, row) = stored.id.split_once("/c").unwrap_or_default();
+        let Some((client, is_read)) = self.clients.get_mut(name) else { return false };
+        let place = row.parse().unwrap_or(0) % (1 << PLACE_BITS);
+        let expected = Captures::record(name, *client, place as u64);
+        let is_first_copy = is_read.get_mut(place).is_some_and(|it| !std::mem::replace(it, true));
+        self.ahead_of_their_turn += u64::from(is_first_copy && place > 0 && !is_read[place - 1]);
+        let is_right = is_first_copy
+            && stored.id == expected.id
             && stored.payload == expected.payload
             && stored.vector == fingerprint(&self.captures.row(expected.row));
         self.verdicts.expect(Promise::ExactlyOnce, is_right, || {
-            format!("the feed has {stored:?} in the place of {expected:?}")
+            format!("the feed has {stored:?}, and should have one {expected:?}")
         });
         true
     }
 
     /// A short feed fails either way. `confirmed` tells a loss from a client that never finished.
-    fn finish(mut self, confirmed: &BTreeMap<String, u64>) -> Verdicts {
-        for (name, &(client, read)) in &self.clients {
-            let made = self.layout.captures_of(client);
+    fn finish(&mut self, confirmed: &BTreeMap<String, u64>) {
+        for (name, (_, is_read)) in &self.clients {
+            let (read, made) =
+                (is_read.iter().filter(|&&it| it).count() as u64, is_read.len() as u64);
             self.verdicts.expect(Promise::ExactlyOnce, read == made, || {
                 format!("the feed has {read} captures of {name}, not {made}")
             });
@@ -140,7 +155,6 @@ impl<'a> FeedCheck<'a> {
                 format!("the feed has {read} captures of {name}, though {confirmed} were confirmed")
             });
         }
-        self.verdicts
     }
 }
 
@@ -168,7 +182,7 @@ mod tests {
     use crate::data::{Clusters, Shape};
 
     #[test]
-    fn a_lost_doubled_reordered_or_changed_capture_is_noticed() {
+    fn a_lost_doubled_stray_or_changed_capture_breaks_a_promise_and_an_early_one_is_counted() {
         let captures = Captures::new(&Clusters::new(Shape::blobs(8, 4, 1.0), 1));
         let regions = vec!["north".to_owned()];
         let layout = Layout { regions, clients: 1, backlog: 3, ..Layout::default() };
@@ -179,14 +193,17 @@ mod tests {
         let broken = |feed: &[Stored], confirmed| {
             let mut check = FeedCheck::new(&layout, &captures, "north");
             assert!(feed.iter().all(|stored| check.take(stored)));
-            check.finish(&BTreeMap::from([(layout.client_name(0), confirmed)])).broken().len()
+            check.finish(&BTreeMap::from([(layout.client_name(0), confirmed)]));
+            (check.verdicts.broken().len(), check.ahead_of_their_turn)
         };
-        assert_eq!([2, 3].map(|confirmed| broken(&[0, 1].map(stored), confirmed)), [1, 2]);
-        let is_whole = |feed: &[Stored]| broken(feed, 0) == 0;
+        assert_eq!([2, 3].map(|confirmed| broken(&[0, 1].map(stored), confirmed).0), [1, 2]);
+        let is_whole = |feed: &[Stored]| broken(feed, 0).0 == 0;
         assert!(is_whole(&[0, 1, 2].map(stored)));
         assert!(!is_whole(&[0, 1].map(stored)));
         assert!(!is_whole(&[0, 1, 1, 2].map(stored)));
-        assert!(!is_whole(&[0, 2, 1].map(stored)));
+        assert!(!is_whole(&[0, 1, 1].map(stored)));
+        assert!(!is_whole(&[0, 1, 2, 3].map(stored)));
+        assert_eq!(broken(&[0, 2, 1].map(stored), 0), (0, 1));
         assert!(!is_whole(&[stored(0), stored(1), Stored { vector: 1, ..stored(2) }]));
         assert!(!is_whole(&[stored(0), stored(1), Stored { payload: "1".into(), ..stored(2) }]));
     }

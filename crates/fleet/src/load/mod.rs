@@ -186,6 +186,8 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
         anyhow::Ok(clients)
     })?;
     let clients = clients?;
+    // Reading a large fleet's captures back takes minutes, and its failure would take these along.
+    harness.log(shared.results.lock().headline());
     // What follows would disturb the parts that are still uploading, and they would disturb it.
     cloud.barrier("drained", plan.shift.part)?;
     if plan.online_s > 0 {
@@ -197,9 +199,11 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     drop(clients);
 
     shift.read_back(|office| {
-        let check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
-        let verdicts = check.read(cloud, office, &confirmed)?;
-        shared.results.lock().verdicts.merge(verdicts);
+        let mut check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
+        check.read(cloud, office, &confirmed)?;
+        let mut results = shared.results.lock();
+        results.verdicts.merge(check.verdicts);
+        results.reordered += check.ahead_of_their_turn;
         Ok(())
     })?;
     harness.shut_down()?;

@@ -35,6 +35,8 @@ pub struct Results {
     pub(super) lost_replies: u64,
     /// Steps that need a tablet's records, so that a light client took them with no download.
     pub(super) skipped_comparisons: u64,
+    /// Captures that the feed has before their client's previous one.
+    pub(super) reordered: u64,
     pub(super) seconds: Vec<Tally>,
     /// For each region, the ticks in which it confirmed an upload.
     region_ticks: Vec<BTreeSet<u32>>,
@@ -176,6 +178,7 @@ impl Results {
         self.caught_up.merge(&other.caught_up);
         self.drained.merge(&other.drained);
         self.catch_up_bytes += other.catch_up_bytes;
+        self.reordered += other.reordered;
         self.cuts += other.cuts;
         self.lost_replies += other.lost_replies;
         self.skipped_comparisons += other.skipped_comparisons;

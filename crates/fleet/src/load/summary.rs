@@ -48,7 +48,24 @@ impl Results {
                 "The load is too light: {skipped} steps had no pack, and were skipped"
             ));
         }
+        if self.reordered > 0 {
+            lines.push(format!("{} uploads overtook an earlier one", HumanCount(self.reordered)));
+        }
         lines.join("\n")
+    }
+
+    /// The main figures of the shift change, as one line of progress.
+    pub(super) fn headline(&self) -> String {
+        let peak = &self.seconds[self.peak()];
+        let offered = (self.clients * peak.len().max(1) as u64) as f64
+            * self.setting.link.mean_bytes_per_second();
+        let p99 = |times: &Latencies| times.micros(0.99) as f64 / 1e6;
+        format!(
+            "the peak used {:.0}% of the links; at p99 a confirmation took {:.1} s, and catching up {:.0} s",
+            100.0 * peak.iter().map(|tally| tally.bytes).sum::<u64>() as f64 / offered,
+            p99(&self.confirmations.on_good_links),
+            p99(&self.caught_up),
+        )
     }
 
     /// The peak, and if a node was lost in it, the times before and after that.

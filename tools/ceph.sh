@@ -5,6 +5,7 @@
 #   tools/ceph.sh start PROGRAMS DATA                one of each daemon, on free loopback ports
 #   tools/ceph.sh start PROGRAMS DATA HOST,HOST,.. I run on every host at once, with I its place from 0
 #   tools/ceph.sh gateway PROGRAMS DATA HOST,HOST,.. only a gateway to those hosts, on loopback
+#                                                    or on the address of CEPH_GATEWAY_HOST
 #   tools/ceph.sh stop DATA
 #
 # `start` prints the variables that point cellsync at the bucket: eval "$(tools/ceph.sh start ...)".
@@ -206,7 +207,8 @@ prepare() {
             (umask 077 && echo "$(free_port) $(free_port) $(</proc/sys/kernel/random/uuid)" >"$data/chosen")
         read -r monitor_port s3_port secret <"$data/chosen"
     fi
-    if (($# == 4)); then address=$(address_of "${hosts[index]}"); else address=127.0.0.1; fi
+    address=$(address_of "${CEPH_GATEWAY_HOST:-127.0.0.1}")
+    if (($# == 4)); then address=$(address_of "${hosts[index]}"); fi
     monitors=()
     for host in "${hosts[@]:0:3}"; do monitors+=("[v2:$(address_of "$host"):$monitor_port]"); done
     fsid=$(md5sum <<<"${monitors[*]}" | sed -E 's/(.{8})(.{4})(.{4})(.{4})(.{12}).*/\1-\2-\3-\4-\5/')

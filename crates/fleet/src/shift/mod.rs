@@ -28,6 +28,8 @@ use plan::{Plan, Preset};
 const CAPTURES_PER_ADD: usize = 50;
 /// How many of a region's inserts, and of its deletes, are read back at the end.
 const READ_BACK: usize = 100;
+/// Small regions are imported side by side, up to this many records in all.
+const IMPORTED_AT_ONCE: u64 = 40_000;
 
 pub struct Shift<'a> {
     plan: &'a Plan,
@@ -117,18 +119,22 @@ impl<'a> Shift<'a> {
         // Rows that are sure to be used come first, so that real files cover them.
         let mut rows = Rows::of_part(plan.part);
         let mut spare = Rows(rows.0 + (1 << 35));
-        for index in 0..plan.regions {
-            let imported = rows.take(plan.vectors);
+        let mut take_rows =
+            || (rows.take(plan.vectors), rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
+        let regions = Vec::from_iter((0..plan.regions).map(|_| take_rows()));
+        let at_once = (IMPORTED_AT_ONCE / plan.vectors.max(1)).clamp(1, threads() as u64);
+        let import = |index, (imported, inserted, spare): &(Range<u64>, Range<u64>, Range<u64>)| {
             let mut random = random(plan.seed, imported.start);
             let to_delete = sample(&mut random, plan.vectors as usize, plan.changes as usize);
             let deleted =
                 to_delete.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
             let (name, shares) = (plan.part.name("region", index), plan.mode.shares(index));
-            let imported = Imported { rows: imported, with_payloads: plan.preset != Preset::Bench };
+            let imported =
+                Imported { rows: imported.clone(), with_payloads: plan.preset != Preset::Bench };
             let office = self.cloud.create_region(&name, shares, &self.vectors, imported)?;
-            let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
-            self.regions.push(Region { office, inserted, deleted, next_row: spare.start.into() });
-        }
+            Ok(Region { office, inserted: inserted.clone(), deleted, next_row: spare.start.into() })
+        };
+        self.regions = for_each(&regions, at_once as usize, import)?;
 
         let homes = uneven_regions(plan.tablets, plan.regions).into_iter();
         let seats = homes.map(|home| (home, rows.take(plan.captures.into()), spare.take(1 << 16)));

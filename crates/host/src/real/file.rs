@@ -261,6 +261,10 @@ impl File for RealFile {
         }
     }
 
+    fn is_cached(&self, range: Range<u64>) -> bool {
+        self.map(range).is_ok_and(|bytes| hints::uncached_runs(&bytes) == 0)
+    }
+
     fn touch(&self, range: Range<u64>) -> bool {
         let offset = range.start;
         self.map(range).is_ok_and(|bytes| hints::touch(&self.path, offset, &bytes))

@@ -2,9 +2,12 @@
 //!
 //! Searches use mappings that are advised as random, so that a fault reads one page. Linux then
 //! stops noticing their reads, and under a memory cap would evict the oldest pages, however busy.
-//! So the writer plans what fits and loads it. The streams that fit whole are *kept*, and so are as
-//! many texts as fit: it touches them before other data can fill the memory that they leave, and loads
-//! again whatever of them has gone. The rest is loaded once, and then gives way to what searches read.
+//! So the writer plans what fits and loads it. The leaves and the codes are *kept* if they fit
+//! whole: it touches them before other data can fill the memory that they leave, and loads again
+//! whatever of them has gone. The rest gives way to whatever searches read.
+//!
+//! Texts are never touched, so that the kernel takes them first. With nothing untouched in the cache,
+//! it would take what was loaded first. Searches would need minutes to bring texts back, so commits do.
 //!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
 //! over between two touches, and then only the kernel is quick enough to keep the leaves.
@@ -74,10 +77,18 @@ impl Extent {
         segments.file(self.segment).inspect(|file| file.advise(from..self.end, advice));
     }
 
+    fn is_cached(&self, segments: &SegmentFiles) -> bool {
+        segments.file(self.segment).is_none_or(|file| file.is_cached(self.start..self.end))
+    }
+
     /// Returns false if it is not all in memory.
     fn touch(&self, segments: &SegmentFiles) -> bool {
         segments.file(self.segment).is_none_or(|file| file.touch(self.start..self.end))
     }
+}
+
+fn texts_among(extents: &[Extent]) -> impl Iterator<Item = &Extent> {
+    extents.iter().filter(|extent| extent.rank == TEXTS_RANK)
 }
 
 /// What should be in memory.
@@ -89,7 +100,7 @@ struct Plan {
     left_out: Vec<Extent>,
     /// How many of the first are kept.
     kept: usize,
-    /// The memory that those leave for all else, if it has a limit that matters.
+    /// The memory that those and the planned texts leave for all else, if it has a limit that matters.
     spare_bytes: Option<u64>,
     is_tight: bool,
     /// Whether the memory would hold under half of the leaves and codes.
@@ -113,11 +124,11 @@ impl Plan {
         };
         let fitting = searched.iter().take_while(fits).count();
         let whole_ranks = searched.get(fitting).map_or(usize::MAX, |left_out| left_out.rank);
-        // Searches read so few texts that they would take minutes to bring evicted ones back.
-        let is_kept = |extent: &Extent| extent.rank < whole_ranks || extent.rank == TEXTS_RANK;
-        let kept = searched[..fitting].partition_point(is_kept);
-        let others = searched[..kept].last().map_or(0, |last| ahead[last.rank]);
-        let spare_bytes = limit.map(|limit| limit - others - bytes(&searched[..kept]));
+        let kept = searched.partition_point(|extent| extent.rank < whole_ranks && extent.is_hot());
+        let with_texts = searched[..fitting].partition_point(|extent| extent.rank <= TEXTS_RANK);
+        let lasting = &searched[..if whole_ranks < TEXTS_RANK { kept } else { with_texts }];
+        let others = lasting.last().map_or(0, |last| ahead[last.rank]);
+        let spare_bytes = limit.map(|limit| limit - others - bytes(lasting));
         let left_out = searched.split_off(fitting);
         let is_starved = room.saturating_sub(ahead[CODES_RANK]) < hot / 2;
         Plan { extents: searched, left_out, kept, spare_bytes, is_tight, is_starved }
@@ -217,7 +228,17 @@ impl Cache {
         let is_due = are_searches_paging || self.plan.is_threatened_by(self.untouched_bytes);
         if self.plan.is_tight && is_due {
             cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
+            // The pages of past hits would fill the spare memory, and searches would have to reclaim it.
+            texts_among(&self.plan.left_out)
+                .for_each(|it| it.advise(segments, it.start, Advice::Cold));
             (self.untouched_bytes, self.paged_bytes) = (0, paged_bytes());
+        }
+        if self.plan.is_tight && !are_searches_paging {
+            for gone in texts_among(&self.plan.extents).filter(|it| !it.is_cached(segments)) {
+                // Linux takes a page that returns for a busy one, unless this makes it forget the page.
+                gone.advise(segments, gone.start, Advice::Cold);
+                cold.insert(*gone);
+            }
         }
         self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
         self.cold = cold;
@@ -311,11 +332,11 @@ mod tests {
     }
 
     #[test]
-    fn whole_streams_and_any_texts_are_kept_by_rank_and_nothing_is_loaded_when_little_fits() {
+    fn leaves_and_codes_are_kept_if_they_fit_whole_and_nothing_is_loaded_when_little_fits() {
         let alone = |limit_mib| planned_and_kept(limit_mib, RankBytes::default());
-        assert_eq!(alone(2000), (1080, 1080));
-        assert_eq!(alone(1000), (1000, 980));
-        assert_eq!(alone(900), (900, 900));
+        assert_eq!(alone(2000), (1080, 830));
+        assert_eq!(alone(1000), (1000, 830));
+        assert_eq!(alone(900), (900, 830));
         assert_eq!(alone(450), (450, 230));
         assert_eq!(alone(200), (0, 0));
     }

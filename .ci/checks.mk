@@ -31,7 +31,7 @@ packages:
 	$(begin)
 	apt-get -qq update
 	apt-get -qq install -y bubblewrap chromium curl debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
-	    libjna-java nginx qemu-user
+	    haproxy libjna-java nginx qemu-user
 	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.

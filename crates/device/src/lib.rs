@@ -52,7 +52,9 @@ pub use cellsync_index::{
 };
 pub use cellsync_protocol::Collection;
 pub use cellsync_replica::Bundle;
-pub use cellsync_sync::{Body, HttpTransport, Progress, SyncOptions, Transport, Watcher};
+pub use cellsync_sync::{
+    Body, HttpTransport, Progress, SyncOptions, Transport, UploadPiece, UploadPieces, Watcher,
+};
 pub use device::Device;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};

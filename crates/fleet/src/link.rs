@@ -31,6 +31,7 @@ const BURST: Duration = Duration::from_millis(5);
 const IN_FLIGHT: usize = 256;
 /// The start of a TLS record of application data.
 const TLS_DATA: &[u8] = &[0x17, 0x03, 0x03];
+const SHORTEST_REPLY_BYTES: usize = 100;
 
 /// How good a link is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -295,9 +296,11 @@ impl Shared {
                     return Ok(());
                 }
                 let answers = awaits_reply.swap(direction == Direction::Up, Relaxed);
-                // Under TLS, a reply shows only as the first data after a request.
-                let starts_reply =
-                    packet.starts_with(b"HTTP/1.") || (answers && packet.starts_with(TLS_DATA));
+                // Under TLS, a reply shows only as the first data after a request. A heartbeat is shorter.
+                let starts_reply = packet.starts_with(b"HTTP/1.")
+                    || (answers
+                        && packet.starts_with(TLS_DATA)
+                        && packet.len() >= SHORTEST_REPLY_BYTES);
                 let sent = self.reserve(packet.len() as u64, direction, starts_reply)?;
                 sleep_until(sent).await;
                 air.send((sent + self.quality.delay, packet)).await.map_err(io::Error::other)?;

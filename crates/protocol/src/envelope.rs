@@ -44,6 +44,8 @@ pub enum Kind {
     Sketch = 24,
     CellList = 25,
     KeyedRecords = 26,
+    UploadLength = 27,
+    Heartbeat = 28,
 }
 
 impl Kind {

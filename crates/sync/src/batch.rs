@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cellsync_protocol::v2::{Question, SeqSet, UploadHead, WriteId, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 
+use crate::inquiry::Inquiry;
 use crate::{LocalError, Statuses, Stream, Tablet};
 
-/// The most streams whose writes one upload carries. It asks about those, those of the upload
-/// ahead, and those that it announces.
+/// The most streams whose writes one upload carries. It asks about those, and those that it announces.
 const MAX_CARRIED_STREAMS: usize = MAX_UPLOAD_STREAMS / 4;
 const MAX_ANNOUNCEMENTS: usize = MAX_UPLOAD_STREAMS / 2;
 /// Even the shortest upload may announce this many streams.
@@ -88,11 +89,10 @@ pub fn to_announce<'a>(
 #[derive(Debug)]
 pub struct BatchPlan {
     pub nonce: [u8; 8],
+    pub can_wait: bool,
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
-    /// The writes of the upload ahead, whose reply may be lost.
-    pub ahead: WriteSet,
     /// About how long it is.
     pub bytes: usize,
     pub frame_bytes: usize,
@@ -103,10 +103,12 @@ pub struct BatchPlan {
 /// One upload.
 #[derive(Debug)]
 pub struct Batch {
-    pub head: UploadHead,
-    /// Sealed, end to end.
-    pub frames: Vec<u8>,
+    /// Its head and its frames, sealed.
+    pub body: Bytes,
+    pub inquiry: Inquiry,
     pub carried: WriteSet,
+    /// Whether it had no room for some final writes.
+    pub is_full: bool,
 }
 
 impl BatchPlan {
@@ -116,18 +118,21 @@ impl BatchPlan {
         let announce = |stream: &Stream| WriteId { stream: stream.id, seq: stream.last_final };
         let mut head = UploadHead {
             nonce: self.nonce,
+            can_wait: self.can_wait,
             announced: self.announced.iter().map(announce).collect(),
             ..UploadHead::default()
         };
         let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));
-        ask(&mut head, announced.chain(self.ahead.questions()));
+        ask(&mut head, announced);
         let max_bytes = self.max_bytes.saturating_sub(seal(&head).len());
 
+        let mut is_full = false;
         'full: for stream in self.streams.iter().take(MAX_CARRIED_STREAMS) {
             for Range { mut start, end } in stream.unsent.ranges() {
                 let end = end.min(stream.last_final + 1);
                 while start < end {
                     if !frames.is_empty() && frames.len() >= self.bytes {
+                        is_full = true;
                         break 'full;
                     }
                     let Some(frame) = tablet.read_frame(stream.id, start..end, self.frame_bytes)?
@@ -148,7 +153,8 @@ impl BatchPlan {
             }
         }
         ask(&mut head, carried.questions());
-        Ok(Batch { head, frames, carried })
+        let body = [seal(&head), frames].concat().into();
+        Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full })
     }
 }
 

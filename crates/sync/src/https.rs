@@ -20,7 +20,7 @@ use rustls::{
 };
 
 use crate::failure::REFUSED_CERTIFICATE;
-use crate::{Body, Error, Transport};
+use crate::{Body, Error, Transport, UploadPieces};
 
 /// The start of 2026, in seconds since 1970. A clock that shows an earlier time is wrong.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);
@@ -64,17 +64,32 @@ impl HttpTransport {
             client.tcp_keepalive(None).tcp_keepalive_interval(None).tcp_keepalive_retries(None);
         Ok(current.insert(client.tls_backend_preconfigured(self.tls.clone()).build()?).clone())
     }
-}
 
-#[async_trait::async_trait]
-impl Transport for HttpTransport {
-    async fn send(&self, request: http::Request<Bytes>) -> io::Result<http::Response<Body>> {
+    async fn exchange(
+        &self,
+        request: http::Request<reqwest::Body>,
+    ) -> io::Result<http::Response<Body>> {
         let (client, request) = (self.client().map_err(cut)?, request.try_into().map_err(cut)?);
         let reply = client.execute(request).await.map_err(cut)?;
         let (status, headers) = (reply.status(), reply.headers().clone());
         let mut reply = http::Response::new(reply.bytes_stream().map_err(cut).boxed());
         (*reply.status_mut(), *reply.headers_mut()) = (status, headers);
         Ok(reply)
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for HttpTransport {
+    async fn send(&self, request: http::Request<Bytes>) -> io::Result<http::Response<Body>> {
+        self.exchange(request.map(Into::into)).await
+    }
+
+    async fn send_stream(
+        &self,
+        request: http::Request<UploadPieces>,
+    ) -> io::Result<http::Response<Body>> {
+        let to_wire = |pieces: UploadPieces| pieces.map(|piece| io::Result::Ok(piece.to_wire()));
+        self.exchange(request.map(to_wire).map(reqwest::Body::wrap_stream)).await
     }
 
     fn reconnect(&self) {

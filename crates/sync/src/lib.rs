@@ -5,6 +5,7 @@
 //! [`Region`]s, and the network through a [`Transport`]. So the same code drives a real device, a
 //! simulated one, and a load test's clients that have no index and no disk.
 
+mod backlog;
 mod backoff;
 mod batch;
 mod budget;
@@ -14,6 +15,7 @@ mod error;
 mod failure;
 mod hold;
 mod https;
+mod inquiry;
 mod link;
 mod orders;
 mod pace;
@@ -37,4 +39,4 @@ pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};
 pub use syncer::{Settings, Syncer, Traffic};
 pub use tablet::{Contact, FRAME_WRITES, Region, Regions, Statuses, Stream, Tablet};
-pub use transport::{Body, Transport};
+pub use transport::{Body, Transport, UploadPiece, UploadPieces};

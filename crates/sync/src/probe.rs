@@ -23,8 +23,7 @@ use crate::urls::is_recent;
 
 /// Probes start this long before an allowance runs out, so that they have an outcome by then.
 pub const PROBE_TIME: Duration = Duration::from_millis(800);
-/// How long the first probe has before a second is sent. Each later one has twice as long.
-const HEAD_START: Duration = Duration::from_secs(1);
+/// The longest between two probes.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long a probe goes on once nobody waits for it.
 const AFTERLIFE: Duration = Duration::from_secs(3);
@@ -84,9 +83,13 @@ impl Prober {
     /// Notes whether a reply says that its node is short of processor time.
     pub fn note_load(&self, reply: &HeaderMap) {
         if reply.contains_key(BUSY_HEADER) {
-            *self.busy_until.lock() = Some(Instant::now() + BUSY_SPELL);
-            self.became_busy.notify_waiters();
+            self.note_busy();
         }
+    }
+
+    pub fn note_busy(&self) {
+        *self.busy_until.lock() = Some(Instant::now() + BUSY_SPELL);
+        self.became_busy.notify_waiters();
     }
 
     /// Whether some node has lately said that it is short of processor time.
@@ -111,32 +114,36 @@ impl Prober {
     }
 
     /// Asks `urls` in turn, again and again, and gives the place of the first that is healthy, with the
-    /// time that its answer took.
-    pub async fn first_healthy(&self, urls: &[String]) -> (usize, Duration) {
+    /// time that its answer took. The first probe has a `head_start`, and each later one twice as long.
+    pub async fn first_healthy(
+        &self,
+        urls: &[String],
+        head_start: Duration,
+        after_first_round: impl Fn(),
+    ) -> (usize, Duration) {
         let (mut probes, mut pause, mut next) =
-            (FuturesUnordered::new(), HEAD_START, Instant::now());
+            (FuturesUnordered::new(), head_start, Instant::now());
         let mut sent = 0;
         loop {
             tokio::select! {
-                biased;
-                Some(answer) = probes.next() => match answer {
-                    Some(answer) => return answer,
-                    // A node that stands aside, or is down, needs no more of its head start.
-                    None if sent < urls.len() => next = Instant::now(),
-                    None => {}
-                },
-                () = sleep_until(next) => {
-                    if sent == urls.len() {
-                        // The earlier probes may have taken idle connections to a lost node.
-                        self.transport.reconnect();
-                    }
-                    let (place, asked) = (sent % urls.len(), Instant::now());
-                    probes.push(async move {
-                        self.is_healthy(&urls[place]).await.then(|| (place, asked.elapsed()))
-                    });
-                    (next, pause, sent) = (Instant::now() + pause, LONGEST_PAUSE.min(2 * pause), sent + 1);
-                }
-            }
+                            biased;
+                            Some(answer) = probes.next() => match answer {
+                                Some(answer) => return answer,
+                                // A node that stands aside, or is down, needs no more of its head start.
+                                None if sent < urls.len() => next = Instant::now(),
+                                None => {}
+                            },
+                            () = sleep_until(next) => {
+                                if sent == urls.len() {
+            after_first_round();
+                                }
+                                let (place, asked) = (sent % urls.len(), Instant::now());
+                                probes.push(async move {
+                                    self.is_healthy(&urls[place]).await.then(|| (place, asked.elapsed()))
+                                });
+                                (next, pause, sent) = (Instant::now() + pause, LONGEST_PAUSE.min(2 * pause), sent + 1);
+                            }
+                        }
         }
     }
 

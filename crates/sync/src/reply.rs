@@ -15,9 +15,10 @@ use crate::failure::{Attempt, Failure};
 /// A reply has stalled unless this much of it arrives in each stall timeout.
 const LEAST_PROGRESS_BYTES: usize = 256;
 /// The longest reply that isn't a download. A stream with thousands of gaps has a long status.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 
+pub const TOO_LONG: WireError = WireError::Malformed("it is too long");
 pub const STALE: WireError = WireError::Malformed("it doesn't answer this request");
 
 /// The bytes of one short message, which zeros may come before.
@@ -28,7 +29,7 @@ impl MessageBytes {
     pub fn push(&mut self, chunk: &[u8]) -> Attempt<()> {
         self.0.extend_from_slice(chunk);
         if self.0.len() > MAX_MESSAGE_BYTES {
-            return Err(WireError::Malformed("it is too long").into());
+            return Err(TOO_LONG.into());
         }
         Ok(())
     }

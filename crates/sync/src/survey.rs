@@ -123,7 +123,7 @@ impl<T: Tablet> Syncer<T> {
 
     /// Sees one request of a survey through.
     pub(crate) async fn survey(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
-        uploads.drop_follower();
+        uploads.backlog = None;
         uploads.survey.take_if(|survey| survey.statuses.is_empty());
         let survey = uploads.survey.get_or_insert_with(|| {
             let streams = self.tablet.streams();

@@ -96,11 +96,8 @@ impl Access {
     /// Counts the request among those `open`, unless its caller has `limit` there already, or is a device
     /// that asks too often.
     pub fn permit(&self, cloud: &Cloud, open: &ConcurrencyLimit, limit: usize) -> Answer<Permit> {
-        if !self.device.is_empty() && !cloud.device_rates.allows(&self.device) {
-            let rate = DeviceRateLimiter::PER_SECOND;
-            return Err(ApiError::overloaded(format!(
-                "a device may make {rate} requests a second"
-            )));
+        if !self.device.is_empty() {
+            check_rate(cloud, &self.device)?;
         }
         open.enter(&self.account(), limit).ok_or_else(|| busy(limit))
     }
@@ -159,6 +156,15 @@ impl Access {
         };
         Ok(Access { tip, device, key })
     }
+}
+
+/// Counts a request of `device`, unless that asks too often.
+pub(super) fn check_rate(cloud: &Cloud, device: &str) -> Answer<()> {
+    if cloud.device_rates.allows(device) {
+        return Ok(());
+    }
+    let rate = DeviceRateLimiter::PER_SECOND;
+    Err(ApiError::overloaded(format!("a device may make {rate} requests a second")))
 }
 
 /// Lets through only the requests that meet a route's need, and only the records that were read

@@ -77,7 +77,7 @@ fn zeros_until(
     stream::iter([zero()]).chain(rest)
 }
 
-async fn seal_response(response: Response) -> Option<Bytes> {
+pub(super) async fn seal_response(response: Response) -> Option<Bytes> {
     let (head, body) = response.into_parts();
     let headers =
         head.headers.iter().map(|(name, value)| (name.to_string(), value.as_ref().into()));

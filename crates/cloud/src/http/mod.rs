@@ -123,13 +123,29 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     let kind = request.uri().path().strip_prefix("/sync/")?.rsplit('/').next()?;
     let is_query = request.body().size_hint().upper().is_some_and(|bytes| bytes <= SURVEY_BYTES);
     let is_new = kind == "poll" || (kind == "upload" && is_query);
-    let urgency = if is_new { Urgency::New } else { Urgency::UnderWay };
-    let under_way = cloud.uploads.callers() + cloud.requests.callers();
-    let wait_s = cloud.shedder.turns_away(urgency, under_way)?;
+    shed(cloud, if is_new { Urgency::New } else { Urgency::UnderWay }).err()
+}
+
+/// Fails if the node has no time for work of this `urgency`.
+fn shed(cloud: &Cloud, urgency: Urgency) -> Answer<()> {
+    let Some(wait_s) = cloud.shedder.turns_away(urgency, cloud.devices_at_work()) else {
+        return Ok(());
+    };
     cloud.cluster.note_overload();
     // The other nodes have time, and the device asks one of them next.
     let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
-    Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
+    Err(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
+}
+
+impl Cloud {
+    fn devices_at_work(&self) -> usize {
+        self.uploads.callers() + self.requests.callers()
+    }
+
+    /// Whether a late reply is no sign of a lost node just now, and no other node would be quicker.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.shedder.is_busy(|| self.devices_at_work()) && !self.cluster.others_have_time()
+    }
 }
 
 /// Refuses a copy's requests. For a device it comes before the check of its token, as a backup would

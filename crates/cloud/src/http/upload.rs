@@ -5,6 +5,7 @@
 
 mod chunk;
 mod envelopes;
+mod stream;
 mod writer_call;
 mod writes;
 
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
@@ -22,6 +23,7 @@ use cellsync_region::caller::Caller;
 use cellsync_server::ApiError;
 pub(super) use chunk::Chunk;
 use envelopes::Envelopes;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 pub(super) use writer_call::{relayed_caller, serve_writer_call};
 
@@ -30,7 +32,7 @@ use super::defer::BodyEnd;
 use super::relay::admit;
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse, release_0_2};
-use crate::admission::{Exchange, Permit};
+use crate::admission::{Exchange, Permit, Reservation};
 use crate::node::Cloud;
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
@@ -44,13 +46,12 @@ pub(super) async fn upload(
     Extension(body_end): Extension<BodyEnd>,
     mut request: Request,
 ) -> Answer<Response> {
-    // Uploads that were let in with nothing would all want their memory a few seconds later.
     let declared = request.body().size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
-    let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
+    let is_stream = stream::is_stream(request.headers());
     let admitted =
         Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
             let permit = Arc::new(access.permit(&cloud, &cloud.uploads, MAX_OPEN)?);
-            Ok((permit, admit(&cloud, &region, reserve)?, access))
+            Ok((permit, reserve(&cloud, &region, if is_stream { 0 } else { declared })?, access))
         });
     let (permit, reservation, access) = match admitted {
         Ok(admitted) => admitted,
@@ -63,40 +64,95 @@ pub(super) async fn upload(
     let dim = access.control().collection().map_or(0, |collection| collection.dim);
     let device = { access }.device;
     let (parts, body) = request.into_parts();
-    let receiver = Receiver { cloud: cloud.clone(), region, parts, body_end, _permit: permit };
-    // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    let receive =
-        Box::pin(receiver.receive(Envelopes::new(body, reservation, dim), caller.clone()));
-    let received = cloud.context.detach(caller.asks_for(receive));
-    let (answer, last_read) = received.await??;
-
-    let logging_ms = [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())];
-    // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
-    let upload_to = [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))];
-    Ok((logging_ms, upload_to, reply(answer.sealed)).into_response())
+    let uploader =
+        Arc::new(Uploader { cloud, region, parts, device, caller, dim, _permit: permit });
+    if is_stream {
+        return Ok(stream::answer(uploader, body));
+    }
+    uploader.receive(body, reservation, body_end, Turn::default()).await
 }
 
-struct Receiver {
+/// Uploads that were let in with no memory would all want theirs a few seconds later.
+fn reserve(cloud: &Cloud, region: &str, declared_bytes: usize) -> Answer<Reservation> {
+    admit(cloud, region, declared_bytes.min(cloud.context.tuning.upload_reserve_bytes))
+}
+
+/// An upload's turn to be logged. In a stream that comes once the upload ahead has been.
+#[derive(Default)]
+struct Turn {
+    ahead: Option<oneshot::Receiver<()>>,
+    behind: Option<oneshot::Sender<()>>,
+}
+
+impl Turn {
+    /// The turn that comes after this one.
+    fn next(&mut self) -> Turn {
+        let (sender, receiver) = oneshot::channel();
+        self.behind = Some(sender);
+        Turn { ahead: Some(receiver), behind: None }
+    }
+
+    fn pass_on(self) {
+        self.behind.into_iter().for_each(|behind| _ = behind.send(()));
+    }
+
+    async fn wait(&mut self) -> Answer<()> {
+        let Some(ahead) = self.ahead.take() else { return Ok(()) };
+        ahead.await.map_err(|_| ApiError::unavailable("the upload ahead of it has failed"))
+    }
+}
+
+/// A device's request that has been let in, with one upload or a stream of them.
+struct Uploader {
     cloud: Arc<Cloud>,
     region: String,
     parts: Parts,
-    body_end: BodyEnd,
+    device: String,
+    caller: Caller,
+    dim: usize,
     _permit: Arc<Permit>,
 }
 
-impl Receiver {
-    /// The reply, and when the last of the body was read.
+impl Uploader {
+    /// Reads, logs and answers one upload.
     async fn receive(
-        self,
+        self: &Arc<Self>,
+        body: Body,
+        reservation: Reservation,
+        body_end: BodyEnd,
+        mut turn: Turn,
+    ) -> Answer<Response> {
+        let (uploader, envelopes) = (self.clone(), Envelopes::new(body, reservation, self.dim));
+        // The server drops a request whose connection breaks, and the frames that did arrive with it.
+        let logging = Box::pin(async move {
+            let logged = uploader.log_chunks(envelopes, body_end, &mut turn).await;
+            logged.inspect(|_| turn.pass_on())
+        });
+        let (answer, last_read) =
+            self.cloud.context.detach(self.caller.asks_for(logging)).await??;
+
+        let logging_ms = [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())];
+        Ok((logging_ms, self.upload_to(), reply(answer.sealed)).into_response())
+    }
+
+    /// Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
+    fn upload_to(&self) -> [(&'static str, String); 1] {
+        [(routes::UPLOAD_TO_HEADER, self.cloud.cluster.writer_url(&self.device))]
+    }
+
+    /// The reply, and when the last of the body was read.
+    async fn log_chunks(
+        &self,
         mut envelopes: Envelopes,
-        caller: Caller,
+        body_end: BodyEnd,
+        turn: &mut Turn,
     ) -> Answer<(ChunkReply, Instant)> {
         let (mut head, mut logged) = (None, None);
         let outcome = loop {
             // A chunk that comes in time is checked as it is logged.
             let is_revoked = async {
                 sleep(self.cloud.context.tuning.upload_chunk_delay).await;
-                caller.until_revoked().await;
+                self.caller.until_revoked().await;
             };
             let mut frames = tokio::select! {
                 biased;
@@ -105,7 +161,7 @@ impl Receiver {
             };
             // After a fault in the body, the rest of it is yet to be discarded.
             if envelopes.end == Some(WireError::Cut) {
-                self.body_end.reached();
+                body_end.reached();
             }
             if head.is_none() && !frames.is_empty() {
                 head = Some(frames.remove(0));
@@ -114,6 +170,7 @@ impl Receiver {
                 break Err(ApiError::invalid(envelopes.end.clone().unwrap_or(WireError::Cut)));
             };
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
+                turn.wait().await?;
                 let (began, has_frames) = (Instant::now(), !frames.is_empty());
                 let answer = self.log(head, frames).await;
                 // A query or a refusal is quick however slow the store is.
@@ -140,7 +197,7 @@ impl Receiver {
     }
 
     async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<ChunkReply> {
-        let Receiver { cloud, region, parts: request, .. } = self;
+        let Uploader { cloud, region, parts: request, .. } = self;
         let chunk = Chunk { cloud, region, request, head, frames };
         if Kind::UploadHeadV2.is_kind_of(head) {
             let reply = Box::pin(writes::log(&chunk)).await?;

@@ -183,12 +183,8 @@ pub async fn serve(
     served.map(drop).map_err(unusable)
 }
 
-/// Tells tablets that a late reply is no sign of a lost node just now, and that no other would be quicker.
 async fn say_if_busy(State(node): State<Node>, mut response: Response) -> Response {
-    let cloud = &node.cloud;
-    if cloud.shedder.is_busy(|| cloud.uploads.callers() + cloud.requests.callers())
-        && !cloud.cluster.others_have_time()
-    {
+    if node.cloud.is_busy() {
         response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("1"));
     }
     response

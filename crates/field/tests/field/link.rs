@@ -1,15 +1,17 @@
 //! A tablet's link to the node, with a speed, a round trip and an interceptor of the test's choosing.
 
+mod streams;
+
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderMap, Request, Response};
+use axum::http::{HeaderMap, Request, Response, Uri};
 use bytes::Bytes;
-use cellsync::{Body, Transport};
+use cellsync::{Body, Transport, UploadPieces};
 use cellsync_host::Clock;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -38,6 +40,18 @@ pub enum Delivery {
     Ignored,
 }
 
+impl Delivery {
+    /// How many bytes of the request, and of the reply, get between the tablet and the node.
+    fn cuts(&self) -> (usize, usize) {
+        match *self {
+            Delivery::Passes => (usize::MAX, usize::MAX),
+            Delivery::RequestCut(bytes) => (bytes, 0),
+            Delivery::ReplyCut(bytes) => (usize::MAX, bytes),
+            _ => (0, 0),
+        }
+    }
+}
+
 /// A link that is cut at the end of each stretch.
 #[derive(Clone, Copy)]
 pub struct Stretches {
@@ -60,6 +74,7 @@ type Air = tokio::sync::Mutex<()>;
 type Interceptor = dyn FnMut(&mut Request<Bytes>) -> Delivery + Send;
 
 pub struct Link {
+    this: Weak<Link>,
     pub node: Arc<Mutex<Router>>,
     /// The time that a byte takes, and a round trip.
     pub pace: Mutex<(Duration, Duration)>,
@@ -90,6 +105,8 @@ pub struct Link {
     /// The bodies that either end has sent, whether or not the other read them, less what the
     /// cut of a reply has kept off the link.
     pub body_bytes: Arc<AtomicU64>,
+    /// The bytes of requests' bodies that have had their time in the air.
+    pub uplink_bytes: Arc<AtomicU64>,
     /// The longest that a reply has kept a connection idle.
     pub longest_silence: Arc<Mutex<Duration>>,
     /// How many processes have used it.
@@ -107,7 +124,8 @@ impl std::fmt::Debug for Link {
 impl Link {
     pub fn new(node: Arc<Mutex<Router>>, clock: Arc<dyn Clock>) -> Arc<Link> {
         let pace = Mutex::new((Duration::ZERO, Duration::from_millis(2)));
-        Arc::new(Link {
+        Arc::new_cyclic(|this| Link {
+            this: this.clone(),
             node,
             pace,
             uplink: Arc::default(),
@@ -124,6 +142,7 @@ impl Link {
             lost_before: 0.into(),
             wire_bytes: Arc::default(),
             body_bytes: Arc::default(),
+            uplink_bytes: Arc::default(),
             longest_silence: Arc::default(),
             opens: 0.into(),
             clock,
@@ -207,11 +226,14 @@ fn cut_at(cut: Option<Instant>, body: Body) -> Body {
 #[async_trait::async_trait]
 impl Transport for Link {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
-        let stretch = self.stretches.lock().map(Stretches::current);
-        let Some(Range { start, end }) = stretch else { return self.carry(request, None).await };
-        sleep_until(start).await;
-        let reply = tokio::time::timeout_at(end, self.carry(request, Some(end))).await;
-        Ok(reply.map_err(|_| reset())??.map(|body| cut_at(Some(end), body)))
+        self.within_stretch(|cut| self.carry(request, cut)).await
+    }
+
+    async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
+        if self.buffering_limit.lock().is_some() {
+            return WholeRequests(self).send_stream(request).await;
+        }
+        self.within_stretch(|cut| streams::carry(self.this.upgrade().unwrap(), request, cut)).await
     }
 
     fn reconnect(&self) {
@@ -219,35 +241,74 @@ impl Transport for Link {
     }
 }
 
+/// A proxy that passes a request on once it has all of it.
+#[derive(Debug)]
+struct WholeRequests<'a>(&'a Link);
+
+#[async_trait::async_trait]
+impl Transport for WholeRequests<'_> {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        self.0.send(request).await
+    }
+}
+
 impl Link {
+    /// Makes an `exchange`, which is told when the link will be cut.
+    async fn within_stretch<F: Future<Output = io::Result<Response<Body>>>>(
+        &self,
+        exchange: impl FnOnce(Option<Instant>) -> F,
+    ) -> io::Result<Response<Body>> {
+        let stretch = self.stretches.lock().map(Stretches::current);
+        let Some(Range { start, end }) = stretch else { return exchange(None).await };
+        sleep_until(start).await;
+        let reply = tokio::time::timeout_at(end, exchange(Some(end))).await;
+        Ok(reply.map_err(|_| reset())??.map(|body| cut_at(Some(end), body)))
+    }
+
+    fn decide(&self, request: &mut Request<Bytes>) -> Delivery {
+        self.requests.lock().push((Instant::now(), request.uri().to_string()));
+        self.interceptor.lock()(request)
+    }
+
+    /// Whether a connection to `uri` that was made after so many `reconnects` leads to a lost node.
+    fn is_silent(&self, uri: &Uri, reconnects: u64) -> bool {
+        uri.host() == self.silent.lock().as_deref() || reconnects < self.lost_before.load(Relaxed)
+    }
+
+    async fn until_resumed(&self, uri: &Uri) {
+        let pause = self.paused.lock().clone().filter(|pause| Some(&*pause.0) == uri.host());
+        if let Some((_, end)) = pause {
+            sleep_until(end).await;
+        }
+    }
+
+    fn send_up(&self, bytes: Bytes, cut: usize) -> Body {
+        let (per_byte, counter) = (self.pace.lock().0, self.uplink_bytes.clone());
+        let count = move |packet: &Bytes| _ = counter.fetch_add(packet.len() as u64, Relaxed);
+        paced(bytes, cut, per_byte, self.uplink.clone()).inspect_ok(count).boxed()
+    }
+
     async fn carry(
         &self,
         mut request: Request<Bytes>,
         cut: Option<Instant>,
     ) -> io::Result<Response<Body>> {
-        self.requests.lock().push((Instant::now(), request.uri().to_string()));
-        let (delivery, (per_byte, round_trip)) =
-            (self.interceptor.lock()(&mut request), *self.pace.lock());
-        let (host, connection) =
-            (request.uri().host().map(str::to_owned), self.reconnects.load(Relaxed));
-        let is_silent =
-            || host == *self.silent.lock() || connection < self.lost_before.load(Relaxed);
+        let (delivery, (per_byte, round_trip)) = (self.decide(&mut request), *self.pace.lock());
+        let (uri, connection) = (request.uri().clone(), self.reconnects.load(Relaxed));
+        let is_silent = || self.is_silent(&uri, connection);
         let (sent, is_upload) = (Instant::now(), carries_writes(&request));
         self.count_head(request.headers(), request.uri().path().len() + request.body().len());
         self.body_bytes.fetch_add(request.body().len() as u64, Relaxed);
         sleep(round_trip / 2).await;
         let (request_cut, reply_cut) = match delivery {
             _ if is_silent() => return std::future::pending().await,
-            Delivery::Passes => (usize::MAX, usize::MAX),
-            Delivery::RequestCut(bytes) => (bytes, 0),
-            Delivery::ReplyCut(bytes) => (usize::MAX, bytes),
             Delivery::Answered(reply) => return Ok(reply),
             Delivery::CertificateRefused => return Err(io::ErrorKind::InvalidData.into()),
             Delivery::Ignored => return std::future::pending().await,
+            delivery => delivery.cuts(),
         };
         let request = request.map(|body| {
-            let packets = paced(body, request_cut, per_byte, self.uplink.clone()).boxed();
-            axum::body::Body::from_stream(cut_at(cut, packets))
+            axum::body::Body::from_stream(cut_at(cut, self.send_up(body, request_cut)))
         });
         let node = self.node.lock().clone();
         let answered = async {
@@ -268,10 +329,7 @@ impl Link {
             head.headers
                 .insert("cellsync-logging-ms", (confirmation_time.as_millis() as u64).into());
         }
-        let pause = self.paused.lock().clone().filter(|pause| Some(&pause.0) == host.as_ref());
-        if let Some((_, end)) = pause {
-            sleep_until(end).await;
-        }
+        self.until_resumed(&uri).await;
         sleep(round_trip / 2).await;
         if is_silent() {
             return std::future::pending().await;

@@ -8,6 +8,7 @@ mod turns;
 mod visits;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::Response;
@@ -325,7 +326,7 @@ async fn three_days_of_captures_drain_within_their_raw_time_through_cuts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn overlapped_uploads_waste_little_on_lost_replies_or_a_link_that_changes_speed() {
+async fn uploads_waste_little_on_lost_replies_or_a_link_that_changes_speed() {
     for more_urls in [&[][..], &["https://b"]] {
         drain_on_a_link_that_changes_speed(more_urls).await;
     }
@@ -352,7 +353,8 @@ async fn drain_on_a_link_that_changes_speed(more_urls: &[&str]) {
             Delivery::Passes
         }
     });
-    let sent = tablet.sync().await.sent_bytes;
+    tablet.sync().await;
+    let sent = tablet.link.uplink_bytes.load(Relaxed);
     assert_eq!(site.feed("r").await, Vec::from_iter(0..CAPTURES));
 
     let mut site = site;

@@ -19,6 +19,7 @@ use rand_distr::Exp1;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::link::{Direction, Quality, Usage};
@@ -133,6 +134,7 @@ impl Radio {
             cuts_before,
             round_trip,
             sent: Arc::new(Mutex::new(Sent { bytes: 0, last: now })),
+            flushed: Arc::default(),
             on_air: [(); 2].map(|()| Box::pin(sleep_until(now))),
             paid_bytes: 0,
             received: BytesMut::new(),
@@ -168,6 +170,8 @@ pub struct Socket {
     cuts_before: u64,
     round_trip: Duration,
     pub sent: Arc<Mutex<Sent>>,
+    /// Wakes those who wait for it to have sent all that it was given.
+    pub flushed: Arc<Notify>,
     /// For each [`Direction`], ends when its bytes have crossed.
     on_air: [Pin<Box<Sleep>>; 2],
     /// Bytes to send whose air time is reserved.
@@ -247,6 +251,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.flushed.notify_waiters();
         Poll::Ready(Ok(()))
     }
 

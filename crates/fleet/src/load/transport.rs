@@ -1,14 +1,18 @@
 //! HTTP over a light client's [`Radio`], with connections and TLS sessions of its own.
 
+mod streams;
+
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use cellsync_sync::{Body, Transport};
+use cellsync_sync::{Body, Transport, UploadPieces};
 use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Request, Response, Uri, header};
+use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
@@ -17,7 +21,9 @@ use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
+use streams::StreamWatch;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -30,6 +36,8 @@ const HEAD_BYTES: usize = 200;
 const REUSE_LIMIT: Duration = Duration::from_millis(50);
 /// rustls keeps eight tickets for each server.
 const TLS_SESSIONS: usize = 8 * 32;
+
+type Sender = SendRequest<UnsyncBoxBody<Bytes, Infallible>>;
 
 /// Learns what became of a client's requests.
 pub trait Observer: Send + Sync {
@@ -74,13 +82,16 @@ pub struct RadioTransport {
     observer: Arc<dyn Observer>,
     tls: TlsConnector,
     /// It is replaced as a whole, so that connections in use don't come back after a `reconnect`.
-    idle: Mutex<Arc<Mutex<Vec<Connection>>>>,
+    idle: Mutex<Pool>,
 }
+
+type Pool = Arc<Mutex<Vec<Connection>>>;
 
 struct Connection {
     /// Its place among the destinations.
     endpoint: usize,
-    sender: SendRequest<Full<Bytes>>,
+    sender: Sender,
+    flushed: Arc<Notify>,
     sent: Arc<Mutex<Sent>>,
 }
 
@@ -100,17 +111,18 @@ impl RadioTransport {
         let destination = &self.destinations.endpoints[endpoint];
         let socket = self.radio.connect(destination.address).await?;
         self.observer.connected();
-        let sent = socket.sent.clone();
+        let (sent, flushed) = (socket.sent.clone(), socket.flushed.clone());
         let sender = if destination.has_tls() {
             let host = ServerName::try_from(uri.host().unwrap_or_default().to_owned());
             start_http(self.tls.connect(host.map_err(io::Error::other)?, socket).await?).await?
         } else {
             start_http(socket).await?
         };
-        Ok(Connection { endpoint, sender, sent })
+        Ok(Connection { endpoint, sender, flushed, sent })
     }
 
-    async fn exchange(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
+    /// A connection for `request`, with the pool that it goes back to.
+    async fn route<B>(&self, request: &mut Request<B>) -> io::Result<(Connection, Pool)> {
         let uri = std::mem::take(request.uri_mut());
         let (origin, path) =
             (uri.authority().map_or("", |origin| origin.as_str()), uri.path_and_query());
@@ -130,16 +142,37 @@ impl RadioTransport {
             let place = idle.iter().rposition(|connection| connection.endpoint == endpoint);
             place.map(|place| idle.remove(place))
         };
-        let mut connection = match reused {
+        let connection = match reused {
             Some(connection) => connection,
             None => self.connect(endpoint, &uri).await?,
         };
+        Ok((connection, idle))
+    }
+
+    async fn exchange(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let (connection, idle) = self.route(&mut request).await?;
         let bytes = request.body().len();
-        let _watch = (uri.path().ends_with("/upload") && bytes > HEAD_BYTES).then(|| {
+        let _watch = (request.uri().path().ends_with("/upload") && bytes > HEAD_BYTES).then(|| {
             let (sent, total) = (connection.sent.clone(), connection.sent.lock().bytes + bytes);
             UploadWatch { observer: &*self.observer, sent, total }
         });
-        let reply = connection.sender.send_request(request.map(Full::new)).await;
+        self.send_on(connection, idle, request.map(|body| Full::new(body).boxed_unsync())).await
+    }
+
+    async fn stream(&self, mut request: Request<UploadPieces>) -> io::Result<Response<Body>> {
+        let (connection, idle) = self.route(&mut request).await?;
+        let watch = StreamWatch::new(self.radio.clone(), self.observer.clone());
+        let request = request.map(|pieces| watch.request_body(pieces, connection.flushed.clone()));
+        Ok(self.send_on(connection, idle, request).await?.map(|body| watch.reply_body(body)))
+    }
+
+    async fn send_on(
+        &self,
+        mut connection: Connection,
+        idle: Pool,
+        request: Request<UnsyncBoxBody<Bytes, Infallible>>,
+    ) -> io::Result<Response<Body>> {
+        let reply = connection.sender.send_request(request).await;
         let reply = reply.map_err(io::Error::other)?;
         if self.radio.loses_reply() {
             return Err(io::ErrorKind::ConnectionReset.into());
@@ -152,13 +185,14 @@ impl RadioTransport {
         let end = give_back.filter_map(async |()| None);
         Ok(reply.map(|body| body.into_data_stream().map_err(io::Error::other).chain(end).boxed()))
     }
-}
 
-#[async_trait::async_trait]
-impl Transport for RadioTransport {
-    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+    /// Tells the observer if a request fails.
+    async fn observe(
+        &self,
+        reply: impl Future<Output = io::Result<Response<Body>>>,
+    ) -> io::Result<Response<Body>> {
         let faults_before = self.radio.usage().faults();
-        let reply = self.exchange(request).await;
+        let reply = reply.await;
         match &reply {
             Ok(reply) if reply.status().is_success() => {}
             Ok(reply) => self.observer.failed(Some(reply.status())),
@@ -167,6 +201,17 @@ impl Transport for RadioTransport {
             Err(_) => self.observer.failed(None),
         }
         reply
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for RadioTransport {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        self.observe(self.exchange(request)).await
+    }
+
+    async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
+        self.observe(self.stream(request)).await
     }
 
     fn reconnect(&self) {
@@ -182,7 +227,7 @@ impl std::fmt::Debug for RadioTransport {
 
 async fn start_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> io::Result<SendRequest<Full<Bytes>>> {
+) -> io::Result<Sender> {
     let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
     tokio::spawn(connection);
     Ok(sender)

@@ -12,6 +12,7 @@ mod receipts;
 mod seq_set;
 mod standing;
 mod upload;
+pub mod upload_stream;
 mod write;
 
 use minicbor::{Decode, Encode};

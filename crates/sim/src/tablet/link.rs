@@ -8,8 +8,9 @@ use std::{fmt, io};
 
 use axum::body::Body;
 use bytes::Bytes;
+use cellsync::{UploadPiece, UploadPieces};
 use futures::{StreamExt, TryStreamExt, stream};
-use http::{Request, Response};
+use http::{Request, Response, Uri};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -40,17 +41,9 @@ impl fmt::Debug for TabletLink {
 #[async_trait::async_trait]
 impl cellsync::Transport for TabletLink {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
-        let (world, sim, _call) = (&self.world, &self.world.sim, self.process.call());
-        self.process.wait_until_running().await;
-        if self.offline.load(Relaxed) {
-            sim.record(Fault::TabletOffline);
-            return Err(io::ErrorKind::NetworkUnreachable.into());
-        }
+        let (sim, _call) = (&self.world.sim, self.process.call());
+        let node = self.connect(request.uri()).await?;
         self.observer.sends(request.body());
-        let node = match &world.balancer {
-            Some(balancer) => self.connections.take().unwrap_or_else(|| balancer.choose_node()),
-            None => format!("https://{}", request.uri().host().unwrap_or_default()),
-        };
         if sim.injects(Fault::RequestRepeated, ODDS) {
             self.repeat_later(node.clone(), request.clone());
         }
@@ -63,14 +56,51 @@ impl cellsync::Transport for TabletLink {
         } else {
             self.deliver(&node, request).await?
         };
-        self.process.wait_until_running().await;
-        let sim = sim.clone();
-        let carry = move |chunk| carry(&sim, chunk, Fault::ReplyCut);
-        Ok(reply.map(|chunks| chunks.map_ok(carry).try_flatten().boxed()))
+        self.receive(reply).await
+    }
+
+    async fn send_stream(
+        &self,
+        request: Request<UploadPieces>,
+    ) -> io::Result<Response<cellsync::Body>> {
+        let _call = self.process.call();
+        let node = self.connect(request.uri()).await?;
+        let (sim, observer) = (self.world.sim.clone(), self.observer.clone());
+        let (offline, process) = (self.offline.clone(), self.process.clone());
+        let send = move |piece: UploadPiece| {
+            if offline.load(Relaxed) || process.is_dead() {
+                return stream::iter([Err(reset())]).boxed();
+            }
+            observer.sends(&piece.upload);
+            carry(&sim, piece.to_wire(), Fault::RequestCut)
+        };
+        let request = request.map(|pieces| Body::from_stream(pieces.flat_map(send)));
+        tracing::debug!("link: a stream to {node}");
+        self.receive(self.world.network.open(&node, request).await?).await
     }
 }
 
 impl TabletLink {
+    /// The node that a request for `uri` goes to.
+    async fn connect(&self, uri: &Uri) -> io::Result<String> {
+        self.process.wait_until_running().await;
+        if self.offline.load(Relaxed) {
+            self.world.sim.record(Fault::TabletOffline);
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        }
+        Ok(match &self.world.balancer {
+            Some(balancer) => self.connections.take().unwrap_or_else(|| balancer.choose_node()),
+            None => format!("https://{}", uri.host().unwrap_or_default()),
+        })
+    }
+
+    async fn receive(&self, reply: Response<Chunks>) -> io::Result<Response<cellsync::Body>> {
+        self.process.wait_until_running().await;
+        let sim = self.world.sim.clone();
+        let carry = move |chunk| carry(&sim, chunk, Fault::ReplyCut);
+        Ok(reply.map(|chunks| chunks.map_ok(carry).try_flatten().boxed()))
+    }
+
     fn repeat_later(&self, node: String, request: Request<Bytes>) {
         let world = self.world.clone();
         tokio::spawn(async move {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Deferred;
+use cellsync_protocol::v2::upload_stream::Heartbeat;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -19,9 +20,7 @@ use crate::urls::Visit;
 
 /// The least that a reply may be late.
 const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
-/// The least if the node defers slow replies, so that only the link can delay their start.
-const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1000);
-/// The least if that node answers probes. The link is slow then, or only the one connection is lost.
+/// The least for an upload whose node answers probes. The link is slow then, or only the one connection is lost.
 const LEAST_ALLOWANCE_IF_ALIVE: Duration = Duration::from_secs(5);
 
 /// The longest that a probe takes on a good link, with its handshake and beside an upload.
@@ -30,8 +29,16 @@ const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
 const PROBE_SPREAD: Duration = Duration::from_millis(400);
 /// How much less a deferred reply's next byte is allowed than its first. No upload queues ahead of it.
 const QUEUEING_TIME: Duration = Duration::from_millis(300);
-/// An upload whose reply takes this long to begin is part of a backlog.
-const LONG_UPLOAD: Duration = Duration::from_millis(1300);
+/// How long the first probe has before a second is sent.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// The least that a heartbeat may be late, and the least while the cloud is busy.
+const LEAST_HEARTBEAT_ALLOWANCE: Duration = Duration::from_millis(350);
+const BUSY_HEARTBEAT_ALLOWANCE: Duration = Duration::from_millis(2500);
+/// The [`HEAD_START`] when a stream's node is lost.
+const STREAM_HEAD_START: Duration = Duration::from_millis(600);
+/// A balancer may give the first probe to that very node.
+const BALANCED_STREAM_HEAD_START: Duration = Duration::from_millis(100);
 
 impl Link {
     /// Sends a request until some node has answered it, and makes `visit` the one to that node.
@@ -47,9 +54,6 @@ impl Link {
             is_oldest.cancel();
             pending().await
         };
-        if self.is_deferred(purpose) && purpose.sending_time() > LONG_UPLOAD {
-            self.prepare_probes(&visit.url, purpose);
-        }
         let answered = async {
             loop {
                 let reply = self.first_reply(visit, request, patience, &is_oldest).await?;
@@ -104,20 +108,12 @@ impl Link {
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
-                // The request ahead has found its node lost.
-                let current = self.urls(purpose).current().url;
-                let is_left = earlier == 0 && self.moves.load(Relaxed) != moves && current != url;
-                let if_alive = if self.is_deferred(purpose) {
-                    LEAST_ALLOWANCE_IF_ALIVE
-                } else {
-                    Duration::ZERO
+                let if_alive = match purpose {
+                    Purpose::Upload { .. } if self.has_been_answered() => LEAST_ALLOWANCE_IF_ALIVE,
+                    _ => Duration::ZERO,
                 };
-                let other = match is_left && self.is_deferred(purpose) {
-                    true => (current, Duration::ZERO),
-                    false => {
-                        self.until_lost(&url, purpose, due, 1 << earlier.min(8), if_alive).await
-                    }
-                };
+                let other =
+                    self.until_lost(&url, purpose, due, 1 << earlier.min(8), if_alive).await;
                 if request.budget.allows(request.body_bytes()) { other } else { pending().await }
             };
             let check = async {
@@ -151,7 +147,7 @@ impl Link {
                 _ if !is_copy && self.moves.load(Relaxed) != moves => Duration::ZERO,
                 false => due.elapsed().saturating_sub(reply.logging_time()),
                 true if !is_copy && is_link_slow => due.elapsed(),
-                true if allowed > self.least_delay(purpose) => due.elapsed().min(allowed),
+                true if allowed > LEAST_ALLOWANCE => due.elapsed().min(allowed),
                 true => Duration::ZERO,
             });
             if is_copy {
@@ -221,11 +217,11 @@ impl Link {
     ) -> (String, Duration) {
         let overdue = due + factor * self.allowed_delay(purpose);
         let may_be_patient = matches!(purpose, Purpose::Upload { .. })
-            || self.allowed_delay(purpose) > self.least_delay(purpose);
+            || self.allowed_delay(purpose) > LEAST_ALLOWANCE;
         if !may_be_patient || self.url_count() == 1 {
             return self.until_overdue(silent, purpose, overdue).await;
         }
-        let (least, latest) = (factor * self.least_delay(purpose), overdue.max(due + if_alive));
+        let (least, latest) = (factor * LEAST_ALLOWANCE, overdue.max(due + if_alive));
         let (mut late, mut limit) = ((due + least).max(Instant::now()), overdue);
         let mut has_answered = false;
         while late <= latest {
@@ -258,23 +254,44 @@ impl Link {
     ) -> (String, Duration) {
         sleep_until(overdue - PROBE_TIME).await;
         let mut urls = self.urls_after(purpose, silent);
-        let (healthy, took) = Box::pin(self.prober.first_healthy(&urls)).await;
+        // The first probes may take idle connections to a lost node.
+        let reconnect = || self.transport.reconnect();
+        let (healthy, took) =
+            Box::pin(self.prober.first_healthy(&urls, HEAD_START, reconnect)).await;
         // A slow probe shows a slow link, on which the reply may still be on its way.
         sleep_until(overdue.max(Instant::now() + took.saturating_sub(USUAL_PROBE_TIME))).await;
         (urls.swap_remove(healthy), took)
     }
 
-    /// Opens connections for probes of `own` and of the URL after it, once after each cut. The uploads
-    /// then need handshakes of their own, which leaves no time for those of a failover.
-    fn prepare_probes(&self, own: &str, purpose: Purpose) {
-        let reconnects = self.reconnects.load(Relaxed);
-        if self.url_count() > 1
-            && !self.prober.is_busy()
-            && self.prepared_after.swap(reconnects, Relaxed) != reconnects
-        {
-            let next = self.urls_after(purpose, own).swap_remove(0);
-            drop([own, &next].map(|url| self.prober.is_healthy(url)));
+    /// Learns from a heartbeat that came `gap` after its node's last message.
+    pub(super) fn note_heartbeat(&self, heartbeat: &Heartbeat, gap: Duration) {
+        self.heartbeat_allowance.answered(gap.saturating_sub(Heartbeat::INTERVAL));
+        if heartbeat.is_busy {
+            self.prober.note_busy();
         }
+    }
+
+    /// How long a stream's node may be silent before other nodes are probed.
+    pub(super) fn allowed_silence(&self) -> Duration {
+        let least = if self.prober.is_busy() {
+            BUSY_HEARTBEAT_ALLOWANCE
+        } else {
+            LEAST_HEARTBEAT_ALLOWANCE
+        };
+        Heartbeat::INTERVAL + self.heartbeat_allowance.at_least(least)
+    }
+
+    /// Moves uploads to the first URL that answers a probe, which shows that the link is not at fault.
+    pub(super) async fn leave_silent_node(&self, silent: &Visit) {
+        let mut head_start = STREAM_HEAD_START;
+        if self.url_count() == 1 {
+            // An idle connection may lead to the same node.
+            self.transport.reconnect();
+            head_start = BALANCED_STREAM_HEAD_START;
+        }
+        let urls = self.urls_after(Purpose::STREAM, &silent.url);
+        let (healthy, _) = self.prober.first_healthy(&urls, head_start, || ()).await;
+        self.move_to(&urls[healthy], &mut silent.clone(), Purpose::STREAM);
     }
 
     /// Every URL, in the order to probe them once `silent` is overdue.
@@ -299,16 +316,7 @@ impl Link {
     }
 
     fn allowed_delay(&self, purpose: Purpose) -> Duration {
-        self.allowance(purpose).at_least(self.least_delay(purpose))
-    }
-
-    fn least_delay(&self, purpose: Purpose) -> Duration {
-        if self.is_deferred(purpose) { LEAST_ALLOWANCE_IF_DEFERRED } else { LEAST_ALLOWANCE }
-    }
-
-    /// Whether the reply to such a request is known to begin soon, however slow the store is.
-    fn is_deferred(&self, purpose: Purpose) -> bool {
-        matches!(purpose, Purpose::Upload { .. }) && self.has_been_answered()
+        self.allowance(purpose).at_least(LEAST_ALLOWANCE)
     }
 }
 

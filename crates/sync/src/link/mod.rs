@@ -1,6 +1,8 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
 mod failover;
+mod stream;
+mod window;
 
 use std::io;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use cellsync_protocol::{Token, WireError, routes};
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
+pub use stream::{Event, UploadStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -37,11 +40,14 @@ pub struct Link {
     download_urls: Mutex<Urls>,
     upload_allowance: Allowance,
     download_allowance: Allowance,
+    heartbeat_allowance: Allowance,
     bearer: HeaderValue,
     /// Tells the cloud this open of the device from any other.
     session: String,
     /// What the last reply to an upload gave as its [`Reply::logging_time`].
     logging_time: Mutex<Duration>,
+    /// The round trip of the last stream of uploads.
+    stream_round_trip: Mutex<Option<Duration>>,
     stall_timeout: Duration,
     /// Stalls since the last whole reply.
     stalls: AtomicU32,
@@ -49,8 +55,6 @@ pub struct Link {
     reconnects: AtomicU32,
     /// How often a silent node has been left.
     moves: AtomicU32,
-    /// What `reconnects` was when connections were last opened for probes.
-    prepared_after: AtomicU32,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     /// Wakes whoever watches those counts.
@@ -71,6 +75,9 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// That of a stream of uploads, whose reply begins at once.
+    pub const STREAM: Purpose = Purpose::Upload { sending_time: Duration::ZERO };
+
     fn hold(self) -> Option<Duration> {
         if let Purpose::Poll { hold } = self { hold } else { None }
     }
@@ -110,7 +117,12 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn post(purpose: Purpose, path: String, body: Vec<u8>, budget: &Budget) -> Request {
+    pub fn post(
+        purpose: Purpose,
+        path: String,
+        body: impl Into<Bytes>,
+        budget: &Budget,
+    ) -> Request {
         let (body, budget) = (Some(body.into()), budget.clone());
         Request { purpose, path, body, budget, ..Request::default() }
     }
@@ -138,14 +150,15 @@ impl Link {
             download_urls: Mutex::new(urls),
             upload_allowance: Allowance::default(),
             download_allowance: Allowance::default(),
+            heartbeat_allowance: Allowance::default(),
             logging_time: Mutex::default(),
+            stream_round_trip: Mutex::default(),
             bearer,
             session,
             stall_timeout,
             stalls: 0.into(),
             moves: 0.into(),
             reconnects: 0.into(),
-            prepared_after: 0.into(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
             moved: Notify::new(),
@@ -220,22 +233,35 @@ impl Link {
         share.is_forfeit = request.limit.is_none();
         let outcome = self.exchange(&mut visit, &request, &share, &mut hint, sink).await;
         share.is_forfeit = false;
-        let mut urls = self.urls(request.purpose);
-        if let Some(pause) = outcome.as_ref().err().and_then(Failure::retry_after) {
-            urls.rest(&visit, pause);
+        self.conclude(request.purpose, &visit, reconnects, hint, outcome.as_ref().err());
+        outcome
+    }
+
+    /// Chooses the URL and the connections for what follows a request, which began after so many `reconnects`.
+    fn conclude(
+        &self,
+        purpose: Purpose,
+        visit: &Visit,
+        reconnects: u32,
+        hint: Option<String>,
+        failure: Option<&Failure>,
+    ) {
+        let mut urls = self.urls(purpose);
+        if let Some(pause) = failure.and_then(Failure::retry_after) {
+            urls.rest(visit, pause);
         }
-        match &outcome {
-            Ok(()) => {
+        match failure {
+            None => {
                 self.stalls.store(0, Relaxed);
-                urls.answered(&visit);
+                urls.answered(visit);
             }
-            Err(Failure::Local(_) | Failure::Gone | Failure::Budget) => {}
+            Some(Failure::Local(_) | Failure::Gone | Failure::Budget) => {}
             // Any other node would only pass the request on to the one that is too busy.
-            Err(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
+            Some(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
                 if hint.as_ref() == Some(&visit.url) => {}
-            Err(failure) => {
+            Some(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
-                urls.failed(&visit, matches!(failure, Failure::Cut(_)));
+                urls.failed(visit, matches!(failure, Failure::Cut(_)));
                 if failure.calls_for_new_connections() {
                     // One cut fails every request under way. Reconnecting for each would throw away
                     // the connection that the first one's retry has just opened.
@@ -244,7 +270,7 @@ impl Link {
                     {
                         self.transport.reconnect();
                     }
-                    if request.purpose.hold().is_none() {
+                    if purpose.hold().is_none() {
                         self.interrupted.notify_waiters();
                     }
                 }
@@ -254,7 +280,6 @@ impl Link {
         if let Some(in_doubt) = hint.and_then(|hint| urls.follow(&hint, is_back)) {
             drop(self.prober.is_healthy(&in_doubt));
         }
-        outcome
     }
 
     async fn exchange(
@@ -301,10 +326,8 @@ impl Link {
     async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {
         let Request { purpose, path, body, skip, limit, budget, nonce, headers } = request;
         budget.spend(request.body_bytes())?;
-        let mut head = http::Request::builder()
-            .method(if body.is_some() { Method::POST } else { Method::GET })
-            .uri(format!("{url}{path}"))
-            .header(header::AUTHORIZATION, &self.bearer);
+        let mut head =
+            self.request_head(if body.is_some() { Method::POST } else { Method::GET }, url, path);
         if let Purpose::Poll { .. } = purpose {
             head = head.header(routes::SESSION_HEADER, &self.session);
         }
@@ -325,6 +348,11 @@ impl Link {
         self.count(&self.sent_bytes, body.len() as u64);
         let request = head.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
         self.transport.send(request).await.map_err(Failure::Cut)
+    }
+
+    fn request_head(&self, method: Method, url: &str, path: &str) -> http::request::Builder {
+        let head = http::Request::builder().method(method).uri(format!("{url}{path}"));
+        head.header(header::AUTHORIZATION, &self.bearer)
     }
 
     /// How long a request may go without progress.

@@ -37,8 +37,7 @@ fn start(network: &Arc<Network>, urls: &[String], seed: u64) -> (Syncer<Backlogg
 }
 
 /// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
-/// Returns the longest of all.
-async fn drain_through_a_loss(urls: &[String], first_seed: u64) -> Duration {
+async fn drain_through_a_loss(urls: &[String], first_seed: u64) {
     let (mut stalls, mut used) = (Vec::new(), 0.0);
     for seed in first_seed..first_seed + TABLETS {
         let network = Arc::new(Network::new(seed));
@@ -50,8 +49,8 @@ async fn drain_through_a_loss(urls: &[String], first_seed: u64) -> Duration {
     stalls.sort();
     let [p50, p90, p99, worst] = [50, 90, 99, 100].map(|p| stalls[(stalls.len() - 1) * p / 100]);
     println!("{}: {p50:?} {p90:?} {p99:?} {worst:?}, {used:.3} of the link", urls[0]);
-    assert!(p50 < Duration::from_secs(5) && p99 < Duration::from_millis(7500) && used > 0.7);
-    worst
+    assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
+    assert!(used > 0.8);
 }
 
 fn every_url() -> Vec<String> {
@@ -60,34 +59,20 @@ fn every_url() -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn no_tablet_stalls_for_over_five_seconds() {
-    let worst = drain_through_a_loss(&every_url(), 0).await;
-    assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
+    drain_through_a_loss(&every_url(), 0).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_do_most_behind_a_balancer() {
+async fn no_tablet_of_two_thousand_others_stalls_for_over_five_seconds() {
+    drain_through_a_loss(&every_url(), 3 * TABLETS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_tablet_behind_a_balancer_stalls_for_over_five_seconds() {
     drain_through_a_loss(&["https://balancer".into()], 0).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn and_behind_one_that_closes_the_connections_to_a_lost_node() {
+async fn no_tablet_behind_a_balancer_that_resets_connections_stalls_for_over_five_seconds() {
     drain_through_a_loss(&["https://resetting-balancer".into()], 0).await;
-}
-
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a tablet stalled")]
-    async fn nor_does_any_of_two_thousand_others() {
-        let worst = drain_through_a_loss(&every_url(), 3 * TABLETS).await;
-        assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a tablet stalled")]
-    async fn no_tablet_behind_a_balancer_stalls_for_over_five_seconds() {
-        let worst = drain_through_a_loss(&["https://balancer".into()], 0).await;
-        assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
-    }
 }

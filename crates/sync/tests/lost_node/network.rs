@@ -1,5 +1,7 @@
 //! One tablet's link as the load test has it, and six nodes, of which its own is lost.
 
+mod streams;
+
 use std::future::pending;
 use std::io;
 use std::ops::Range;
@@ -9,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellsync_protocol::v2::{self, Frame, Standing, StreamStatus, UploadHead, UploadReply};
 use cellsync_protocol::{Deferred, routes, seal, sealed_len};
-use cellsync_sync::{Body, Transport};
+use cellsync_sync::{Body, Transport, UploadPieces};
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
@@ -178,7 +180,9 @@ impl Network {
     }
 
     /// Logs whole frames, and gives the stream's status.
-    async fn log(self, node: usize, frames: Bytes) -> StreamStatus {
+    async fn log(self, node: usize, upload: Bytes) -> StreamStatus {
+        let frames =
+            sealed_len(&upload).ok().and_then(|head| upload.get(head..)).unwrap_or_default();
         let [storing, committing] =
             if self.is_shift_change { [10..80, 10..120] } else { [100..300, 100..600] };
         sleep(self.millis(storing)).await;
@@ -198,54 +202,76 @@ impl Network {
         status.clone()
     }
 
-    async fn exchange(
-        &self,
-        to: Connection,
-        is_new: bool,
-        body: Bytes,
-    ) -> io::Result<Response<Body>> {
-        if is_new {
-            sleep(ROUND_TRIP).await;
-            self.transmit(HELLO_BYTES).await;
-            self.receive(to.node).await;
+    /// What a node makes of a whole upload.
+    async fn answer(self, node: usize, upload: Bytes) -> Deferred {
+        let UploadHead { nonce, .. } = v2::open(&upload[..sealed_len(&upload).unwrap()]).unwrap();
+        if self.is_slow(node) {
+            sleep(self.millis(0..1000)).await;
         }
+        let (arrived, status) = (Instant::now(), self.clone().log(node, upload).await);
+        let least = usize::from(Instant::now() >= self.lost_at + TAKEOVER);
+        let headers = [
+            (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
+            (routes::LOGGING_HEADER, arrived.elapsed().as_millis().to_string()),
+            (routes::UPLOAD_TO_HEADER, format!("https://node-{}", self.named.max(least))),
+        ];
+        let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
+        let body = v2::seal(&UploadReply {
+            nonce,
+            standing: Standing { regions: vec![REGION.into()], ..Standing::default() },
+            streams: vec![status],
+            refused: None,
+            damaged_regions: Vec::new(),
+        });
+        Deferred { status: 200, headers, body }
+    }
+
+    /// Loses one reply in fifty.
+    fn keep_reply(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let is_lost = state.random.random_bool(0.02);
+        state.lost_replies += usize::from(is_lost);
+        if is_lost { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    }
+
+    /// Makes an `exchange` on a connection to `host`, unless that ends first.
+    async fn connected<F: Future<Output = io::Result<Response<Body>>>>(
+        &self,
+        host: &str,
+        exchange: impl FnOnce(Connection) -> F,
+    ) -> io::Result<Response<Body>> {
+        let (to, is_new) = self.connection(host);
+        let reply = async {
+            if is_new {
+                sleep(ROUND_TRIP).await;
+                self.transmit(HELLO_BYTES).await;
+                self.receive(to.node).await;
+            }
+            exchange(to).await
+        };
+        tokio::select! {
+            biased;
+            () = sleep_until(to.ends) => Err(io::ErrorKind::ConnectionReset.into()),
+            reply = reply => reply,
+        }
+    }
+
+    async fn exchange(&self, to: Connection, body: Bytes) -> io::Result<Response<Body>> {
         if body.is_empty() {
             self.transmit(HEAD_BYTES / 4).await;
             self.receive(to.node).await;
             let health = Response::builder().status(if self.is_slow(to.node) { 503 } else { 200 });
             return Ok(health.body(self.then_idle(to, stream::empty().boxed())).unwrap());
         }
-        let head_bytes = sealed_len(&body).unwrap();
-        let UploadHead { nonce, .. } = v2::open(&body[..head_bytes]).unwrap();
         let mut arriving =
-            Arriving { network: self, node: to.node, frames: body.slice(head_bytes..), bytes: 0 };
-        for burst in arriving.frames.clone().chunks(BURST_BYTES) {
+            Arriving { network: self, node: to.node, upload: body.clone(), bytes: 0 };
+        for burst in body.chunks(BURST_BYTES) {
             self.transmit(burst.len()).await;
             arriving.bytes += burst.len();
         }
         self.transmit(HEAD_BYTES).await;
-        if self.is_slow(to.node) {
-            sleep(self.millis(0..1000)).await;
-        }
-        let (arrived, network) = (Instant::now(), self.clone());
-        let logging = tokio::spawn(self.clone().log(to.node, std::mem::take(&mut arriving.frames)));
-        let mut answering = logging.map(move |status| {
-            let least = usize::from(Instant::now() >= network.lost_at + TAKEOVER);
-            let headers = [
-                (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
-                (routes::LOGGING_HEADER, arrived.elapsed().as_millis().to_string()),
-                (routes::UPLOAD_TO_HEADER, format!("https://node-{}", network.named.max(least))),
-            ];
-            let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
-            let body = v2::seal(&UploadReply {
-                nonce,
-                standing: Standing { regions: vec![REGION.into()], ..Standing::default() },
-                streams: vec![status.unwrap()],
-                refused: None,
-                damaged_regions: Vec::new(),
-            });
-            Deferred { status: 200, headers, body }
-        });
+        let answer = self.clone().answer(to.node, std::mem::take(&mut arriving.upload));
+        let mut answering = tokio::spawn(answer).map(Result::unwrap);
         let (head, body) = match timeout(Deferred::INTERVAL, &mut answering).await {
             Ok(Deferred { headers, body, .. }) => {
                 let head =
@@ -258,11 +284,7 @@ impl Network {
             ),
         };
         self.receive(to.node).await;
-        let mut state = self.state.lock();
-        if state.random.random_bool(0.02) {
-            state.lost_replies += 1;
-            return Err(io::ErrorKind::ConnectionReset.into());
-        }
+        self.keep_reply()?;
         Ok(head.body(self.then_idle(to, body)).unwrap())
     }
 
@@ -303,13 +325,13 @@ impl Network {
 struct Arriving<'a> {
     network: &'a Network,
     node: usize,
-    frames: Bytes,
+    upload: Bytes,
     bytes: usize,
 }
 
 impl Drop for Arriving<'_> {
     fn drop(&mut self) {
-        let arrived = self.frames.slice(..self.bytes.min(self.frames.len()));
+        let arrived = self.upload.slice(..self.bytes.min(self.upload.len()));
         tokio::spawn(self.network.clone().log(self.node, arrived));
     }
 }
@@ -317,12 +339,13 @@ impl Drop for Arriving<'_> {
 #[async_trait::async_trait]
 impl Transport for Network {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
-        let (connection, is_new) = self.connection(request.uri().host().unwrap());
-        tokio::select! {
-            biased;
-            () = sleep_until(connection.ends) => Err(io::ErrorKind::ConnectionReset.into()),
-            reply = self.exchange(connection, is_new, request.into_body()) => reply,
-        }
+        let (head, body) = request.into_parts();
+        self.connected(head.uri.host().unwrap(), |to| self.exchange(to, body)).await
+    }
+
+    async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
+        let (head, pieces) = request.into_parts();
+        self.connected(head.uri.host().unwrap(), |to| self.stream(to, pieces)).await
     }
 
     fn reconnect(&self) {

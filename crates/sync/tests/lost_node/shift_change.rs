@@ -36,11 +36,11 @@ async fn every_tablet_drains_within_the_limit_and_would_on_the_unluckiest_link()
     }
 }
 
-/// A known bug. This link is down for 68 s, which leaves the 200 s that its backlog needs, but not
-/// what the tablet loses to its 14 faults besides.
+/// Each of these links is down for over a minute, which leaves little for what its faults cost besides.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it misses the limit")]
-async fn so_does_one_whose_link_is_down_for_over_a_minute() {
-    let (time, _) = drain(5422).await;
-    assert!(time.as_secs() < 300, "it misses the limit: {time:?}");
+async fn a_tablet_whose_link_is_down_for_over_a_minute_drains_within_the_limit() {
+    for seed in [5422, 8744] {
+        let (time, _) = drain(seed).await;
+        assert!(time.as_secs() < 300, "{seed} misses the limit: {time:?}");
+    }
 }

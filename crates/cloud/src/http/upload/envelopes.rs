@@ -14,7 +14,7 @@ use crate::admission::Reservation;
 use crate::node::Cloud;
 
 /// A body that sends nothing for this long counts as cut.
-const STALL: Duration = Duration::from_secs(30);
+pub(super) const STALL: Duration = Duration::from_secs(30);
 /// So does one that takes this long, however it trickles.
 const MAX_DURATION: Duration = Duration::from_secs(600);
 /// An upload ends after frames of this [`weight`]. Its reply says so, and its device sends the rest.

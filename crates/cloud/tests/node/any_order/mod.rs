@@ -10,6 +10,7 @@ mod polls;
 mod promotions;
 mod random;
 mod restores;
+mod upload_streams;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;

@@ -73,7 +73,7 @@ pub struct Member {
     /// The same, but pings are answered.
     pub takes_only_pings: watch::Sender<bool>,
     disk: Arc<MemoryDisk>,
-    router: Router,
+    pub router: Router,
     key: String,
 }
 

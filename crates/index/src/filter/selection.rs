@@ -82,6 +82,12 @@ impl Selection {
         set_bits(self.bits.iter().copied())
     }
 
+    /// Its rows within one of so many equal `shares` of the index.
+    pub fn rows_of_share(&self, number: usize, shares: usize) -> impl Iterator<Item = Row> {
+        let [start, end] = [number, number + 1].map(|at| at * self.bits.len() / shares);
+        set_bits(self.bits[start..end].iter().copied()).map(move |row| row + 64 * start as Row)
+    }
+
     /// A bit for each row.
     pub fn bits(&self) -> &[u64] {
         &self.bits

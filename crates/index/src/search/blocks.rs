@@ -3,7 +3,7 @@
 use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
 use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
-use super::rerank::Candidate;
+use super::rerank::{Candidate, WIDEST_MARGIN};
 use super::scope::Scope;
 use super::traffic::Stage;
 use crate::filter::Selection;
@@ -123,9 +123,11 @@ pub(super) fn scan(scope: &Scope<'_>, blocks: &[Block<'_>], limit: f32, harvest:
         });
         signs::scan(Isa::best(), table, runs, &mut sink);
     }
+    // A margin that is wider than reranking's counts as a greater error.
+    let caution = (scope.margin / WIDEST_MARGIN).max(1.0);
     harvest.candidates.extend(sink.found.iter().map(|&(bound, error, row)| Candidate {
-        bound,
         estimate: bound + scope.margin * error,
+        error: caution * error,
         part: scope.number,
         row: Row::from_le_bytes(*row),
     }));

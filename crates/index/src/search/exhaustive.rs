@@ -11,18 +11,39 @@ use crate::leaves::Probe;
 /// How many lists' rows are being fetched while one is tested against a filter.
 const LISTS_AHEAD: usize = 4;
 
-/// The time that ranking takes for each code that it chooses, and that testing a row takes, as shares
-/// of the time to scan a code.
+/// The time that ranking takes for each code that it chooses, that testing a row takes, and that scoring
+/// a match does, as multiples of the time to scan a code.
 const RANKING_COST: f32 = 0.8;
 const ROW_COST: f32 = 0.15;
+const MATCH_COST: f32 = 10.0;
 
-/// Whether an exhaustive scan is quicker than choosing `budget` codes by rank would.
-pub(super) fn is_cheaper(scope: &Scope<'_>, budget: f32) -> bool {
+/// A way to go on with a search of one part.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Method {
+    /// Choosing codes by rank.
+    Ranked,
+    /// Scanning every primary copy.
+    Exhaustive,
+    /// Scoring the full codes of all a filter's matches.
+    Matches,
+}
+
+/// The quickest way to do as well as choosing `budget` codes by rank would.
+pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     let rows = scope.part.rows as f32;
     let share = scope.selection.map_or(1.0, |selection| selection.at_most() as f32 / rows);
     // Only a block that has a match is read.
     let cost = 1.0 - (1.0 - share.min(1.0)).powi(LANES as i32) + ROW_COST;
-    budget * (cost + RANKING_COST) > rows * cost
+    let (ranked, exhaustive) = (budget * (cost + RANKING_COST), rows * cost);
+    if share * rows * MATCH_COST < ranked.min(exhaustive)
+    /*MEM*/
+    {
+        Method::Matches
+    } else if exhaustive < ranked {
+        Method::Exhaustive
+    } else {
+        Method::Ranked
+    }
 }
 
 /// Scans the primary copies of the selected rows in some leaves.

@@ -1,10 +1,13 @@
 //! Reranking: choosing the candidates that are worth scoring, and keeping the best.
 
+use std::f32::consts::FRAC_1_SQRT_2;
+
 use rustc_hash::FxHashSet;
 
 use super::Part;
 use super::score::{Share, Wanted};
 use super::workers::{SHARES, Workers};
+use crate::filter::Selection;
 use crate::records::Row;
 
 /// So many rows are worth waking the helpers for, and so many make a share.
@@ -17,23 +20,42 @@ const KEPT_ROWS: usize = 2048;
 /// A batch is chosen from a sample that has about this many of its rows.
 const SAMPLED_ROWS: usize = 16;
 
-/// A full code that is this many margins farther than its one-bit code said may be damaged.
-const SUSPECT_MARGINS: f32 = 2.5;
+/// A full code that is this many standard errors farther than its one-bit code said may be damaged.
+const SUSPECT_ERRORS: f32 = 6.0;
+
+/// No candidate is scored whose estimate is more standard errors past the limit. That loses about one
+/// true neighbour in 1,000.
+pub(super) const WIDEST_MARGIN: f32 = 2.4;
+
+/// The margin is chosen in steps of this many standard errors.
+const MARGIN_STEP: f32 = 0.1;
+const MARGIN_STEPS: usize = 24;
+
+/// A search risks one hit rather than score this many more candidates.
+const ROWS_PER_HIT: f32 = 2500.0;
+
+/// About how many of the hits stand for them all in [`Reranker::risk`].
+const SAMPLED_HITS: usize = 16;
 
 /// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
-    /// The distance that its one-bit code gives, and one that it is unlikely to be under.
+    /// The distance that its one-bit code gives, and the standard error of that.
     pub estimate: f32,
-    pub bound: f32,
+    pub error: f32,
     pub part: u32,
     pub row: Row,
 }
 
 impl Candidate {
     fn wanted(&self) -> Wanted {
-        let at_most = self.estimate + SUSPECT_MARGINS * (self.estimate - self.bound);
+        let at_most = self.estimate + SUSPECT_ERRORS * self.error;
         Wanted { part: self.part, row: self.row, at_most }
+    }
+
+    /// The distance that lies `margin` standard errors under its estimate.
+    fn bound(&self, margin: f32) -> f32 {
+        self.estimate - margin * self.error
     }
 }
 
@@ -59,7 +81,7 @@ pub(super) struct Reranker {
     pub scored: usize,
     pub bytes: usize,
     /// Scratch.
-    queue: Vec<(f32, Wanted)>,
+    queue: Vec<Candidate>,
 }
 
 impl Reranker {
@@ -86,32 +108,87 @@ impl Reranker {
         self.best.get(self.k - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
-    /// Scores each live candidate whose `distance`, an estimate or a bound, is under the limit.
-    pub fn rerank(
+    /// Scores the candidates whose estimates are under the limit, which is enough to bring it down.
+    pub fn rerank_likely(
         &mut self,
         parts: &[Part<'_>],
         candidates: &[Candidate],
-        distance: impl Fn(&Candidate) -> f32,
         workers: &mut Workers,
     ) {
-        let (mut queue, limit) = (std::mem::take(&mut self.queue), self.limit());
-        queue.extend(candidates.iter().map(|one| (distance(one), one.wanted())));
-        keep(&mut queue, |one| one.0 < limit);
-        let (mut batch, mut count) = (Vec::new(), self.k + self.k / 2);
-        // The best go first, since they lower the limit and so spare many of the rest.
-        while !queue.is_empty() {
-            let worst = nth_distance(&queue, count);
-            let best = queue.iter().filter(|one| one.0 <= worst);
+        self.enqueue(candidates, 0.0);
+        self.score_queue(parts, self.k + self.k / 2, |_| 0.0, workers);
+    }
+
+    /// Scores the candidates that have a fair chance of being hits. The more those are, the greater a
+    /// share of the hits it risks, up to `most_risk`.
+    pub fn rerank_rest(
+        &mut self,
+        parts: &[Part<'_>],
+        candidates: &[Candidate],
+        most_risk: f32,
+        workers: &mut Workers,
+    ) {
+        self.enqueue(candidates, WIDEST_MARGIN);
+        self.score_queue(parts, 10 * self.k, |it| it.margin(most_risk), workers);
+    }
+
+    fn enqueue(&mut self, candidates: &[Candidate], margin: f32) {
+        let limit = self.limit();
+        self.queue.extend_from_slice(candidates);
+        keep(&mut self.queue, |one| one.bound(margin) < limit);
+    }
+
+    /// Scores the queue in batches that grow from `count`, as far as a `margin` that may change with each.
+    /// The best go first, since they lower the limit and so spare many of the rest.
+    fn score_queue(
+        &mut self,
+        parts: &[Part<'_>],
+        mut count: usize,
+        margin: impl Fn(&Reranker) -> f32,
+        workers: &mut Workers,
+    ) {
+        let mut batch = Vec::new();
+        while !self.queue.is_empty() {
+            let (limit, margin) = (self.limit(), margin(self));
+            keep(&mut self.queue, |one| one.bound(margin) < limit);
+            let worst = nth_estimate(&self.queue, count);
             batch.clear();
-            batch.extend(best.map(|one| one.1));
+            let best = self.queue.iter().filter(|one| one.estimate <= worst);
+            batch.extend(best.map(Candidate::wanted));
+            keep(&mut self.queue, |one| one.estimate > worst);
             self.seen.reserve(batch.len());
             keep(&mut batch, |one| self.seen.insert((one.part, one.row)));
             self.score(parts, &batch, workers);
-            let limit = self.limit();
-            keep(&mut queue, |one| (one.0 > worst) & (one.0 < limit));
             count *= 4;
         }
-        self.queue = queue;
+    }
+
+    /// The narrowest margin whose risk is worth the scoring that it saves.
+    fn margin(&self, most_risk: f32) -> f32 {
+        let limit = self.limit();
+        let (mut counts, mut errors) = ([0; MARGIN_STEPS], 0.0);
+        for one in &self.queue {
+            let step = (one.estimate - limit) / (MARGIN_STEP * one.error);
+            counts[(step as usize).min(MARGIN_STEPS - 1)] += 1;
+            errors += one.error;
+        }
+        let (error, mut rows) = (errors / self.queue.len() as f32, self.scored + self.queue.len());
+        let margins = counts.iter().enumerate().rev().map_while(|(step, count)| {
+            rows -= count;
+            let affordable = most_risk.min(rows as f32 / (ROWS_PER_HIT * self.k as f32));
+            Some(step as f32 * MARGIN_STEP).filter(|&margin| self.risk(margin, error) < affordable)
+        });
+        margins.last().unwrap_or(WIDEST_MARGIN)
+    }
+
+    /// The share of the true hits whose estimates are likely to lie over `margin` errors past the limit.
+    /// The hits so far show how far under the limit those lie. It is NaN until there are `k`.
+    fn risk(&self, margin: f32, error: f32) -> f32 {
+        let (limit, hits) = (self.limit(), self.best.get(..self.k).unwrap_or_default());
+        let sample = hits.iter().rev().step_by(self.k.div_ceil(SAMPLED_HITS));
+        let tails = sample.map(|hit| normal_tail(margin + (limit - hit.distance) / error));
+        let count = tails.len() as f32;
+        tails.sum::<f32>() / count
     }
 
     /// Scores `rows`. None may have been scored before.
@@ -125,24 +202,59 @@ impl Reranker {
             let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
             share.score(parts, &self.point, rows, limit);
         });
-        self.scored += self.shares[..used].iter().map(|share| share.count).sum::<usize>();
-        self.bytes += self.shares[..used].iter().map(|share| share.bytes).sum::<usize>();
-        for one in self.shares[..used].iter_mut().flat_map(|share| share.scored.drain(..)) {
-            if self.best.get(self.k - 1).is_none_or(|worst| one < *worst) {
-                self.best.insert(self.best.partition_point(|other| *other < one), one);
-                self.best.truncate(self.k);
+        self.gather(used);
+    }
+
+    /// Scores all of a `part`'s matches.
+    pub fn score_matches(
+        &mut self,
+        parts: &[Part<'_>],
+        part: u32,
+        matches: &Selection,
+        workers: &mut Workers,
+    ) {
+        if matches.at_most() >= WAKING_ROWS {
+            workers.share();
+        }
+        let (used, limit) = (workers.shares(), self.limit());
+        workers.run(&mut self.shares[..used], |number, share| {
+            let rows = matches.rows_of_share(number, used);
+            let rows = rows.map(|row| Wanted { part, row, at_most: f32::MAX });
+            share.score_many(parts, &self.point, rows, self.k, limit);
+        });
+        for share in &mut self.shares[..used] {
+            share.scored.retain(|one| self.seen.insert((one.part, one.row)));
+        }
+        self.gather(used);
+    }
+
+    /// Collects what the first `used` shares have scored.
+    fn gather(&mut self, used: usize) {
+        for share in &mut self.shares[..used] {
+            self.scored += std::mem::take(&mut share.count);
+            self.bytes += std::mem::take(&mut share.bytes);
+            for one in share.scored.drain(..) {
+                if self.best.get(self.k - 1).is_none_or(|worst| one < *worst) {
+                    self.best.insert(self.best.partition_point(|other| *other < one), one);
+                    self.best.truncate(self.k);
+                }
             }
         }
     }
 }
 
-/// A distance that about `count` of the `queue` are within, going by a sample.
-fn nth_distance(queue: &[(f32, Wanted)], count: usize) -> f32 {
+/// The chance that a normal value is over so many standard `deviations`.
+fn normal_tail(deviations: f32) -> f32 {
+    libm::erfcf(deviations * FRAC_1_SQRT_2) / 2.0
+}
+
+/// An estimate that about `count` of the `queue` are within, going by a sample.
+fn nth_estimate(queue: &[Candidate], count: usize) -> f32 {
     if queue.len() <= count + count / 2 {
         return f32::INFINITY;
     }
     let stride = count.div_ceil(SAMPLED_ROWS);
-    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.0));
+    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.estimate));
     *sample.select_nth_unstable_by(count / stride, f32::total_cmp).1
 }
 

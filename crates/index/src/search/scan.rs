@@ -7,13 +7,16 @@ use cellsync_kernels::Isa;
 use cellsync_kernels::signs::{self, LANES};
 
 use super::blocks::Harvest;
+use super::exhaustive::Method;
 use super::frontier::Frontier;
+use super::rerank::WIDEST_MARGIN;
 use super::scope::Scope;
 use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
 use super::traffic::Stage;
 use super::workers::{SHARES, Workers};
 use super::{Part, exhaustive, own};
+use crate::filter::Selection;
 use crate::leaves::LeafLanes;
 
 /// How many blocks are ranked for each that is scanned.
@@ -46,14 +49,15 @@ const SHARED_BUDGET: f32 = 30_000.0;
 /// A round's blocks are chosen by a threshold, from a sample of the ranks with about this many under it.
 const SAMPLED_BLOCKS: usize = 400;
 
+/// Among so few rows, a margin that loses no hit costs next to nothing.
+const FEW_ROWS: usize = 2048;
+
 /// How many standard errors a row's lower bound lies under its estimate, in an index of so many
 /// `rows`, after so many codes were `chosen`.
 pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
     match (rows, chosen) {
-        // Among so few rows, a margin that loses none costs next to nothing.
-        (..=2048, _) => 5.0,
-        // This loses about one true neighbour in 500.
-        (_, ..=100_000) => 2.4,
+        (..=FEW_ROWS, _) => 5.0,
+        (_, ..=100_000) => WIDEST_MARGIN,
         // The long scans that are left have candidates by the thousand, and the fewest neighbours.
         _ => 2.0,
     }
@@ -102,6 +106,8 @@ pub(super) struct Scan<'a> {
     improved_at: usize,
     /// Once it is exhaustive, the lanes of the leaves that it has yet to scan.
     exhaustive: Option<std::ops::Range<u32>>,
+    /// The filter's matches, once it has ended because scoring them all is quicker.
+    pub unscored_matches: Option<&'a Selection>,
 }
 
 impl<'a> Scan<'a> {
@@ -142,6 +148,7 @@ impl<'a> Scan<'a> {
             limit: f32::INFINITY,
             improved_at: 0,
             exhaustive,
+            unscored_matches: None,
         };
         scan.gather(harvest);
         scan
@@ -159,6 +166,17 @@ impl<'a> Scan<'a> {
     /// How many leaves it has opened.
     pub fn leaves(&self) -> usize {
         self.leaves
+    }
+
+    /// The share of its hits that reranking may risk. A long ranked scan meets most of its hits twice,
+    /// so it loses far fewer than it risks.
+    pub fn most_risk(&self) -> f32 {
+        let is_long = self.exhaustive.is_none() && self.chosen as f32 >= SHARED_BUDGET;
+        match self.scope.part.rows {
+            ..=FEW_ROWS => 0.0,
+            _ if is_long => 0.03,
+            _ => 0.006,
+        }
     }
 
     /// Takes the distance of the worst hit so far, between two rounds.
@@ -239,8 +257,13 @@ impl<'a> Scan<'a> {
             budget == f32::INFINITY || chosen * FIRM_ONE_IN >= self.scope.part.rows as f32;
         let foreseen = if self.scope.selection.is_some() { 4.0 * target } else { target };
         let expected = if is_firm && chosen >= FLOOR / 2.0 { budget } else { budget.min(foreseen) };
-        if exhaustive::is_cheaper(&self.scope, expected) {
-            self.exhaustive.get_or_insert(all.clone());
+        match exhaustive::quickest(&self.scope, expected) {
+            Method::Ranked => {}
+            Method::Exhaustive => _ = self.exhaustive.get_or_insert(all.clone()),
+            Method::Matches => {
+                (self.exhaustive, self.unscored_matches) = (Some(0..0), self.scope.selection);
+                return true;
+            }
         }
         if self.exhaustive.is_some() {
             self.scan_in_order((target - chosen) as usize, workers, harvest);

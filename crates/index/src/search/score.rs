@@ -11,6 +11,9 @@ use crate::records::Row;
 /// How many codes are loaded together. Their pages are then looked up together too.
 const WAVE: usize = 16;
 
+/// How many rows' places are loaded together. They must stay in the nearest cache.
+const BATCH_ROWS: usize = 256;
+
 /// A row to score.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Wanted {
@@ -28,7 +31,7 @@ pub(super) struct Share {
     scorers: Vec<Scorer>,
     pub has_query: bool,
     paging: Paging,
-    /// How many rows it scored last, their codes' bytes, and those of them that were within the limit.
+    /// How many rows it has scored, their codes' bytes, and those of them that were within the limit.
     pub count: usize,
     pub bytes: usize,
     pub scored: Vec<Scored>,
@@ -42,7 +45,7 @@ impl Share {
         rows.iter().for_each(|one| records(one.part).prefetch_place(one.row));
         let mut rows = rows.to_vec();
         keep(&mut rows, |one| records(one.part).is_live(one.row));
-        *count = rows.len();
+        *count += rows.len();
         if !std::mem::replace(has_query, true) {
             scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
             for (scorer, part) in scorers.iter_mut().zip(parts) {
@@ -54,8 +57,29 @@ impl Share {
             if is_paging {
                 fetch_all(rows.iter().filter_map(|one| records(one.part).code(one.row)), 0);
             }
-            *bytes = score_in_waves(parts, scorers, &rows, limit, scored);
+            *bytes += score_in_waves(parts, scorers, &rows, limit, scored);
         });
+    }
+
+    /// [`Share::score`] for any number of `rows`, of which it keeps the best `k`.
+    pub fn score_many(
+        &mut self,
+        parts: &[Part<'_>],
+        point: &[f32],
+        rows: impl Iterator<Item = Wanted>,
+        k: usize,
+        mut limit: f32,
+    ) {
+        let mut rows = rows.peekable();
+        while rows.peek().is_some() {
+            self.score(parts, point, &Vec::from_iter(rows.by_ref().take(BATCH_ROWS)), limit);
+            if self.scored.len() > k {
+                let order =
+                    |a: &Scored, b: &Scored| a.partial_cmp(b).expect("distances are finite");
+                limit = self.scored.select_nth_unstable_by(k - 1, order).1.distance;
+                self.scored.truncate(k);
+            }
+        }
     }
 }
 

@@ -93,13 +93,7 @@ impl Searcher {
         let (mut workers, mut reranked, mut is_going) = (Workers::default(), 0, true);
         let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
-            // Only the likely winners are scored now, which is enough to bring the limit down.
-            reranker.rerank(
-                parts,
-                &harvest.candidates[reranked..],
-                |one| one.estimate,
-                &mut workers,
-            );
+            reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
             if harvest.scanned >= MOST_HITS_KNOWN {
                 let new = reranker.best().iter().filter(|hit| expected.insert((hit.part, hit.row)));
@@ -113,11 +107,16 @@ impl Searcher {
                     budget(&scan.scope().part, &now, reranked)
                 });
                 is_going |= scan.advance(budget, &mut workers, harvest);
+                if let Some(matches) = scan.unscored_matches.take() {
+                    reranker.score_matches(parts, scan.scope().number, matches, &mut workers);
+                }
             }
         }
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
+        let largest = scans.iter().max_by_key(|scan| scan.scope().part.rows);
+        let most_risk = largest.map_or(0.0, Scan::most_risk);
         memories.extend(scans.into_iter().rev().map(Scan::into_memory));
-        reranker.rerank(parts, &harvest.candidates, |one| one.bound, &mut workers);
+        reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
         // A page that failed just now may be of a leaf that had passed its check.
         if has_met_damage.into_inner() || trust != Trust::current() {
             drop(workers);

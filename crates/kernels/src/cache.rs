@@ -19,17 +19,10 @@ pub fn prefetch_start<T>(data: &[T]) {
     prefetch_line(data.as_ptr().cast());
 }
 
-/// Starts loading one of `steps` shares of `bytes`.
-///
-/// A share is every `steps`th line, not a run of lines: loads from several pages at once give one
-/// core about a fifth more bandwidth.
+/// Starts loading the cache line at an offset from the start of `bytes`. It may lie past their end.
 #[inline(always)]
-pub(crate) fn prefetch_share(bytes: &[u8], step: usize, steps: usize) {
-    let mut at = 64 * step;
-    while let Some(line) = bytes.get(at) {
-        prefetch_line(line);
-        at += 64 * steps;
-    }
+pub(crate) fn prefetch_at(bytes: &[u8], offset: usize) {
+    prefetch_line(bytes.as_ptr().wrapping_add(offset));
 }
 
 #[inline(always)]

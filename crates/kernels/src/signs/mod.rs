@@ -27,9 +27,10 @@ use half::bf16;
 
 pub use self::members::members;
 pub use self::select::{smallest, threshold};
+use self::table::Entries;
 pub use self::table::Table;
-use crate::cache::prefetch_share;
-use crate::{Isa, Level};
+use crate::cache::prefetch_at;
+use crate::{Isa, Level, prefetch};
 
 /// Codes in a block.
 pub const LANES: usize = 16;
@@ -186,9 +187,25 @@ pub fn scan<'a>(
 struct Block<'a> {
     signs: &'a [Stripe],
     factors: &'a [u8; FACTOR_BYTES],
+    /// A block that will be scanned later.
+    next: &'a [u8],
     /// `[step, base, offset, weight, limit]`. A sum of table entries stands for
     /// `<y, query> + margin` as `sum * step + base`.
     terms: [f32; 5],
+}
+
+impl<'a> Block<'a> {
+    /// Each stripe of signs with its entries. Going through them fetches the later block. A
+    /// core has few loads in flight, so asking for a whole block at once would stall its computing.
+    #[inline(always)]
+    fn stripes(self, table: &'a Table) -> impl Iterator<Item = (&'a Stripe, &'a Entries)> {
+        prefetch_at(self.next, 0);
+        self.signs.iter().zip(table.stripes()).enumerate().map(move |(at, stripe)| {
+            prefetch_at(self.next, at * size_of::<Stripe>() + 64);
+            prefetch_at(self.next, at * size_of::<Stripe>() + 128);
+            stripe
+        })
+    }
 }
 
 /// The loop that every level shares. `bounds` gives a block's bounds, and a bit for each lane that
@@ -201,22 +218,23 @@ fn each_block<'a>(
     bounds: impl Fn(Block<'_>) -> ([f32; LANES], u16),
 ) {
     let bytes = block_bytes(table.width());
-    for Run { mut blocks, next, terms: Terms { offset, weight, margin, limit } } in runs {
+    for Run { mut blocks, mut next, terms: Terms { offset, weight, margin, limit } } in runs {
         let terms = [table.step, table.bias + margin, offset, weight, limit];
-        let steps = if blocks.len() == bytes { 1 } else { blocks.len() / bytes };
-        for step in 0..steps {
-            prefetch_share(next, step, steps);
-            let block = blocks.split_off(..bytes).and_then(<[u8]>::split_last_chunk);
-            let (signs, factors) = block.expect("the steps are whole blocks");
-            let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors, terms });
+        while let Some(block) = blocks.split_off(..bytes) {
+            let (signs, factors) = block.split_last_chunk().expect("a block has factors");
+            let (signs, next) = (signs.as_chunks().0, next.split_off(..bytes).unwrap_or(block));
+            let (bounds, within) = bounds(Block { signs, factors, next, terms });
             sink.take(bounds, within, factors);
+        }
+        if !next.is_empty() {
+            prefetch(next);
         }
     }
 }
 
 fn scalar_bounds(table: &Table, block: Block<'_>) -> ([f32; LANES], u16) {
     let mut sums = [0_u32; LANES];
-    for (signs, entries) in block.signs.iter().zip(table.stripes()) {
+    for (signs, entries) in block.stripes(table) {
         for (at, &byte) in signs.iter().enumerate() {
             let (run, lane) = (at / LANES * LANES, at % LANES);
             sums[lane] += u32::from(entries.low[run + usize::from(byte & 15)]);

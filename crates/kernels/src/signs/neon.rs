@@ -9,11 +9,10 @@ use super::{Block, Run, Sink, Table, each_block};
 #[target_feature(enable = "neon")]
 pub(super) fn scan<'a>(table: &Table, runs: impl Iterator<Item = Run<'a>>, sink: &mut impl Sink) {
     let nibble = vdupq_n_u8(15);
-    let stripes = table.stripes();
-    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+    each_block(table, runs, sink, |block @ Block { factors, terms, .. }| {
         let [step, base, offset, weight, limit] = terms.map(|value| vdupq_n_f32(value));
         let (mut first, mut second) = (vdupq_n_u16(0), vdupq_n_u16(0));
-        for (signs, entries) in signs.iter().zip(stripes) {
+        for (signs, entries) in block.stripes(table) {
             let look_up = |at: usize| {
                 let bytes: uint8x16_t = load(&signs[at..][..16]);
                 vaddq_u8(

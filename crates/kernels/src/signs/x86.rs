@@ -26,11 +26,10 @@ pub(super) fn scan_avx512<'a>(
     let (nibble, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
     // The matrix of bits that shifts a byte right by four.
     let shift = _mm512_set1_epi64(0x1020_4080_0000_0000);
-    let stripes = table.stripes();
-    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+    each_block(table, runs, sink, |block @ Block { factors, terms, .. }| {
         let [step, base, offset, weight, limit] = terms.map(|value| _mm512_set1_ps(value));
         let mut sums = _mm512_setzero_si512();
-        for (signs, entries) in signs.iter().zip(stripes) {
+        for (signs, entries) in block.stripes(table) {
             let look_up = |at: usize| {
                 let bytes: __m512i = load(&signs[at..][..64]);
                 let low = _mm512_and_si512(bytes, nibble);
@@ -59,12 +58,11 @@ pub(super) fn scan_avx2<'a>(
     sink: &mut impl Sink,
 ) {
     let nibble = _mm256_set1_epi8(15);
-    let stripes = table.stripes();
-    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+    each_block(table, runs, sink, |block @ Block { factors, terms, .. }| {
         let [step, base, offset, weight, limit] = terms.map(|value| _mm256_set1_ps(value));
         // Bytes are summed in pairs, as 16-bit words. The odd lanes' share comes out afterwards.
         let (mut pairs, mut odd) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-        for (signs, entries) in signs.iter().zip(stripes) {
+        for (signs, entries) in block.stripes(table) {
             let look_up = |at: usize| {
                 let bytes: __m256i = load(&signs[at..][..32]);
                 let low = _mm256_and_si256(bytes, nibble);

@@ -49,7 +49,8 @@ impl Scorer {
     /// first bytes of `code`.
     #[inline]
     pub fn prefetch(&self, anchors: &Anchors, code: &[u8]) {
-        if let Some(anchor) = anchor_of(code).and_then(|id| anchors.get(id)) {
+        let unknown = anchor_of(code).filter(|&id| self.products.recall(Some(id)).is_none());
+        if let Some(anchor) = unknown.and_then(|id| anchors.get(id)) {
             prefetch(anchor);
         }
     }

@@ -19,6 +19,13 @@ pub fn prefetch_start<T>(data: &[T]) {
     prefetch_line(data.as_ptr().cast());
 }
 
+/// [`prefetch_start`] for both ends of `bytes`, which may lie in two pages.
+#[inline(always)]
+pub fn prefetch_ends(bytes: &[u8]) {
+    prefetch_at(bytes, 0);
+    prefetch_at(bytes, bytes.len().saturating_sub(1));
+}
+
 /// Starts loading the cache line at an offset from the start of `bytes`. It may lie past their end.
 #[inline(always)]
 pub(crate) fn prefetch_at(bytes: &[u8], offset: usize) {

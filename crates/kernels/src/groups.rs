@@ -5,6 +5,7 @@
 //! has a multiple of 16 values, none of them NaN, and results have the same bits on every [`Isa`].
 
 use crate::Isa;
+use crate::dense::append_at_most;
 use crate::simd::{LANES, Simd, dispatch};
 
 /// How much of a group's width counts in its favour.
@@ -16,28 +17,63 @@ pub enum Optimism {
     Deviation(f32),
 }
 
-/// Replaces `ranks` with each group's mean, less its share of `optimism`.
-pub fn rank(isa: Isa, means: &[f32], variances: &[f32], optimism: Optimism, ranks: &mut Vec<f32>) {
+impl Optimism {
+    /// A group's mean, less what its width counts for. Lower is better.
     #[inline(always)]
-    fn kernel<S: Simd>(_: S, means: &[f32], variances: &[f32], by: Optimism, ranks: &mut [f32]) {
-        let lanes = ranks.iter_mut().zip(means).zip(variances);
-        match by {
-            Optimism::Variance(share) => {
-                for ((rank, mean), variance) in lanes {
-                    *rank = mean - share * variance;
-                }
-            }
-            Optimism::Deviation(share) => {
-                for ((rank, mean), variance) in lanes {
-                    *rank = mean - share * variance.sqrt();
-                }
-            }
+    pub fn rank(self, mean: f32, variance: f32) -> f32 {
+        match self {
+            Optimism::Variance(share) => mean - share * variance,
+            Optimism::Deviation(share) => mean - share * variance.sqrt(),
         }
     }
+}
+
+/// Replaces `ranks` with each group's [`Optimism::rank`].
+pub fn rank(isa: Isa, means: &[f32], variances: &[f32], optimism: Optimism, ranks: &mut Vec<f32>) {
     assert_eq!(means.len(), variances.len());
     ranks.resize(means.len(), 0.0);
     let by = optimism;
-    dispatch!(isa, kernel(means: &[f32], variances: &[f32], by: Optimism, ranks: &mut [f32]))
+    dispatch!(isa, write_ranks(means: &[f32], variances: &[f32], by: Optimism, ranks: &mut [f32]))
+}
+
+/// Appends the lanes of the groups whose ranks are at most `worst`.
+pub fn within(
+    isa: Isa,
+    means: &[f32],
+    variances: &[f32],
+    by: Optimism,
+    worst: f32,
+    lanes: &mut Vec<u32>,
+) {
+    #[inline(always)]
+    fn kernel<S: Simd>(
+        s: S,
+        means: &[f32],
+        variances: &[f32],
+        by: Optimism,
+        worst: f32,
+        lanes: &mut Vec<u32>,
+    ) {
+        const RUN: usize = 512;
+        let mut ranks = [0.0; RUN];
+        for (at, (means, variances)) in means.chunks(RUN).zip(variances.chunks(RUN)).enumerate() {
+            let earlier = lanes.len();
+            write_ranks(s, means, variances, by, &mut ranks);
+            append_at_most(s, &ranks[..means.len()], worst, lanes);
+            for lane in &mut lanes[earlier..] {
+                *lane += (at * RUN) as u32;
+            }
+        }
+    }
+    assert!(means.len() == variances.len() && means.len().is_multiple_of(LANES));
+    dispatch!(isa, kernel(means: &[f32], variances: &[f32], by: Optimism, worst: f32, lanes: &mut Vec<u32>))
+}
+
+#[inline(always)]
+fn write_ranks<S: Simd>(_: S, means: &[f32], variances: &[f32], by: Optimism, ranks: &mut [f32]) {
+    for ((rank, &mean), &variance) in ranks.iter_mut().zip(means).zip(variances) {
+        *rank = by.rank(mean, variance);
+    }
 }
 
 /// How near a member must come, and how its direction from the centroid moves its distance.

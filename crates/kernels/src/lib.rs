@@ -13,5 +13,5 @@ pub mod signs;
 mod simd;
 pub mod trellis;
 
-pub use cache::{prefetch, prefetch_start};
+pub use cache::{prefetch, prefetch_ends, prefetch_start};
 pub use isa::{Isa, Level};

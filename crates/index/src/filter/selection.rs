@@ -60,10 +60,10 @@ impl Selection {
         is_set(&self.bits, row)
     }
 
-    /// Appends a word for each block of `rows`, with a bit for each row that it contains.
+    /// A bit for each of a block's `rows` that it contains.
     #[inline]
-    pub fn test(&self, rows: &[[u8; 4]], lanes: &mut Vec<u16>) {
-        signs::members(Isa::best(), bytemuck::cast_slice(&self.bits), rows, lanes);
+    pub fn test(&self, rows: &[[u8; 4]]) -> u16 {
+        signs::members(Isa::best(), bytemuck::cast_slice(&self.bits), rows)
     }
 
     /// The bits of a range of rows that starts and ends on words. Trailing zeros may be left off.

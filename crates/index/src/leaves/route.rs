@@ -82,20 +82,9 @@ impl LeafLanes {
         branches: &[Arc<Branch>],
         chosen: &[u32],
         query: &PreparedQuery,
-        each: impl FnMut(&Branch, BranchEstimator<'_>),
-    ) {
-        self.blocks.clear();
-        self.estimate_more(branches, chosen, query, each);
-    }
-
-    /// [`LeafLanes::estimate`], in lanes that follow those that there are.
-    pub fn estimate_more(
-        &mut self,
-        branches: &[Arc<Branch>],
-        chosen: &[u32],
-        query: &PreparedQuery,
         mut each: impl FnMut(&Branch, BranchEstimator<'_>),
     ) {
+        self.blocks.clear();
         let ahead = |at: usize| chosen.get(at).map(|&number| &*branches[number as usize]);
         for (at, &number) in chosen.iter().enumerate() {
             ahead(at + 3).inspect(|&later| prefetch(std::slice::from_ref(later)));
@@ -110,6 +99,13 @@ impl LeafLanes {
         }
     }
 
+    /// The leaf in a lane, if the lane is used.
+    #[inline]
+    pub fn position(&self, lane: u32) -> LeafPosition {
+        let first = self.blocks[lane as usize / LANES];
+        LeafPosition { leaf: first.leaf + lane % LANES as u32, ..first }
+    }
+
     /// Measures the leaves in `lanes`.
     pub fn measure(
         &self,
@@ -119,10 +115,11 @@ impl LeafLanes {
     ) -> Vec<Probe> {
         let mut probes = Vec::with_capacity(lanes.len());
         for &lane in lanes {
-            let first = self.blocks[lane as usize / LANES];
-            let position = LeafPosition { leaf: first.leaf + lane % LANES as u32, ..first };
+            let position = self.position(lane);
             // A damaged block can make an unused lane look used.
-            if let Some(leaf) = branches[first.branch as usize].leaves.get(position.leaf as usize) {
+            if let Some(leaf) =
+                branches[position.branch as usize].leaves.get(position.leaf as usize)
+            {
                 prefetch(std::slice::from_ref(leaf));
                 probes.push(Probe { position, lane, distance: 0.0 });
             }

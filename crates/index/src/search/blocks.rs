@@ -1,8 +1,11 @@
 //! Scanning blocks of one-bit codes for the rows that may be hits.
 
-use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
-use cellsync_kernels::{Isa, prefetch, prefetch_start};
+use std::cell::Cell;
 
+use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
+use cellsync_kernels::{Isa, prefetch, prefetch_ends, prefetch_start};
+
+use super::lookahead::Lookahead;
 use super::rerank::{Candidate, WIDEST_MARGIN};
 use super::scope::Scope;
 use super::traffic::Stage;
@@ -10,9 +13,8 @@ use crate::filter::Selection;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};
 use crate::records::Row;
 
-/// How many blocks are being fetched while one is scanned, and how many have their pages looked up.
-const BLOCKS_AHEAD: usize = 8;
-const PAGES_AHEAD: usize = 32;
+/// How many blocks ahead of the one that is scanned another is fetched.
+const BLOCKS_AHEAD: usize = 4;
 
 /// The codes of a posting list, and what turns them into distances from the query.
 #[derive(Clone, Copy, Debug)]
@@ -67,23 +69,16 @@ impl Block<'_> {
         self.rows.len()
     }
 
-    /// The same, of which only `lanes` may be hits.
+    /// The block narrowed to its selected rows, if it has any. Rows are a thirteenth of its bytes.
     #[inline]
-    pub fn only(self, lanes: u16) -> Self {
-        Block { lanes, ..self }
+    pub fn matching(self, selection: &Selection) -> Option<Self> {
+        self.only(selection.test(self.rows))
     }
 
-    /// Narrows `blocks` to the selected rows, which are a thirteenth of a block's bytes.
-    pub fn keep_matching(blocks: &mut Vec<Block<'_>>, selection: &Selection) {
-        blocks.iter().for_each(|block| prefetch(block.rows));
-        let mut lanes = Vec::with_capacity(blocks.len());
-        blocks.iter().for_each(|block| selection.test(block.rows, &mut lanes));
-        blocks.iter_mut().zip(lanes).for_each(|(block, lanes)| block.lanes = lanes);
-        blocks.retain(|block| block.lanes != 0);
-    }
-
-    fn shares_table(&self, other: &Block<'_>) -> bool {
-        self.list.tight.map(std::ptr::from_ref) == other.list.tight.map(std::ptr::from_ref)
+    /// The block narrowed to some `lanes`, if there are any.
+    #[inline]
+    pub fn only(self, lanes: u16) -> Option<Self> {
+        (lanes != 0).then_some(Block { lanes, ..self })
     }
 }
 
@@ -105,21 +100,49 @@ impl Harvest {
     }
 }
 
+/// [`scan`] of the selected rows alone.
+pub(super) fn scan_matches<'a>(
+    scope: &Scope<'_>,
+    selection: &Selection,
+    blocks: impl Iterator<Item = Block<'a>>,
+    limit: f32,
+    harvest: &mut Harvest,
+) {
+    let mut row_bytes = 0;
+    let blocks = blocks.inspect(|block| row_bytes += size_of_val(block.rows));
+    let blocks = Lookahead::new(blocks, |block| prefetch_start(block.rows));
+    scan(scope, blocks.filter_map(|block| block.matching(selection)), limit, harvest);
+    scope.traffic.add(Stage::Filter, row_bytes);
+}
+
 /// Adds a candidate for each row of `blocks` whose lower bound is within `limit`.
-pub(super) fn scan(scope: &Scope<'_>, blocks: &[Block<'_>], limit: f32, harvest: &mut Harvest) {
-    blocks.iter().take(PAGES_AHEAD).for_each(|block| prefetch_start(block.codes));
-    blocks.iter().take(BLOCKS_AHEAD).for_each(|block| prefetch(block.codes));
-    let mut later = blocks.iter().skip(BLOCKS_AHEAD);
-    let mut latest = blocks.iter().skip(PAGES_AHEAD);
-    let mut sink = WithinLimit { blocks: blocks.iter(), found: Vec::with_capacity(128) };
-    let mut local = LocalTable::default();
-    for alike in blocks.chunk_by(Block::shares_table) {
-        let OpenList { tight, terms, .. } = alike[0].list;
+pub(super) fn scan<'a>(
+    scope: &Scope<'_>,
+    blocks: impl Iterator<Item = Block<'a>>,
+    limit: f32,
+    harvest: &mut Harvest,
+) {
+    let mut blocks = Lookahead::new(blocks, |block| prefetch_ends(block.codes));
+    blocks.upcoming(BLOCKS_AHEAD).for_each(|block| prefetch(block.codes));
+    let Some(current) = blocks.peek(0).copied().map(Cell::new) else { return };
+    let mut sink = WithinLimit { block: &current, found: Vec::with_capacity(64) };
+    let (mut local, mut bytes) = (LocalTable::default(), 0);
+    while let Some(&Block { list: OpenList { tight, terms, .. }, .. }) = blocks.peek(0) {
         let table = scope.query.table(*tight, terms, &mut local);
-        let runs = alike.iter().map(|block| {
-            latest.next().inspect(|latest| prefetch_start(latest.codes));
-            let next = later.next().map_or(&[][..], |next| next.codes);
-            Run { blocks: block.codes, next, terms: block.list.terms.bounds(scope.margin, limit) }
+        let runs = std::iter::from_fn(|| {
+            let address = |tight: Option<&Centroid>| tight.map(std::ptr::from_ref);
+            blocks.peek(0).filter(|block| address(block.list.tight) == address(*tight))?;
+            let next = blocks.peek(BLOCKS_AHEAD).map_or(&[][..], |next| next.codes);
+            let block = blocks.next()?;
+            current.set(block);
+            bytes += block.codes.len();
+            harvest.scanned += block.len();
+            harvest.matched += block.lanes.count_ones() as usize;
+            Some(Run {
+                blocks: block.codes,
+                next,
+                terms: block.list.terms.bounds(scope.margin, limit),
+            })
         });
         signs::scan(Isa::best(), table, runs, &mut sink);
     }
@@ -131,24 +154,21 @@ pub(super) fn scan(scope: &Scope<'_>, blocks: &[Block<'_>], limit: f32, harvest:
         part: scope.number,
         row: Row::from_le_bytes(*row),
     }));
-    scope.traffic.add(Stage::Scan, blocks.len() * signs::block_bytes(scope.query.width()));
-    for block in blocks {
-        harvest.scanned += block.len();
-        harvest.matched += block.lanes.count_ones() as usize;
-    }
+    scope.traffic.add(Stage::Scan, bytes);
 }
 
 /// Keeps the bound, the standard error and the row of each code that is within the limit. Few
 /// blocks have one, so rows are not loaded until then, nor read until the scan has ended.
-struct WithinLimit<'a> {
-    blocks: std::slice::Iter<'a, Block<'a>>,
+struct WithinLimit<'a, 'b> {
+    /// The block that is being scanned.
+    block: &'b Cell<Block<'a>>,
     found: Vec<(f32, f32, &'a [u8; 4])>,
 }
 
-impl Sink for WithinLimit<'_> {
+impl Sink for WithinLimit<'_, '_> {
     #[inline(always)]
     fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
-        let Some(block) = self.blocks.next() else { return };
+        let block = self.block.get();
         for lane in lanes(within & block.lanes) {
             let error = Factors::read(factors, lane).scale * block.list.terms.error;
             prefetch_start(&block.rows[lane..]);

@@ -1,15 +1,18 @@
 //! Scanning every primary copy once, for a search that ranking would take through much of the index.
 
+use std::ops::Range;
+
 use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::LANES;
 
 use super::blocks::{self, Harvest, OpenList};
+use super::lookahead::Lookahead;
 use super::scope::Scope;
 use super::traffic::Stage;
-use crate::leaves::Probe;
+use crate::leaves::{Branch, Leaf, LeafPosition};
 
-/// How many lists' rows are being fetched while one is tested against a filter.
-const LISTS_AHEAD: usize = 4;
+/// How many leaves lie between the one whose rows are tested and the one whose rows are fetched.
+const LEAVES_AHEAD: usize = 1;
 
 /// The time that ranking takes for each code that it chooses, that testing a row takes, and that scoring
 /// a match does, as multiples of the time to scan a code.
@@ -36,7 +39,7 @@ pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     let cost = 1.0 - (1.0 - share.min(1.0)).powi(LANES as i32) + ROW_COST;
     let (ranked, exhaustive) = (budget * (cost + RANKING_COST), rows * cost);
     if share * rows * MATCH_COST < ranked.min(exhaustive)
-    /*MEM*/
+        && scope.part.records.are_codes_in_memory()
     {
         Method::Matches
     } else if exhaustive < ranked {
@@ -46,32 +49,66 @@ pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     }
 }
 
+/// All the leaves that aren't residual lists.
+pub(super) fn leaves(scope: &Scope<'_>) -> Vec<LeafPosition> {
+    let (branches, mut all) = (scope.part.branches, Vec::new());
+    for branch in Branch::positions(branches, false) {
+        let leaves = 0..branches[branch as usize].leaves.len() as u32;
+        all.extend(leaves.map(|leaf| LeafPosition { branch, leaf }));
+    }
+    all
+}
+
 /// Scans the primary copies of the selected rows in some leaves.
-pub(super) fn scan(scope: &Scope<'_>, probes: &[Probe], limit: f32, harvest: &mut Harvest) {
-    let mut lists = Vec::with_capacity(2 * probes.len());
-    for probe in probes {
-        let leaf = scope.leaf(probe.position);
-        let terms = scope.query.record_terms(&leaf.centroid.shape, probe.distance);
-        for list in leaf.lists(scope.query.width()).iter().filter(|list| !list.rows.is_empty()) {
-            list.prefetch_primaries();
-            lists.push((*list, OpenList::new(list, &leaf.centroid, terms)));
+pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
+    let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
+    let matching = matching_lists(scope, leaves, &mut lanes);
+    let lists = Vec::from_iter(matching.into_iter().map(|(leaf, which, blocks)| {
+        let terms = query.record_terms(&leaf.centroid.shape, query.distance(&leaf.centroid));
+        (OpenList::new(&leaf.list(which, query.width()), &leaf.centroid, terms), &lanes[blocks])
+    }));
+    scope
+        .traffic
+        .add(Stage::Measure, leaves.len() * size_of::<Leaf>() + lists.len() * query.width());
+    let blocks = lists.iter().flat_map(|(list, lanes)| {
+        (0..).zip(*lanes).filter_map(|(at, &lanes)| list.block(at)?.only(lanes))
+    });
+    blocks::scan(scope, blocks, limit, harvest);
+}
+
+/// The lists of some leaves that have primary copies of selected rows. Each comes with a range of `lanes`,
+/// to which this appends a word for each of its blocks, with a bit for each such row.
+fn matching_lists<'a>(
+    scope: &Scope<'a>,
+    leaves: &[LeafPosition],
+    lanes: &mut Vec<u16>,
+) -> Vec<(&'a Leaf, usize, Range<usize>)> {
+    let (mut matching, mut row_bytes) = (Vec::with_capacity(2 * leaves.len()), 0);
+    let lists = |leaf: &'a Leaf| {
+        let present =
+            [Leaf::BASE, Leaf::DELTA].into_iter().filter(|&at| !leaf.blobs[at].is_empty());
+        present.map(|which| (which, leaf.list(which, scope.query.width())))
+    };
+    let mut leaves = Lookahead::new(scope.leaves(leaves), |&leaf| {
+        lists(leaf).for_each(|(_, list)| list.prefetch_primaries());
+    });
+    while let Some(leaf) = leaves.next() {
+        if let Some(later) = leaves.peek(LEAVES_AHEAD).filter(|_| scope.selection.is_some()) {
+            lists(later).for_each(|(_, list)| prefetch(list.primary_rows()));
+        }
+        for (which, list) in lists(leaf) {
+            let (start, rows) = (lanes.len(), list.primary_rows());
+            row_bytes += scope.selection.map_or(0, |_| size_of_val(rows));
+            lanes.extend(rows.chunks(LANES).map(|rows| match scope.selection {
+                Some(selection) => selection.test(rows),
+                None => u16::MAX >> (LANES - rows.len()),
+            }));
+            if lanes[start..].iter().any(|&lanes| lanes != 0) {
+                prefetch(&leaf.centroid.coordinates);
+                matching.push((leaf, which, start..lanes.len()));
+            }
         }
     }
-    let (mut blocks, mut lanes) = (Vec::with_capacity(16 * probes.len()), Vec::new());
-    for (at, (list, open)) in lists.iter().enumerate() {
-        let Some(selection) = scope.selection else {
-            let count = list.primaries().div_ceil(LANES) as u32;
-            blocks.extend((0..count).filter_map(|at| open.block(at)));
-            continue;
-        };
-        lists.get(at + LISTS_AHEAD).inspect(|(later, _)| prefetch(later.primary_rows()));
-        lanes.clear();
-        selection.test(list.primary_rows(), &mut lanes);
-        let matching = (0..).zip(&lanes).filter(|&(_, &lanes)| lanes != 0);
-        blocks.extend(matching.filter_map(|(at, &lanes)| Some(open.block(at)?.only(lanes))));
-    }
-    if scope.selection.is_some() {
-        scope.traffic.add(Stage::Filter, lists.iter().map(|(list, _)| 4 * list.primaries()).sum());
-    }
-    blocks::scan(scope, &blocks, limit, harvest);
+    scope.traffic.add(Stage::Filter, row_bytes);
+    matching
 }

@@ -1,9 +1,9 @@
 //! The leaves, or the blocks, that a search knows of and has yet to look into.
 
 use cellsync_codec::Metric;
+use cellsync_kernels::Isa;
 use cellsync_kernels::groups::{self, Optimism, Reach, greater, lesser};
 use cellsync_kernels::signs::{self, Factors, LANES, Sink};
-use cellsync_kernels::{Isa, dense};
 
 use crate::leaves::{PreparedQuery, SIGN_ERROR};
 
@@ -17,15 +17,12 @@ pub(super) struct Frontier {
     variances: Vec<f32>,
     /// As of the last [`Frontier::rank`].
     ranks: Vec<f32>,
-    /// Among leaves, the lane of the first residual list.
-    lists_from: Option<usize>,
 }
 
 impl Frontier {
     pub fn clear(&mut self) {
         self.means.clear();
         self.variances.clear();
-        self.lists_from = None;
     }
 
     pub fn shrink_to(&mut self, lanes: usize) {
@@ -52,23 +49,24 @@ impl Frontier {
         self.means.len()
     }
 
-    /// Notes that the groups to come are residual lists.
-    pub fn start_residual_lists(&mut self) {
-        self.lists_from = Some(self.lanes());
+    /// A group's mean and variance.
+    pub fn group(&self, lane: usize) -> (f32, f32) {
+        (self.means[lane], self.variances[lane])
     }
 
-    /// The lanes before any residual list's. Their leaves hold every row once.
-    pub fn primary_lanes(&self) -> usize {
-        self.lists_from.unwrap_or(self.lanes())
+    /// Adds the groups in some `lanes` of another frontier.
+    pub fn extend(&mut self, other: &Frontier, lanes: impl Iterator<Item = usize> + Clone) {
+        self.means.extend(lanes.clone().map(|lane| other.means[lane]));
+        self.variances.extend(lanes.map(|lane| other.variances[lane]));
     }
 
     pub fn is_empty(&self) -> bool {
         self.means.iter().all(|mean| !mean.is_finite())
     }
 
-    /// About the mean distances that a tenth of the groups are within, and that half are.
-    pub fn quantiles(&self) -> Option<[f32; 2]> {
-        let means = &self.means[..self.primary_lanes()];
+    /// About the mean distances that a tenth of the groups before `end` are within, and that half are.
+    pub fn quantiles(&self, end: usize) -> Option<[f32; 2]> {
+        let means = &self.means[..end];
         let sample = means.iter().step_by((means.len() / SAMPLED_GROUPS) | 1);
         let mut sample = Vec::from_iter(sample.copied().filter(|mean| mean.is_finite()));
         let places = [sample.len() / 10, sample.len() / 2];
@@ -86,10 +84,29 @@ impl Frontier {
         &self.ranks
     }
 
-    /// Takes out up to `most` of the groups whose last ranks are within `worst`, and gives their lanes.
-    pub fn take_ranked(&mut self, worst: f32, most: usize) -> Vec<u32> {
-        let mut lanes = Vec::with_capacity(self.lanes() / 4);
-        dense::positions_at_most(Isa::best(), &self.ranks, worst, &mut lanes);
+    /// The ranks of every `stride`th group.
+    pub fn sample(&self, by: Optimism, stride: usize) -> impl Iterator<Item = f32> {
+        let groups = self.means.iter().zip(&self.variances).step_by(stride);
+        groups.map(move |(&mean, &variance)| by.rank(mean, variance))
+    }
+
+    /// The lanes before `end` of the groups whose ranks are at most `worst`.
+    pub fn within(&self, by: Optimism, worst: f32, end: usize) -> Vec<u32> {
+        let mut lanes = Vec::with_capacity(end / 4);
+        groups::within(
+            Isa::best(),
+            &self.means[..end],
+            &self.variances[..end],
+            by,
+            worst,
+            &mut lanes,
+        );
+        lanes
+    }
+
+    /// Takes out up to `most` of the groups whose ranks are at most `worst`, and gives their lanes.
+    pub fn take_within(&mut self, by: Optimism, worst: f32, most: usize) -> Vec<u32> {
+        let mut lanes = self.within(by, worst, self.lanes());
         lanes.truncate(most);
         lanes.iter().for_each(|&lane| self.remove(lane as usize));
         lanes
@@ -115,21 +132,14 @@ impl Frontier {
         }
     }
 
-    /// Picks groups and takes them out. Returns their average mean and variance, if there were any.
-    pub fn take(&mut self, count: usize, by: Optimism, lanes: &mut Vec<u32>) -> Option<(f32, f32)> {
-        self.pick(count, by, lanes);
-        let (mut mean, mut variance) = (0.0, 0.0);
-        for lane in lanes.iter().map(|&lane| lane as usize) {
-            mean += self.means[lane];
-            variance += self.variances[lane];
-            self.remove(lane);
-        }
-        (!lanes.is_empty()).then(|| (mean / lanes.len() as f32, variance / lanes.len() as f32))
-    }
-
-    /// [`groups::weigh`], for members nearer than `limit`. A residual list's width says little of its
-    /// rows, so each is taken to weigh as the average leaf does.
-    pub fn weigh(&self, query: &PreparedQuery, limit: f32, dimensions: [f32; 2]) -> [f32; 2] {
+    /// [`groups::weigh`] of the groups before `end`, for members nearer than `limit`.
+    pub fn weigh(
+        &self,
+        end: usize,
+        query: &PreparedQuery,
+        limit: f32,
+        dimensions: [f32; 2],
+    ) -> [f32; 2] {
         let residual = match query.metric() {
             Metric::L2 => [0.0, f32::INFINITY],
             // On a sphere, only the query's part at right angles to the centroid counts.
@@ -138,9 +148,7 @@ impl Frontier {
             Metric::Dot => [query.squared_length() / 4.0; 2],
         };
         let reach = Reach { limit, residual };
-        let end = self.primary_lanes();
         groups::weigh(Isa::best(), &self.means[..end], &self.variances[..end], reach, dimensions)
-            .map(|weight| weight * (self.lanes() as f32 / end.max(1) as f32))
     }
 
     /// Takes in the estimates of the centroids of groups with these `variances`.

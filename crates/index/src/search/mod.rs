@@ -9,6 +9,7 @@ mod blocks;
 mod calibrate;
 mod exhaustive;
 mod frontier;
+mod lookahead;
 mod own;
 mod rerank;
 mod rivals;
@@ -19,6 +20,7 @@ mod searcher;
 mod shard;
 mod stop;
 mod traffic;
+mod unopened;
 mod workers;
 
 use std::sync::Arc;

@@ -9,8 +9,9 @@ use cellsync_kernels::groups::Optimism;
 use super::frontier::Frontier;
 use super::rivals;
 use super::scope::Scope;
-use super::stop::StopRule;
-use crate::leaves::{Branch, LeafLanes, Probe};
+use super::unopened::Unopened;
+use super::workers::Workers;
+use crate::leaves::LeafPosition;
 
 /// A row was assigned to its nearest leaf. This many leave room for the leaves made since then.
 const OWN_LEAVES: usize = 6;
@@ -26,44 +27,23 @@ const MEASURED_LEAVES: usize = 160;
 
 /// The query's own leaves, nearest first.
 pub(super) struct OwnLeaves {
-    pub probes: Vec<Probe>,
+    pub positions: Vec<LeafPosition>,
     /// Any other leaf whose squared distance turns out to be within this is one too.
     pub distance: f32,
-    /// The lanes of the loose leaves, which are every query's own.
-    pub loose: Vec<u32>,
     /// [`rivals::count`].
     pub rivals: f32,
 }
 
-/// Puts every leaf but the loose on the frontier, and finds the query's own among them. The residual
-/// lists follow, since none of them is a row's own.
-pub(super) fn rank_leaves(
-    scope: &Scope<'_>,
-    lanes: &mut LeafLanes,
-    leaves: &mut Frontier,
-) -> OwnLeaves {
-    let (query, branches, mut loose) = (scope.query, scope.part.branches, Vec::new());
-    let is_ranked = scope.part.rule != StopRule::EXHAUSTIVE;
-    let trust = scope.part.records.trust();
-    if !branches.iter().all(|branch| branch.is_intact(trust)) {
-        scope.note_damage();
-    }
-    let mut picked = Vec::from_iter(Branch::positions(branches, false));
-    lanes.estimate(branches, &picked, query, |branch, estimator| {
-        let start = leaves.lanes() as u32;
-        estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
-        if is_ranked {
-            loose.extend(branch.loose.iter().map(|leaf| start + leaf));
-        }
-    });
-    loose.iter().for_each(|&lane| leaves.remove(lane as usize));
+/// Finds the query's own leaves, and takes them out of the `unopened`. No residual list is a row's own.
+pub(super) fn find(scope: &Scope<'_>, unopened: &mut Unopened, workers: &mut Workers) -> OwnLeaves {
+    let query = scope.query;
     let by_centroid = match query.metric() {
         Metric::Dot => Frontier::optimism(query, None),
         _ => Optimism::Variance(1.0),
     };
-    let count = (leaves.lanes() / MEASURED_ONE_IN).clamp(4 * TIED_LEAVES, MEASURED_LEAVES);
-    leaves.pick(count, by_centroid, &mut picked);
-    let mut probes = scope.measure(lanes, &picked);
+    let count =
+        (unopened.primary_lanes() / MEASURED_ONE_IN).clamp(4 * TIED_LEAVES, MEASURED_LEAVES);
+    let mut probes = unopened.measure_best(scope, count, by_centroid, workers);
     let mut nearest = Vec::from_iter(probes.iter().map(|probe| scope.squared_distance(probe)));
     if nearest.len() > TIED_LEAVES {
         nearest.select_nth_unstable_by(TIED_LEAVES, f32::total_cmp);
@@ -75,10 +55,6 @@ pub(super) fn rank_leaves(
     let rivals = rivals::count(scope, &probes);
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
-    leaves.start_residual_lists();
-    let lists = Vec::from_iter(Branch::positions(branches, true).filter(|_| is_ranked));
-    lanes.estimate_more(branches, &lists, query, |branch, estimator| {
-        estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
-    });
-    OwnLeaves { probes, distance, loose, rivals }
+    probes.iter().for_each(|probe| unopened.remove(probe));
+    OwnLeaves { positions: probes.iter().map(|probe| probe.position).collect(), distance, rivals }
 }

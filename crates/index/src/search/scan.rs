@@ -13,11 +13,11 @@ use super::rerank::WIDEST_MARGIN;
 use super::scope::Scope;
 use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
-use super::traffic::Stage;
+use super::unopened::Unopened;
 use super::workers::{SHARES, Workers};
 use super::{Part, exhaustive, own};
 use crate::filter::Selection;
-use crate::leaves::LeafLanes;
+use crate::leaves::LeafPosition;
 
 /// How many blocks are ranked for each that is scanned.
 const RANKED_EACH: f32 = 3.5;
@@ -46,6 +46,9 @@ const NORMAL_TAIL: f32 = 0.1;
 /// A scan with a budget of this many codes is shared among the cores.
 const SHARED_BUDGET: f32 = 30_000.0;
 
+/// Fewer leaves aren't worth a shard of their own, whose loads would have nothing to overlap with.
+const SHARD_LEAVES: usize = 8;
+
 /// A round's blocks are chosen by a threshold, from a sample of the ranks with about this many under it.
 const SAMPLED_BLOCKS: usize = 400;
 
@@ -71,19 +74,17 @@ pub(super) fn may_be_shared(part: &Part<'_>) -> bool {
 /// The large arrays of a [`Scan`], which a thread keeps from one search to the next.
 #[derive(Debug, Default)]
 pub(super) struct ScanMemory {
-    lanes: LeafLanes,
-    leaves: Frontier,
+    unopened: Unopened,
     shards: Vec<Shard<'static>>,
 }
 
 /// One part's share of a search.
 pub(super) struct Scan<'a> {
     scope: Scope<'a>,
-    lanes: LeafLanes,
-    unopened: Frontier,
+    unopened: Unopened,
     shards: Vec<Shard<'a>>,
-    /// How many leaves those have.
-    leaves: usize,
+    /// How many of those have leaves.
+    used: usize,
     /// The average mean and variance of the leaves that were opened last.
     edge: Option<(f32, f32)>,
     /// Their average mean before the last round.
@@ -96,53 +97,50 @@ pub(super) struct Scan<'a> {
     own_distance: f32,
     /// [`own::OwnLeaves::rivals`].
     rivals: f32,
-    /// The lanes of the loose leaves, until it has scanned them. They count against no budget.
-    loose: Vec<u32>,
+    /// The loose leaves, until it has scanned them. They count against no budget.
+    loose: Vec<LeafPosition>,
     /// The codes that were chosen, and how many of those passed the filter.
     chosen: usize,
     matched: usize,
     /// The limit of the last round, and how many codes had been chosen when a hit last lowered it.
     limit: f32,
     improved_at: usize,
-    /// Once it is exhaustive, the lanes of the leaves that it has yet to scan.
-    exhaustive: Option<std::ops::Range<u32>>,
+    /// Once it is exhaustive, the leaves that it has yet to scan.
+    exhaustive: Option<Vec<LeafPosition>>,
     /// The filter's matches, once it has ended because scoring them all is quicker.
     pub unscored_matches: Option<&'a Selection>,
 }
 
 impl<'a> Scan<'a> {
     /// Ranks the leaves, opens the query's own, and scans a few of their blocks.
-    pub fn start(scope: Scope<'a>, memory: ScanMemory, harvest: &mut Harvest) -> Scan<'a> {
-        let ScanMemory { mut lanes, leaves: mut unopened, mut shards } = memory;
-        unopened.clear();
-        let own = own::rank_leaves(&scope, &mut lanes, &mut unopened);
-        let (blocks, width) = (unopened.lanes() / LANES, scope.query.width());
-        let centroids = scope.part.branches.len() * width;
-        scope
-            .traffic
-            .add(Stage::Rank, blocks * (signs::block_bytes(width) + 4 * LANES) + centroids);
+    pub fn start(
+        scope: Scope<'a>,
+        memory: ScanMemory,
+        workers: &mut Workers,
+        harvest: &mut Harvest,
+    ) -> Scan<'a> {
+        let ScanMemory { mut unopened, mut shards } = memory;
+        let loose = unopened.estimate(&scope, workers);
         let quantiles = unopened.quantiles();
-        own.probes.iter().for_each(|probe| unopened.remove(probe.lane as usize));
+        let own = own::find(&scope, &mut unopened, workers);
         shards.resize_with(SHARES, Shard::default);
         let mut shards: Vec<Shard<'a>> = shards;
-        shards[0].open(&scope, &own.probes, own.distance);
+        shards[0].open(&scope, &own.positions, own.distance);
         shards[0].scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY);
         let exhaustive =
-            (scope.part.rule == StopRule::EXHAUSTIVE).then(|| 0..unopened.primary_lanes() as u32);
-        let (leaves, own_distance) = (own.probes.len(), own.distance);
+            (scope.part.rule == StopRule::EXHAUSTIVE).then(|| exhaustive::leaves(&scope));
         let mut scan = Scan {
             scope,
-            lanes,
             unopened,
             shards,
-            leaves,
+            used: 1,
             edge: None,
             earlier_edge: None,
             quantiles,
             guidance: f32::INFINITY,
-            own_distance,
+            own_distance: own.distance,
             rivals: own.rivals,
-            loose: own.loose,
+            loose,
             chosen: 0,
             matched: 0,
             limit: f32::INFINITY,
@@ -156,7 +154,7 @@ impl<'a> Scan<'a> {
 
     pub fn into_memory(self) -> ScanMemory {
         let shards = self.shards.into_iter().map(Shard::recycle).collect();
-        ScanMemory { lanes: self.lanes, leaves: self.unopened, shards }
+        ScanMemory { unopened: self.unopened, shards }
     }
 
     pub fn scope(&self) -> &Scope<'a> {
@@ -165,7 +163,7 @@ impl<'a> Scan<'a> {
 
     /// How many leaves it has opened.
     pub fn leaves(&self) -> usize {
-        self.leaves
+        self.unopened.taken()
     }
 
     /// The share of its hits that reranking may risk. A long ranked scan meets most of its hits twice,
@@ -192,7 +190,7 @@ impl<'a> Scan<'a> {
     /// The budget that it must reach before the stop rule has a say, if it has yet to.
     pub fn committed_budget(&self) -> Option<f32> {
         match (&self.exhaustive, self.due()) {
-            (Some(lanes), _) => Some(if lanes.is_empty() { 0.0 } else { f32::INFINITY }),
+            (Some(left), _) => Some(if left.is_empty() { 0.0 } else { f32::INFINITY }),
             (None, 0) => None,
             (None, due) => {
                 Some(((self.chosen + due) as f32).max(FLOOR).max(LEAST_GROWTH * self.chosen as f32))
@@ -202,17 +200,10 @@ impl<'a> Scan<'a> {
 
     /// Where a search for `k` hits stands.
     pub fn progress(&mut self, k: usize, workers: &mut Workers) -> Progress {
-        let Scope { part, query, selection, .. } = self.scope;
+        let Scope { part, selection, .. } = self.scope;
         let dim = part.records.anchors().space().dim() as f32;
         let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
-        let shards = &mut self.shards[..workers.shares()];
-        let weigh = |frontier: &Frontier| frontier.weigh(query, self.limit, dimensions);
-        workers.run(shards, |_, shard| shard.weights = weigh(&shard.frontier));
-        let leaves = weigh(&self.unopened);
-        let [plausible, normal] = [0, 1].map(|at| {
-            let blocks: f32 = shards.iter().map(|shard| shard.weights[at]).sum();
-            leaves[at] * part.codes_per_leaf + blocks * LANES as f32
-        });
+        let [plausible, normal] = self.weigh(dimensions, workers);
         let rarity = match selection {
             Some(_) => (self.chosen + 1) as f32 / (self.matched + 1) as f32,
             None => part.rows as f32 / part.records.count() as f32,
@@ -229,6 +220,24 @@ impl<'a> Scan<'a> {
             plausible,
             by_chance: NORMAL_TAIL * normal,
         }
+    }
+
+    /// [`Frontier::weigh`] of all the unscanned codes. A residual list's width says little of its rows,
+    /// so each is taken to weigh as the average leaf does.
+    fn weigh(&self, dimensions: [f32; 2], workers: &mut Workers) -> [f32; 2] {
+        let (groves, Scope { part, query, .. }) = (self.unopened.groves(), self.scope);
+        let leaf_codes = part.codes_per_leaf * self.unopened.lanes_per_primary();
+        let weigh = |(frontier, end): (&Frontier, usize)| {
+            frontier.weigh(end, query, self.limit, dimensions)
+        };
+        let sums = &mut [[0.0; 2]; SHARES][..self.used.max(groves.len())];
+        workers.run(sums, |number, sums| {
+            let leaves = groves.get(number).map_or([0.0; 2], |it| weigh(it.primary_leaves()));
+            let blocks = &self.shards[number].frontier;
+            let blocks = weigh((blocks, blocks.lanes()));
+            *sums = [0, 1].map(|at| leaves[at] * leaf_codes + blocks[at] * LANES as f32);
+        });
+        [0, 1].map(|at| sums.iter().map(|sums| sums[at]).sum())
     }
 
     /// Scans one round towards `budget`. Returns false if it has got there.
@@ -251,7 +260,6 @@ impl<'a> Scan<'a> {
         let next = (MOST_GROWTH * chosen).clamp(FLOOR, LONG_ROUND.max(2.0 * chosen));
         // A short last round would cost more than it saved.
         let target = if budget < 1.5 * next { budget } else { next };
-        let all = 0..self.unopened.primary_lanes() as u32;
         // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
         let is_firm =
             budget == f32::INFINITY || chosen * FIRM_ONE_IN >= self.scope.part.rows as f32;
@@ -259,9 +267,11 @@ impl<'a> Scan<'a> {
         let expected = if is_firm && chosen >= FLOOR / 2.0 { budget } else { budget.min(foreseen) };
         match exhaustive::quickest(&self.scope, expected) {
             Method::Ranked => {}
-            Method::Exhaustive => _ = self.exhaustive.get_or_insert(all.clone()),
+            Method::Exhaustive => {
+                _ = self.exhaustive.get_or_insert_with(|| exhaustive::leaves(&self.scope))
+            }
             Method::Matches => {
-                (self.exhaustive, self.unscored_matches) = (Some(0..0), self.scope.selection);
+                (self.exhaustive, self.unscored_matches) = (Some(Vec::new()), self.scope.selection);
                 return true;
             }
         }
@@ -274,35 +284,34 @@ impl<'a> Scan<'a> {
         self.gather(harvest);
         if self.chosen == before {
             // Nothing is left, unless damage has hidden some blocks' centroids.
-            self.exhaustive = Some(if self.unopened.is_empty() { 0..0 } else { all });
+            let left = (!self.unopened.is_empty()).then(|| exhaustive::leaves(&self.scope));
+            self.exhaustive = Some(left.unwrap_or_default());
         }
         true
     }
 
     /// Opens more leaves, and scans the best blocks until about `target` codes have been chosen.
     fn scan_best(&mut self, target: usize, workers: &mut Workers) {
-        let Scan { ref scope, ref lanes, own_distance, limit, .. } = *self;
+        let Scan { ref scope, own_distance, limit, .. } = *self;
         let edge = self.edge.map(|(mean, variance)| (mean - limit, variance));
-        let (optimism, mut picked) =
-            (Frontier::optimism(scope.query, edge), Vec::with_capacity(256));
+        let optimism = Frontier::optimism(scope.query, edge);
         let ranked: usize = self.shards.iter().map(|shard| shard.codes).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
         self.earlier_edge = self.edge.map(|(mean, _)| mean);
-        self.edge = self.unopened.take(count as usize, optimism, &mut picked).or(self.edge);
-        self.leaves += picked.len();
+        let (picked, edge) = self.unopened.take(count as usize, optimism, workers);
+        self.edge = edge.or(self.edge);
+        self.used = (picked.len() / SHARD_LEAVES).clamp(self.used, workers.shares());
 
         let wanted = target.saturating_sub(self.chosen).div_ceil(LANES);
         // An odd stride doesn't fall in step with the lanes of a leaf.
         let stride = (wanted / SAMPLED_BLOCKS) | 1;
-        let (shards, used) = (&mut self.shards[..workers.shares()], workers.shares());
+        let (shards, used) = (&mut self.shards[..self.used], self.used);
         workers.run(shards, |number, shard| {
             let own = Vec::from_iter(picked.iter().copied().skip(number).step_by(used));
-            for batch in own.chunks(BATCH_LEAVES) {
-                shard.open(scope, &scope.measure(lanes, batch), own_distance);
-            }
+            shard.open(scope, &own, own_distance);
             shard.sample.clear();
-            shard.sample.extend(shard.frontier.rank(optimism).iter().step_by(stride));
+            shard.sample.extend(shard.frontier.sample(optimism, stride));
         });
 
         let due: usize = shards.iter().map(|shard| shard.due_codes).sum();
@@ -311,7 +320,7 @@ impl<'a> Scan<'a> {
         sample.resize(sample.len().next_multiple_of(LANES), f32::INFINITY);
         let worst = signs::threshold(Isa::best(), &sample, wanted.div_ceil(stride).max(1));
         workers.run(shards, |_, shard| {
-            let lanes = shard.frontier.take_ranked(worst, wanted);
+            let lanes = shard.frontier.take_within(optimism, worst, wanted);
             shard.scan(scope, usize::MAX, &lanes, limit);
         });
     }
@@ -333,19 +342,25 @@ impl<'a> Scan<'a> {
     fn scan_in_order(&mut self, codes: usize, workers: &mut Workers, harvest: &mut Harvest) {
         let share = codes as f32 / self.scope.part.rows as f32;
         let count = 1 + (share.min(1.0) * self.unopened.primary_lanes() as f32) as usize;
-        let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));
+        let left = self.exhaustive.get_or_insert_default();
+        let next = Vec::from_iter(left.drain(..count.min(left.len())));
         self.scan_primaries(&next, workers, harvest);
         self.chosen += codes;
     }
 
-    /// Scans the primary copies in the leaves of `some` lanes.
-    fn scan_primaries(&mut self, some: &[u32], workers: &mut Workers, harvest: &mut Harvest) {
-        let Scan { ref scope, ref lanes, limit, .. } = *self;
+    /// Scans the primary copies in `some` leaves.
+    fn scan_primaries(
+        &mut self,
+        some: &[LeafPosition],
+        workers: &mut Workers,
+        harvest: &mut Harvest,
+    ) {
+        let Scan { ref scope, limit, .. } = *self;
         let batch_len = some.len().div_ceil(workers.shares()).clamp(1, BATCH_LEAVES);
         let (shards, used) = (&mut self.shards[..workers.shares()], workers.shares());
         workers.run(shards, |number, shard| {
             for batch in some.chunks(batch_len).skip(number).step_by(used) {
-                shard.scan_primaries(scope, &scope.measure(lanes, batch), limit);
+                shard.scan_primaries(scope, batch, limit);
             }
         });
         shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));

@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellsync_host::{Paging, fetch_all};
+use cellsync_kernels::prefetch;
 
 use super::Part;
+use super::lookahead::Lookahead;
 use super::traffic::{Stage, Traffic};
 use crate::filter::Selection;
 use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe};
@@ -39,8 +41,12 @@ impl<'a> Scope<'a> {
 
     /// Measures the leaves in some of its `lanes`.
     pub fn measure(&self, lanes: &LeafLanes, some: &[u32]) -> Vec<Probe> {
-        self.traffic.add(Stage::Measure, some.len() * (size_of::<Leaf>() + self.query.width()));
+        self.count_measured(some.len());
         lanes.measure(self.part.branches, self.query, some)
+    }
+
+    pub fn count_measured(&self, leaves: usize) {
+        self.traffic.add(Stage::Measure, leaves * (size_of::<Leaf>() + self.query.width()));
     }
 
     pub fn squared_distance(&self, probe: &Probe) -> f32 {
@@ -60,18 +66,38 @@ impl<'a> Scope<'a> {
         self.has_met_damage.store(true, Ordering::Relaxed);
     }
 
-    /// Checks some leaves and runs `work` on them. If they are likely to be on the disk, it first asks for them all.
-    pub fn read_leaves(&self, paging: &mut Paging, probes: &[Probe], work: impl FnOnce()) {
-        self.part.watch(paging, probes.len(), |is_paging| {
+    /// The leaves at some `positions`, each loaded well before its turn, and checked.
+    #[inline]
+    pub fn leaves(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
+        let trust = self.part.records.trust();
+        Lookahead::new(self.existing(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
+            .inspect(move |leaf| {
+                if !leaf.is_intact(trust) {
+                    self.note_damage();
+                }
+            })
+    }
+
+    /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.
+    pub fn read_leaves(
+        &self,
+        paging: &mut Paging,
+        positions: &[LeafPosition],
+        work: impl FnOnce(),
+    ) {
+        self.part.watch(paging, positions.len(), |is_paging| {
             if is_paging {
-                let blobs = probes.iter().flat_map(|probe| &self.leaf(probe.position).blobs);
+                let blobs = self.existing(positions).flat_map(|leaf| &leaf.blobs);
                 fetch_all(blobs.map(|blob| &blob[..]), 0);
-            }
-            let trust = self.part.records.trust();
-            if !probes.iter().all(|probe| self.leaf(probe.position).is_intact(trust)) {
-                self.note_damage();
             }
             work();
         });
+    }
+
+    /// A damaged branch can make a position with no leaf look used.
+    #[inline]
+    fn existing(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
+        let branches = self.part.branches;
+        positions.iter().filter_map(|at| branches[at.branch as usize].leaves.get(at.leaf as usize))
     }
 }

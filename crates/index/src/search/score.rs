@@ -5,13 +5,14 @@ use cellsync_host::{Paging, fetch_all};
 use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::Part;
-use super::rerank::{Scored, keep};
+use super::lookahead::Lookahead;
+use super::rerank::Scored;
 use crate::records::Row;
 
-/// How many codes are loaded together. Their pages are then looked up together too.
-const WAVE: usize = 16;
+/// How many rows ahead of the one that is scored a code and its anchor are fetched.
+const CODES_AHEAD: usize = 6;
 
-/// How many rows' places are loaded together. They must stay in the nearest cache.
+/// How many rows are scored against one limit.
 const BATCH_ROWS: usize = 256;
 
 /// A row to score.
@@ -42,10 +43,6 @@ impl Share {
     pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
         let Share { scorers, has_query, paging, count, bytes, scored } = self;
         let records = |part: u32| parts[part as usize].records;
-        rows.iter().for_each(|one| records(one.part).prefetch_place(one.row));
-        let mut rows = rows.to_vec();
-        keep(&mut rows, |one| records(one.part).is_live(one.row));
-        *count += rows.len();
         if !std::mem::replace(has_query, true) {
             scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
             for (scorer, part) in scorers.iter_mut().zip(parts) {
@@ -55,9 +52,12 @@ impl Share {
         let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
         largest.watch(paging, rows.len(), |is_paging| {
             if is_paging {
-                fetch_all(rows.iter().filter_map(|one| records(one.part).code(one.row)), 0);
+                let live = rows.iter().filter(|one| records(one.part).is_live(one.row));
+                fetch_all(live.filter_map(|one| records(one.part).code(one.row)), 0);
             }
-            *bytes += score_in_waves(parts, scorers, &rows, limit, scored);
+            let (rows, code_bytes) = score_live(parts, scorers, rows, limit, scored);
+            *count += rows;
+            *bytes += code_bytes;
         });
     }
 
@@ -83,44 +83,37 @@ impl Share {
     }
 }
 
-/// Appends those of `rows` that are within `limit`, and returns the bytes of all their codes. Each
-/// wave's codes load while the last is scored.
-fn score_in_waves(
+/// Appends the live `rows` that are within `limit`. Returns how many it has scored, and their codes' bytes.
+fn score_live(
     parts: &[Part<'_>],
     scorers: &mut [Scorer],
     rows: &[Wanted],
     limit: f32,
     scored: &mut Vec<Scored>,
-) -> usize {
-    let records = |part: u32| parts[part as usize].records;
-    let load = |wave: &[Wanted]| {
-        let mut codes = [&[][..]; WAVE];
-        for (code, &Wanted { part, row, .. }) in codes.iter_mut().zip(wave) {
-            *code = records(part).code(row).unwrap_or_default();
-        }
-        codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
-        codes[..wave.len()].iter().for_each(|code| prefetch(code));
-        codes
+) -> (usize, usize) {
+    let records = |one: &Wanted| parts[one.part as usize].records;
+    let rows = Lookahead::new(rows.iter(), |one| records(one).prefetch_place(one.row));
+    let live = rows.filter(|one| records(one).is_live(one.row));
+    let codes = live.map(|one| (one, records(one).code(one.row).unwrap_or_default()));
+    let mut codes = Lookahead::new(codes, |(_, code)| prefetch_start(code));
+    let load = |scorers: &[Scorer], &(one, code): &(&Wanted, &[u8])| {
+        prefetch(code);
+        scorers[one.part as usize].prefetch(records(one).anchors(), code);
     };
-    let mut later = rows.chunks(WAVE).map(load);
-    let (mut loaded, mut bytes) = (later.next(), 0);
-    for wave in rows.chunks(WAVE) {
-        let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
-        for (&Wanted { part, .. }, code) in wave.iter().zip(codes) {
-            scorers[part as usize].prefetch(records(part).anchors(), code);
-        }
-        for (&Wanted { part, row, at_most }, code) in wave.iter().zip(codes) {
-            bytes += code.len();
-            let distance = scorers[part as usize].distance(records(part).anchors(), code);
-            if distance <= limit && distance.is_finite() {
-                scored.push(Scored { distance, part, row });
-            } else if distance > at_most || is_blank(code) {
-                // This notes any damage, which the answer must own up to.
-                records(part).checked(row);
-            }
+    codes.upcoming(CODES_AHEAD).for_each(|first| load(scorers, first));
+    let (mut count, mut bytes) = (0, 0);
+    while let Some((one @ &Wanted { part, row, at_most }, code)) = codes.next() {
+        codes.peek(CODES_AHEAD - 1).inspect(|later| load(scorers, later));
+        (count, bytes) = (count + 1, bytes + code.len());
+        let distance = scorers[part as usize].distance(records(one).anchors(), code);
+        if distance <= limit && distance.is_finite() {
+            scored.push(Scored { distance, part, row });
+        } else if distance > at_most || is_blank(code) {
+            // This notes any damage, which the answer must own up to.
+            records(one).checked(row);
         }
     }
-    bytes
+    (count, bytes)
 }
 
 /// Whether a code starts or ends with zeros, as one does that lies in an unreadable page.

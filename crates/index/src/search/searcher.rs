@@ -87,10 +87,12 @@ impl Searcher {
             has_met_damage: &has_met_damage,
             traffic: &traffic,
         });
-        let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);
+        let mut workers = Workers::default();
+        let start =
+            |scope| Scan::start(scope, memories.pop().unwrap_or_default(), &mut workers, harvest);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
-        let (mut workers, mut reranked, mut is_going) = (Workers::default(), 0, true);
+        let (mut reranked, mut is_going) = (0, true);
         let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);

@@ -4,20 +4,21 @@
 
 use cellsync_host::Paging;
 use cellsync_kernels::signs::LANES;
-use cellsync_kernels::{prefetch, prefetch_start};
+use cellsync_kernels::{prefetch, prefetch_ends, prefetch_start};
 
-use super::blocks::{self, Block, Harvest, OpenList};
+use super::blocks::{self, Harvest, OpenList};
 use super::exhaustive;
 use super::frontier::Frontier;
+use super::lookahead::Lookahead;
 use super::scope::Scope;
 use super::traffic::Stage;
-use crate::leaves::{Leaf, LocalTable, Probe};
+use crate::leaves::{Leaf, LeafPosition, LocalTable};
 
-/// How many leaves are measured together. What that loads is still in the nearest cache afterwards.
+/// How many leaves are asked of the disk together.
 pub(super) const BATCH_LEAVES: usize = 64;
 
-/// How many leaves are being fetched while one is opened.
-const LEAVES_AHEAD: usize = 4;
+/// How many leaves lie between the one that is opened and the one that is fetched meanwhile.
+const LEAVES_AHEAD: usize = 2;
 
 /// How many lists' memory a shard keeps from one search to the next.
 const KEPT_LISTS: usize = 384;
@@ -39,6 +40,8 @@ pub(super) struct Shard<'a> {
     /// Their blocks that wait for a turn, and the lane at which each list's begin.
     pub frontier: Frontier,
     first_lanes: Vec<u32>,
+    /// Each lane's list.
+    lane_lists: Vec<u32>,
     /// The blocks that are scanned whatever their rank.
     due: Vec<BlockId>,
     /// How many codes those have.
@@ -50,8 +53,6 @@ pub(super) struct Shard<'a> {
     pub harvest: Harvest,
     /// Some of the blocks' ranks.
     pub sample: Vec<f32>,
-    /// [`Frontier::weigh`] of the blocks.
-    pub weights: [f32; 2],
     paging: Paging,
 }
 
@@ -63,39 +64,69 @@ impl<'a> Shard<'a> {
         self.frontier.clear();
         self.frontier.shrink_to(KEPT_LISTS * 2 * LANES);
         self.first_lanes.clear();
+        self.lane_lists.clear();
+        self.lane_lists.shrink_to(KEPT_LISTS * LANES);
         self.due.clear();
         // Collecting reuses the allocation.
         let lists = self.lists.into_iter().map_while(|_| None).collect();
-        let Shard { frontier, first_lanes, due, harvest, sample, paging, .. } = self;
-        Shard { lists, frontier, first_lanes, due, harvest, sample, paging, ..Shard::default() }
+        let Shard { frontier, first_lanes, lane_lists, due, harvest, sample, paging, .. } = self;
+        Shard {
+            lists,
+            frontier,
+            first_lanes,
+            lane_lists,
+            due,
+            harvest,
+            sample,
+            paging,
+            ..Shard::default()
+        }
     }
 
     /// Opens leaves. Blocks that have no centroid are due, and so are the primary copies of any
     /// leaf that [`Scope::may_hold_query`].
-    pub fn open(&mut self, scope: &Scope<'a>, probes: &[Probe], own_distance: f32) {
+    pub fn open(&mut self, scope: &Scope<'a>, leaves: &[LeafPosition], own_distance: f32) {
         let mut paging = self.paging;
-        scope
-            .read_leaves(&mut paging, probes, || self.estimate_blocks(scope, probes, own_distance));
+        for batch in leaves.chunks(BATCH_LEAVES) {
+            scope.read_leaves(&mut paging, batch, || {
+                self.estimate_blocks(scope, batch, own_distance)
+            });
+        }
         self.paging = paging;
+        self.frontier.pad();
     }
 
     /// Scans the primary copies in some leaves, without opening them.
-    pub fn scan_primaries(&mut self, scope: &Scope<'_>, probes: &[Probe], limit: f32) {
-        let scan = || exhaustive::scan(scope, probes, limit, &mut self.harvest);
-        scope.read_leaves(&mut self.paging, probes, scan);
+    pub fn scan_primaries(&mut self, scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32) {
+        let scan = || exhaustive::scan(scope, leaves, limit, &mut self.harvest);
+        scope.read_leaves(&mut self.paging, leaves, scan);
     }
 
-    fn estimate_blocks(&mut self, scope: &Scope<'a>, probes: &[Probe], own_distance: f32) {
-        let (query, mut local) = (scope.query, LocalTable::default());
-        let leaves = probes.iter().map(|probe| scope.leaf(probe.position));
-        let bases = Vec::from_iter(leaves.clone().map(|leaf| leaf.list(Leaf::BASE, query.width())));
-        scope.traffic.add(Stage::Open, bases.iter().map(|base| base.head.len()).sum());
-        bases.iter().for_each(|base| prefetch_start(base.head));
-        bases.iter().take(LEAVES_AHEAD).for_each(|base| prefetch(base.head));
-        for (at, ((probe, leaf), base)) in probes.iter().zip(leaves).zip(&bases).enumerate() {
+    fn estimate_blocks(
+        &mut self,
+        scope: &Scope<'a>,
+        positions: &[LeafPosition],
+        own_distance: f32,
+    ) {
+        let (query, mut local, mut head_bytes) = (scope.query, LocalTable::default(), 0);
+        let leaves =
+            scope.leaves(positions).map(|leaf| (leaf, leaf.list(Leaf::BASE, query.width()).head));
+        let mut leaves = Lookahead::new(leaves, |(leaf, head)| {
+            prefetch_start(&leaf.centroid.coordinates);
+            prefetch_ends(head);
+        });
+        for (leaf, head) in leaves.upcoming(LEAVES_AHEAD + 1) {
+            prefetch(&leaf.centroid.coordinates);
+            prefetch(head);
+        }
+        while let Some((leaf, head)) = leaves.next() {
+            let later =
+                leaves.peek(LEAVES_AHEAD).inspect(|later| prefetch(&later.0.centroid.coordinates));
+            let later = later.map_or(&[][..], |later| later.1);
             let (centroid, start) = (&leaf.centroid, self.frontier.lanes());
-            let later = bases.get(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
-            let terms = query.terms(&centroid.shape, probe.distance);
+            let (base, distance) =
+                (&leaf.list(Leaf::BASE, query.width()), query.distance(centroid));
+            let terms = query.terms(&centroid.shape, distance);
             let mut sink = self.frontier.sink(query, base.variances);
             query.estimate(
                 (centroid, &terms),
@@ -103,18 +134,19 @@ impl<'a> Shard<'a> {
                 &mut local,
                 &mut sink,
             );
+            head_bytes += head.len();
             self.frontier.truncate(start + base.block_count() as usize);
 
             let lanes = self.frontier.lanes() - start;
             let due = match lanes {
                 0 => base.block_count(),
-                _ if scope.may_hold_query(probe, own_distance) => {
+                _ if query.squared_distance(&centroid.shape, distance) <= own_distance => {
                     base.primaries().div_ceil(LANES) as u32
                 }
                 _ => 0,
             };
             (start..start + lanes.min(due as usize)).for_each(|lane| self.frontier.remove(lane));
-            let terms = query.record_terms(&centroid.shape, probe.distance);
+            let terms = query.record_terms(&centroid.shape, distance);
             self.add(OpenList::new(base, centroid, terms), start, due);
             if !leaf.blobs[Leaf::DELTA].is_empty() {
                 let delta = leaf.list(Leaf::DELTA, query.width());
@@ -122,7 +154,8 @@ impl<'a> Shard<'a> {
                 self.add(list, start + lanes, delta.block_count());
             }
         }
-        self.frontier.pad();
+        scope.count_measured(positions.len());
+        scope.traffic.add(Stage::Open, head_bytes);
     }
 
     /// Adds a list, whose first `due` blocks are due.
@@ -134,6 +167,7 @@ impl<'a> Shard<'a> {
         self.due_codes += list.len().min(due as usize * LANES);
         self.codes += list.len();
         self.first_lanes.push(first_lane as u32);
+        self.lane_lists.resize(self.frontier.lanes(), self.lists.len() as u32);
         self.lists.push(list);
     }
 
@@ -141,25 +175,21 @@ impl<'a> Shard<'a> {
     /// frontier, for rows within `limit`.
     pub fn scan(&mut self, scope: &Scope<'_>, most_due: usize, lanes: &[u32], limit: f32) {
         let due = self.due.drain(..most_due.min(self.due.len()));
-        let mut blocks = Vec::with_capacity(due.len() + lanes.len());
-        let mut list = 0;
         let ranked = lanes.iter().map(|&lane| {
-            list += self.first_lanes[list + 1..].iter().take_while(|&&first| first <= lane).count();
-            BlockId { list: list as u32, block: lane - self.first_lanes[list] }
+            let list = self.lane_lists[lane as usize];
+            BlockId { list, block: lane - self.first_lanes[list as usize] }
         });
         let block = |id: BlockId| self.lists[id.list as usize].block(id.block);
-        let codes = |blocks: &[Block<'_>]| blocks.iter().map(Block::len).sum::<usize>();
-        blocks.extend(due.filter_map(block));
-        self.due_codes -= codes(&blocks);
-        blocks.extend(ranked.filter_map(block));
-        self.chosen += codes(&blocks);
+        let due_blocks = due.as_slice().iter().copied().filter_map(block);
+        self.due_codes -= due_blocks.map(|block| block.len()).sum::<usize>();
+        let blocks =
+            due.chain(ranked).filter_map(block).inspect(|block| self.chosen += block.len());
         // What this reads from the disk counts against the leaves that were opened.
-        scope.part.watch(&mut self.paging, 0, |_| {
-            if let Some(selection) = scope.selection {
-                scope.traffic.add(Stage::Filter, 4 * LANES * blocks.len());
-                Block::keep_matching(&mut blocks, selection);
+        scope.part.watch(&mut self.paging, 0, |_| match scope.selection {
+            Some(selection) => {
+                blocks::scan_matches(scope, selection, blocks, limit, &mut self.harvest)
             }
-            blocks::scan(scope, &blocks, limit, &mut self.harvest);
+            None => blocks::scan(scope, blocks, limit, &mut self.harvest),
         });
     }
 }

@@ -125,10 +125,9 @@ impl Rebuild {
                 0 => self.make_leaves(&members, tree, records, store)?,
                 _ => self.move_centroids(&members, &tree.space, records),
             }
-        } else if let Some(grouping) = self.grouping.take() {
-            match grouping.step(&tree.space, records) {
-                ControlFlow::Continue(rest) => self.grouping = Some(rest),
-                ControlFlow::Break(groups) => self.groups = groups,
+        } else if let Some(grouping) = &mut self.grouping {
+            if let Some(groups) = grouping.step(&tree.space, records) {
+                (self.grouping, self.groups) = (None, groups);
             }
         } else if !self.groups.is_empty() {
             let lists = residual::make_lists(&tree.space, &mut self.groups, records);

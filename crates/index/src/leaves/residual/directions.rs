@@ -25,21 +25,18 @@ const CROWDED: f32 = 2.0;
 pub(super) struct Directions([Arc<Branch>; 1]);
 
 impl Directions {
-    /// The directions of one vector or more.
-    fn of(space: &Space, vectors: &Points) -> Directions {
-        let vectors = vectors.values.par_chunks(vectors.width).with_min_len(THREAD_POINTS);
-        let leaves: Vec<Leaf> = vectors.map(|it| Leaf::bare(0, Centroid::direction(it))).collect();
-        Directions([Branch::in_memory(space, &leaves)])
-    }
-
-    pub fn count(&self) -> usize {
-        self.0[0].leaves.len()
-    }
-
     /// The number of the direction that is nearest to a `unit` vector, and their cosine.
     pub fn nearest(&self, router: &mut Router, unit: &[f32]) -> (usize, f32) {
         let nearest = router.nearest(&self.0, unit, 1).first();
         nearest.map_or((0, 0.0), |it| (it.position.leaf as usize, 1.0 - it.distance / 2.0))
+    }
+
+    /// Takes so many `times` a direction from a vector.
+    pub fn subtract(&self, direction: usize, times: f32, vector: &mut [f32]) {
+        let Centroid { shape, coordinates } = &self.0[0].leaves[direction].centroid;
+        for (value, byte) in vector.iter_mut().zip(&coordinates[..]) {
+            *value -= times * shape.step * f32::from(byte.cast_signed());
+        }
     }
 }
 
@@ -51,27 +48,28 @@ pub(super) struct Training {
     weights: Vec<f32>,
     /// How many batches have ended.
     pub batches: usize,
-    /// As of the end of the last batch.
-    pub directions: Directions,
 }
 
 impl Training {
     /// Starts with a direction for each of `seeds`, which must not be empty.
-    pub fn new(space: &Space, seeds: Points) -> Training {
-        let (weights, directions) = (vec![1.0; seeds.iter().len()], Directions::of(space, &seeds));
-        Training { sums: seeds, weights, batches: 0, directions }
+    pub fn new(seeds: Points) -> Training {
+        Training { weights: vec![1.0; seeds.iter().len()], sums: seeds, batches: 0 }
     }
 
-    /// Adds some unit vectors of a batch to their nearest directions.
-    pub fn add(&mut self, units: &Points) {
-        let nearest = |router: &mut Router, unit| self.directions.nearest(router, unit).0;
-        let each = units.values.par_chunks(units.width).with_min_len(THREAD_POINTS);
-        let chosen: Vec<usize> = each.map_init(Router::default, nearest).collect();
+    /// The directions as they now are.
+    pub fn directions(&self, space: &Space) -> Directions {
+        let sums = self.sums.values.par_chunks(self.sums.width).with_min_len(THREAD_POINTS);
+        let leaves: Vec<Leaf> = sums.map(|sum| Leaf::bare(0, Centroid::direction(sum))).collect();
+        Directions([Branch::in_memory(space, &leaves)])
+    }
+
+    /// Adds some unit vectors of a batch to the directions that they have `chosen`.
+    pub fn add(&mut self, chosen: &[(usize, Vec<f32>)]) {
         let Training { sums: Points { width, values: sums }, weights, batches, .. } = self;
         let (width, usual) = (*width, weights.iter().sum::<f32>() / weights.len() as f32);
         let is_starved = |&at: &usize| BALANCING.contains(batches) && weights[at] < STARVED * usual;
         let mut starved = Vec::from_iter((0..weights.len()).filter(is_starved));
-        for (unit, mut at) in units.iter().zip(chosen) {
+        for &(mut at, ref unit) in chosen {
             if let Some(half) = starved.pop_if(|_| weights[at] > CROWDED * usual) {
                 sums[at * width..][..width].iter_mut().for_each(|sum| *sum /= 2.0);
                 sums.copy_within(at * width..(at + 1) * width, half * width);
@@ -83,13 +81,12 @@ impl Training {
         }
     }
 
-    /// Moves the directions. A batch weighs about as the square of its number, since the first ones
+    /// A batch weighs about as the square of its number, since the first ones
     /// chose among poor directions.
-    pub fn end_batch(&mut self, space: &Space) {
+    pub fn end_batch(&mut self) {
         self.batches += 1;
         let kept = self.batches as f32 / (self.batches + 2) as f32;
         self.sums.values.iter_mut().chain(&mut self.weights).for_each(|value| *value *= kept);
-        self.directions = Directions::of(space, &self.sums);
     }
 }
 

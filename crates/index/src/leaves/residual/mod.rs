@@ -4,18 +4,19 @@
 //! row minus the leaf's centroid. Rows of many leaves have residuals that point the same way, as
 //! notes on different machines do that name one fault. A residual list gathers such rows. It is
 //! stored and searched as a leaf around their mean, but it is no row's own.
+//!
+//! A rebuild trains the `directions`, and `pursuit` then chooses each row's, if it needs any.
 
 mod directions;
+mod pursuit;
 #[cfg(test)]
 mod tests;
 
-use std::ops::ControlFlow;
-
 use cellsync_codec::{Space, kmeans};
-use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
-use self::directions::{BATCHES, Directions, Training, normalize};
+use self::directions::{BATCHES, Training, normalize};
+use self::pursuit::Pursuit;
 use super::centroid::Centroid;
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf};
 use super::points::{Points, THREAD_POINTS, piece_len};
@@ -25,11 +26,8 @@ use super::route::{LeafPosition, Router};
 use super::tree::Tree;
 use crate::records::{Records, Row};
 
-/// The share of the rows that a rebuild gives a second copy, which is what a tablet has room for.
-const COPIED_SHARE: f32 = 0.75;
-
-/// No copy is made whose [`Choice::lift`] is less. Its list would rank no better than chance.
-const LEAST_LIFT: f32 = 0.1;
+/// How many second copies a rebuild makes for each row, on average. A tablet has room for no more.
+const COPIES_EACH: f32 = 0.75;
 
 /// How many copies there are for each direction.
 const DIRECTION_ROWS: usize = 224;
@@ -39,6 +37,10 @@ const MOST_ROWS: usize = 512;
 
 /// Each batch of the training has one row in this many.
 const BATCH_ONE_IN: usize = 2 * BATCHES;
+
+/// After every so many batches, a sample of so many rows says again which residuals are long enough.
+const RATIONED_EVERY: usize = BATCHES / 4;
+const SAMPLED_ROWS: usize = 8000;
 
 /// About how many rows are routed in a step.
 const STEP_ROWS: usize = 12_000;
@@ -51,110 +53,62 @@ pub(super) type Member<'a> = (Row, &'a Centroid);
 pub(super) struct Grouping {
     /// The new leaves. Each is dropped once its rows have been assigned.
     clusters: Vec<Cluster>,
-    /// About the mean of all the rows.
-    middle: Vec<f32>,
-    stage: Stage,
-}
-
-#[derive(Debug)]
-enum Stage {
-    Training(Training),
-    Assigning { directions: Directions, least_length: f32, groups: Vec<Vec<Row>> },
+    pursuit: Pursuit,
+    /// Until the directions are final.
+    training: Option<Training>,
+    /// The rows that each direction has been given.
+    groups: Vec<Vec<Row>>,
 }
 
 impl Grouping {
     /// Starts on the rows of `clusters`, unless they are too few for a list.
     pub fn new(space: &Space, clusters: Vec<Cluster>, records: &Records) -> Option<Grouping> {
         let rows = row_count(&clusters);
-        let count = (COPIED_SHARE * rows as f32) as usize / DIRECTION_ROWS;
+        let count = (COPIES_EACH * rows as f32) as usize / DIRECTION_ROWS;
         // The limit keeps the time of a vast index's rebuild linear.
         let stride = rows.checked_div(count.min(piece_len(space.width())))?;
         let seeds = Vec::from_iter(members(&clusters).step_by(stride));
         let mut points = points_of(&seeds, records);
         let middle = kmeans::mean(points.iter());
         into_unit_residuals(&mut points, &seeds);
-        Some(Grouping { clusters, middle, stage: Stage::Training(Training::new(space, points)) })
+        let training = Training::new(points);
+        let pursuit = Pursuit::new(training.directions(space), middle);
+        let groups = vec![Vec::new(); seeds.len()];
+        Some(Grouping { clusters, pursuit, training: Some(training), groups })
     }
 
-    /// Takes one step, and returns what is left to do, or at last the rows of each direction.
-    pub fn step(self, space: &Space, records: &Records) -> ControlFlow<Vec<Vec<Row>>, Grouping> {
-        let Grouping { mut clusters, middle, stage } = self;
-        let stage = match stage {
-            Stage::Training(mut training) if training.batches < BATCHES => {
-                train(&mut training, space, &clusters, records);
-                Stage::Training(training)
+    /// Takes one step, and after the last returns the rows of each direction.
+    pub fn step(&mut self, space: &Space, records: &Records) -> Option<Vec<Vec<Row>>> {
+        if let Some(mut training) = self.training.take() {
+            let count = (STEP_ROWS * BATCH_ONE_IN).div_ceil(row_count(&self.clusters));
+            for _ in (training.batches..BATCHES).take(count) {
+                self.train(&mut training, space, records);
             }
-            Stage::Training(Training { directions, .. }) => {
-                let stride = row_count(&clusters).div_ceil(STEP_ROWS);
-                let sample = Vec::from_iter(members(&clusters).step_by(stride));
-                let mut chosen = choose(&directions, &sample, &middle, records);
-                chosen.sort_unstable_by(|a, b| b.length.total_cmp(&a.length));
-                let least_length = chosen[(COPIED_SHARE * sample.len() as f32) as usize].length;
-                let groups = vec![Vec::new(); directions.count()];
-                Stage::Assigning { directions, least_length, groups }
-            }
-            Stage::Assigning { groups, .. } if clusters.is_empty() => {
-                return ControlFlow::Break(groups);
-            }
-            Stage::Assigning { directions, least_length, mut groups } => {
-                let some = take_rows(&mut clusters, STEP_ROWS, |cluster| cluster.rows.len());
-                let some = Vec::from_iter(members(&some));
-                let chosen = choose(&directions, &some, &middle, records);
-                for (&(row, _), choice) in some.iter().zip(chosen) {
-                    if choice.length >= least_length && choice.lift >= LEAST_LIFT {
-                        push_sparingly(&mut groups[choice.direction], row);
-                    }
-                }
-                Stage::Assigning { directions, least_length, groups }
-            }
-        };
-        ControlFlow::Continue(Grouping { clusters, middle, stage })
-    }
-}
-
-/// Runs a step's worth of batches.
-fn train(training: &mut Training, space: &Space, clusters: &[Cluster], records: &Records) {
-    let count = (STEP_ROWS * BATCH_ONE_IN).div_ceil(row_count(clusters));
-    for number in (training.batches..BATCHES).take(count) {
-        let batch = Vec::from_iter(members(clusters).skip(number).step_by(BATCH_ONE_IN));
-        for piece in batch.chunks(piece_len(space.width()) / 4) {
-            let mut points = points_of(piece, records);
-            into_unit_residuals(&mut points, piece);
-            training.add(&points);
+            self.training = (training.batches < BATCHES).then_some(training);
+            return None;
         }
-        training.end_batch(space);
+        let some = take_rows(&mut self.clusters, STEP_ROWS, |cluster| cluster.rows.len());
+        let some = Vec::from_iter(members(&some));
+        for (direction, row) in self.pursuit.copies(&some, records, |it| (it.direction, it.row)) {
+            push_sparingly(&mut self.groups[direction], row);
+        }
+        self.clusters.is_empty().then(|| std::mem::take(&mut self.groups))
     }
-}
 
-/// The direction of a row's residual. Lengths are shares of the row's distance from the middle.
-#[derive(Clone, Copy)]
-struct Choice {
-    direction: usize,
-    /// The residual's length. The longer it is, the likelier a query is to miss the row's leaf.
-    length: f32,
-    /// How far the residual reaches in the direction.
-    lift: f32,
-}
-
-fn choose(
-    directions: &Directions,
-    members: &[Member<'_>],
-    middle: &[f32],
-    records: &Records,
-) -> Vec<Choice> {
-    let choose = |router: &mut Router, members| {
-        let mut points = points_of(members, records);
-        let distance = |point| dense::squared_distance(Isa::best(), point, middle).sqrt();
-        let distances = Vec::from_iter(points.iter().map(distance));
-        let lengths = into_unit_residuals(&mut points, members);
-        let choice = |((unit, length), distance): ((_, f32), f32)| {
-            let (direction, cosine) = directions.nearest(router, unit);
-            let length = length / distance.max(f32::MIN_POSITIVE);
-            Choice { direction, length, lift: cosine * length }
-        };
-        Vec::from_iter(points.iter().zip(lengths).zip(distances).map(choice))
-    };
-    members.par_chunks(THREAD_POINTS).map_init(Router::default, choose).flatten_iter().collect()
+    /// Runs a batch, on just such residuals as will get copies.
+    fn train(&mut self, training: &mut Training, space: &Space, records: &Records) {
+        let batch = members(&self.clusters).skip(training.batches).step_by(BATCH_ONE_IN);
+        for piece in Vec::from_iter(batch).chunks(piece_len(space.width()) / 4) {
+            training
+                .add(&self.pursuit.copies(piece, records, |it| (it.direction, it.unit.to_vec())));
+        }
+        training.end_batch();
+        self.pursuit.directions = training.directions(space);
+        if training.batches.is_multiple_of(RATIONED_EVERY) {
+            let stride = row_count(&self.clusters).div_ceil(SAMPLED_ROWS);
+            self.pursuit.ration(&Vec::from_iter(members(&self.clusters).step_by(stride)), records);
+        }
+    }
 }
 
 /// Makes a step's worth of lists, out of the last `groups`.

@@ -153,8 +153,6 @@ impl Index {
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
             (Task::SaveFromHeap, store.has_blobs_on_heap()),
-            // A rough stop rule takes a moment, and until then each search scans everything.
-            (Task::MaintainLeaves, search_index.lacks_only_a_rule(records)),
             // Until then, each filtered search reads every record.
             (Task::IndexFields, records.lacks_field_index()),
             (Task::Convert, records.needs_conversion()),

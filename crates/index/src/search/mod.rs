@@ -12,7 +12,6 @@ mod frontier;
 mod lookahead;
 mod own;
 mod rerank;
-mod rivals;
 mod scan;
 mod scope;
 mod score;
@@ -21,6 +20,7 @@ mod shard;
 mod stop;
 mod traffic;
 mod unopened;
+mod witnesses;
 mod workers;
 
 use std::sync::Arc;
@@ -127,13 +127,9 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
 fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> Found<'a> {
     let mut parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
-    let rows: usize = parts.iter().map(|part| part.rows).sum();
     // Leaves follow all the dimensions, so they say little of which records are high in just a few.
-    let is_sparse =
-        parts.first().is_some_and(|it| it.records.anchors().space().is_sparse(query.point));
-    for part in &mut parts {
-        let share = part.rows as f32 / rows.max(1) as f32;
-        part.rule = if is_sparse { StopRule::EXHAUSTIVE } else { part.rule.with_slack(share) };
+    if parts.first().is_some_and(|it| it.records.anchors().space().is_sparse(query.point)) {
+        parts.iter_mut().for_each(|part| part.rule = StopRule::EXHAUSTIVE);
     }
     // Helpers take about as long to wake as this thread does to find out whether the query is hard.
     let _standby = parts.iter().any(scan::may_be_shared).then(workers::stand_by);
@@ -149,7 +145,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
         return Found::default();
     }
     let selections = selections.as_deref();
-    // The stop rule is calibrated for ten hits. Fewer would lower the limit, and so end it too soon.
+    // The stop rule is made for ten hits. Fewer would lower the limit, and so end it too soon.
     let sought = k.max(calibrate::K).min(wanted);
     let task = Task { parts: &parts, point: query.point, k: sought, selections, hidden: None };
     let records = |part: u32| parts[part as usize].records;
@@ -169,7 +165,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
     Searcher::with(|searcher| {
         let work = match selections {
             Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true),
-            _ => searcher.scan(task, |part, now, _| part.rule.budget(now)),
+            _ => searcher.scan(task),
         };
         let found = Found { hits: hits(searcher.best()), work };
         if found.hits.len() == k && found.hits[k - 1].distance.abs() >= least {

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::Part;
 use super::score::{Share, Wanted};
+use super::witnesses;
 use super::workers::{SHARES, Workers};
 use crate::filter::Selection;
 use crate::records::Row;
@@ -74,7 +75,7 @@ pub(super) struct Reranker {
     point: Vec<f32>,
     /// The parts and rows that have been scored, or passed over for good.
     seen: FxHashSet<(u32, Row)>,
-    /// The best `k` so far, nearest first.
+    /// The witnesses so far, nearest first. The first `k` are the hits.
     best: Vec<Scored>,
     k: usize,
     /// How many codes have been scored, and their bytes.
@@ -100,7 +101,16 @@ impl Reranker {
     }
 
     pub fn best(&self) -> &[Scored] {
+        &self.best[..self.k.min(self.best.len())]
+    }
+
+    pub fn witnesses(&self) -> &[Scored] {
         &self.best
+    }
+
+    /// The distance that a new witness must beat.
+    fn witness_limit(&self) -> f32 {
+        self.best.get(witnesses::count(self.k) - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
     /// The distance to beat.
@@ -108,15 +118,15 @@ impl Reranker {
         self.best.get(self.k - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
-    /// Scores the candidates whose estimates are under the limit, which is enough to bring it down.
+    /// Scores the candidates whose estimates make them witnesses, unless they can't be hits.
     pub fn rerank_likely(
         &mut self,
         parts: &[Part<'_>],
         candidates: &[Candidate],
         workers: &mut Workers,
     ) {
-        self.enqueue(candidates, 0.0);
-        self.score_queue(parts, self.k + self.k / 2, |_| 0.0, workers);
+        let reach = |it: &Reranker| (WIDEST_MARGIN, it.witness_limit());
+        self.score_in_batches(parts, candidates, 2 * self.k, reach, workers);
     }
 
     /// Scores the candidates that have a fair chance of being hits. The more those are, the greater a
@@ -128,29 +138,26 @@ impl Reranker {
         most_risk: f32,
         workers: &mut Workers,
     ) {
-        self.enqueue(candidates, WIDEST_MARGIN);
-        self.score_queue(parts, 10 * self.k, |it| it.margin(most_risk), workers);
+        let reach = |it: &Reranker| (it.margin(most_risk), f32::INFINITY);
+        self.score_in_batches(parts, candidates, 10 * self.k, reach, workers);
     }
 
-    fn enqueue(&mut self, candidates: &[Candidate], margin: f32) {
-        let limit = self.limit();
-        self.queue.extend_from_slice(candidates);
-        keep(&mut self.queue, |one| one.bound(margin) < limit);
-    }
-
-    /// Scores the queue in batches that grow from `count`, as far as a `margin` that may change with each.
-    /// The best go first, since they lower the limit and so spare many of the rest.
-    fn score_queue(
+    /// Scores `candidates` in batches that grow from `count`. Before each, `reach` gives the margin and the
+    /// worst estimate. The best go first, since they lower the limit and so spare many of the rest.
+    fn score_in_batches(
         &mut self,
         parts: &[Part<'_>],
+        candidates: &[Candidate],
         mut count: usize,
-        margin: impl Fn(&Reranker) -> f32,
+        reach: impl Fn(&Reranker) -> (f32, f32),
         workers: &mut Workers,
     ) {
-        let mut batch = Vec::new();
+        let (mut batch, limit) = (Vec::new(), self.limit());
+        self.queue.extend_from_slice(candidates);
+        keep(&mut self.queue, |one| one.bound(WIDEST_MARGIN) < limit);
         while !self.queue.is_empty() {
-            let (limit, margin) = (self.limit(), margin(self));
-            keep(&mut self.queue, |one| one.bound(margin) < limit);
+            let (limit, (margin, far)) = (self.limit(), reach(self));
+            keep(&mut self.queue, |one| (one.bound(margin) < limit) & (one.estimate <= far));
             let worst = nth_estimate(&self.queue, count);
             batch.clear();
             let best = self.queue.iter().filter(|one| one.estimate <= worst);
@@ -197,7 +204,7 @@ impl Reranker {
             workers.share();
         }
         let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
-        let limit = self.limit();
+        let limit = self.witness_limit();
         workers.run(&mut self.shares[..used], |number, share| {
             let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
             share.score(parts, &self.point, rows, limit);
@@ -230,13 +237,14 @@ impl Reranker {
 
     /// Collects what the first `used` shares have scored.
     fn gather(&mut self, used: usize) {
+        let most = witnesses::count(self.k);
         for share in &mut self.shares[..used] {
             self.scored += std::mem::take(&mut share.count);
             self.bytes += std::mem::take(&mut share.bytes);
             for one in share.scored.drain(..) {
-                if self.best.get(self.k - 1).is_none_or(|worst| one < *worst) {
+                if self.best.get(most - 1).is_none_or(|worst| one < *worst) {
                     self.best.insert(self.best.partition_point(|other| *other < one), one);
-                    self.best.truncate(self.k);
+                    self.best.truncate(most);
                 }
             }
         }

@@ -14,6 +14,7 @@ use super::scope::Scope;
 use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
 use super::unopened::Unopened;
+use super::witnesses::Witnesses;
 use super::workers::{SHARES, Workers};
 use super::{Part, exhaustive, own};
 use crate::filter::Selection;
@@ -22,13 +23,10 @@ use crate::leaves::LeafPosition;
 /// How many blocks are ranked for each that is scanned.
 const RANKED_EACH: f32 = 3.5;
 
-/// A round takes a scan this many times as far at least and at most. A longer one would let in too
-/// many candidates before the limit came down.
+/// A round takes a scan this many times as far at least and at most. A longer one would date its
+/// witnesses too roughly.
 const LEAST_GROWTH: f32 = 1.15;
-const MOST_GROWTH: f32 = 8.0;
-
-/// Past this many codes a round only doubles a scan, since its budget shrinks as the limit falls.
-const LONG_ROUND: f32 = 65_536.0;
+const MOST_GROWTH: f32 = 3.0;
 
 /// Once a scan has chosen a code for one row in this many, its limit will fall little further.
 const FIRM_ONE_IN: f32 = 20.0;
@@ -68,7 +66,7 @@ pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
 
 /// Whether a hard query would be shared among the cores.
 pub(super) fn may_be_shared(part: &Part<'_>) -> bool {
-    part.rule.ceiling.min(part.rows as f32) >= 2.0 * SHARED_BUDGET
+    part.rows as f32 >= 2.0 * SHARED_BUDGET
 }
 
 /// The large arrays of a [`Scan`], which a thread keeps from one search to the next.
@@ -87,24 +85,19 @@ pub(super) struct Scan<'a> {
     used: usize,
     /// The average mean and variance of the leaves that were opened last.
     edge: Option<(f32, f32)>,
-    /// Their average mean before the last round.
-    earlier_edge: Option<f32>,
     /// [`Frontier::quantiles`] of all the leaves.
     quantiles: Option<[f32; 2]>,
-    /// [`Progress::guidance`].
-    guidance: f32,
     /// [`own::OwnLeaves::distance`].
     own_distance: f32,
-    /// [`own::OwnLeaves::rivals`].
-    rivals: f32,
     /// The loose leaves, until it has scanned them. They count against no budget.
     loose: Vec<LeafPosition>,
     /// The codes that were chosen, and how many of those passed the filter.
     chosen: usize,
     matched: usize,
-    /// The limit of the last round, and how many codes had been chosen when a hit last lowered it.
+    /// How many had been chosen before the last round, or none if that was of the loose leaves.
+    round_start: usize,
+    /// The distance of the worst hit before this round.
     limit: f32,
-    improved_at: usize,
     /// Once it is exhaustive, the leaves that it has yet to scan.
     exhaustive: Option<Vec<LeafPosition>>,
     /// The filter's matches, once it has ended because scoring them all is quicker.
@@ -135,16 +128,13 @@ impl<'a> Scan<'a> {
             shards,
             used: 1,
             edge: None,
-            earlier_edge: None,
             quantiles,
-            guidance: f32::INFINITY,
             own_distance: own.distance,
-            rivals: own.rivals,
             loose,
             chosen: 0,
             matched: 0,
+            round_start: 0,
             limit: f32::INFINITY,
-            improved_at: 0,
             exhaustive,
             unscored_matches: None,
         };
@@ -179,18 +169,20 @@ impl<'a> Scan<'a> {
 
     /// Takes the distance of the worst hit so far, between two rounds.
     pub fn set_limit(&mut self, limit: f32) {
-        if limit < std::mem::replace(&mut self.limit, limit) {
-            self.improved_at = self.chosen;
-            if let Some(([near, usual], edge)) = self.quantiles.zip(self.earlier_edge) {
-                self.guidance = (usual - near.min(edge)) / (usual - limit).max(0.0);
-            }
-        }
+        self.limit = limit;
+    }
+
+    /// About how many codes it had chosen when it met a row of the last round. Near rows come ever
+    /// more rarely, so that is before the round's middle.
+    pub fn met_at(&self) -> f32 {
+        (self.round_start as f32 * self.chosen as f32).sqrt()
     }
 
     /// The budget that it must reach before the stop rule has a say, if it has yet to.
     pub fn committed_budget(&self) -> Option<f32> {
         match (&self.exhaustive, self.due()) {
             (Some(left), _) => Some(if left.is_empty() { 0.0 } else { f32::INFINITY }),
+            (None, _) if self.are_loose_leaves_due() => Some(0.0),
             (None, 0) => None,
             (None, due) => {
                 Some(((self.chosen + due) as f32).max(FLOOR).max(LEAST_GROWTH * self.chosen as f32))
@@ -198,8 +190,8 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Where a search for `k` hits stands.
-    pub fn progress(&mut self, k: usize, workers: &mut Workers) -> Progress {
+    /// Where a search for `k` hits stands, with only this part's plausible codes.
+    pub fn progress(&mut self, k: usize, witnesses: &Witnesses, workers: &mut Workers) -> Progress {
         let Scope { part, selection, .. } = self.scope;
         let dim = part.records.anchors().space().dim() as f32;
         let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
@@ -211,11 +203,10 @@ impl<'a> Scan<'a> {
         let (scanned, depth) = (self.chosen as f32, k as f32 / 10.0 * rarity);
         Progress {
             scanned,
-            improved_at: self.improved_at as f32,
-            guidance: self.guidance,
-            in_rivals: self.rivals * part.codes_per_leaf,
+            late: witnesses.late(self.scope.number, scanned, k),
+            guidance: self.guidance(),
             depth,
-            off_topic: rarity * self.scope.matches() as f32 / part.rows as f32,
+            rows: part.rows as f32,
             share: self.scope.share,
             plausible,
             by_chance: NORMAL_TAIL * normal,
@@ -240,6 +231,13 @@ impl<'a> Scan<'a> {
         [0, 1].map(|at| sums.iter().map(|sums| sums[at]).sum())
     }
 
+    /// [`Progress::guidance`]. The good leaves are the nearest tenth, or those at the edge if they are nearer.
+    fn guidance(&self) -> f32 {
+        self.quantiles.zip(self.edge).map_or(f32::INFINITY, |([near, usual], (edge, _))| {
+            (usual - near.min(edge)) / (usual - self.limit).max(0.0)
+        })
+    }
+
     /// Scans one round towards `budget`. Returns false if it has got there.
     pub fn advance(&mut self, budget: f32, workers: &mut Workers, harvest: &mut Harvest) -> bool {
         let chosen = self.chosen as f32;
@@ -247,17 +245,18 @@ impl<'a> Scan<'a> {
         if !is_spent && budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {
             workers.share();
         }
-        // They wait for a limit that keeps most of them from being candidates.
-        if !self.loose.is_empty() && (is_spent || chosen >= FLOOR / 2.0) {
+        if self.are_loose_leaves_due() || (is_spent && !self.loose.is_empty()) {
             let loose = std::mem::take(&mut self.loose);
             self.scan_primaries(&loose, workers, harvest);
+            self.round_start = 0;
             return true;
         }
         if is_spent {
             return false;
         }
         self.scope.margin = margin(self.scope.part.rows, self.chosen);
-        let next = (MOST_GROWTH * chosen).clamp(FLOOR, LONG_ROUND.max(2.0 * chosen));
+        self.round_start = self.chosen;
+        let next = (MOST_GROWTH * chosen).max(FLOOR);
         // A short last round would cost more than it saved.
         let target = if budget < 1.5 * next { budget } else { next };
         // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
@@ -298,7 +297,6 @@ impl<'a> Scan<'a> {
         let ranked: usize = self.shards.iter().map(|shard| shard.codes).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
-        self.earlier_edge = self.edge.map(|(mean, _)| mean);
         let (picked, edge) = self.unopened.take(count as usize, optimism, workers);
         self.edge = edge.or(self.edge);
         self.used = (picked.len() / SHARD_LEAVES).clamp(self.used, workers.shares());
@@ -323,6 +321,11 @@ impl<'a> Scan<'a> {
             let lanes = shard.frontier.take_within(optimism, worst, wanted);
             shard.scan(scope, usize::MAX, &lanes, limit);
         });
+    }
+
+    /// They wait for a limit that keeps most of their rows from being candidates.
+    fn are_loose_leaves_due(&self) -> bool {
+        !self.loose.is_empty() && self.chosen as f32 >= FLOOR / 2.0
     }
 
     fn due(&self) -> usize {

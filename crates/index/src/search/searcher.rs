@@ -1,17 +1,19 @@
 //! The search loop: scan, rerank, and ask the stop rule for the next budget.
 
 use std::cell::RefCell;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::AtomicBool;
 
 use rustc_hash::FxHashSet;
 
 use super::blocks::Harvest;
-use super::rerank::{Candidate, Reranker, Scored};
+use super::rerank::{Reranker, Scored};
 use super::scan::{Scan, ScanMemory, margin};
 use super::scope::Scope;
 use super::score::Wanted;
 use super::stop::Progress;
 use super::traffic::{Stage, Traffic};
+use super::witnesses::Witnesses;
 use super::workers::Workers;
 use super::{Part, Work};
 use crate::blob_store::Trust;
@@ -57,19 +59,9 @@ impl Searcher {
         self.reranker.best()
     }
 
-    /// Its candidates, in the order that they were met in.
-    pub fn candidates(&self) -> &[Candidate] {
-        &self.harvest.candidates
-    }
-
-    /// Searches the leaves. Between rounds, `budget` is given a part, its progress and the number
-    /// of candidates so far, and says how many of that part's codes to scan in all. If the leaves
-    /// prove damaged, it scores every row instead.
-    pub fn scan(
-        &mut self,
-        task: Task<'_>,
-        mut budget: impl FnMut(&Part<'_>, &Progress, usize) -> f32,
-    ) -> Work {
+    /// Searches the leaves, as far as each part's stop rule says. If the leaves prove damaged, it scores
+    /// every row instead.
+    pub fn scan(&mut self, task: Task<'_>) -> Work {
         let Task { parts, point, k, selections, .. } = task;
         self.start(task);
         let Searcher { query, memories, harvest, reranker } = self;
@@ -93,7 +85,7 @@ impl Searcher {
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
         let (mut reranked, mut is_going) = (0, true);
-        let mut expected = FxHashSet::default();
+        let (mut expected, mut witnesses) = (FxHashSet::default(), Witnesses::default());
         while std::mem::take(&mut is_going) {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
@@ -102,12 +94,12 @@ impl Searcher {
                 let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
                 Records::expect_hits(&Vec::from_iter(rows));
             }
-            for scan in &mut scans {
-                scan.set_limit(reranker.limit());
-                let budget = scan.committed_budget().unwrap_or_else(|| {
-                    let now = scan.progress(k, &mut workers);
-                    budget(&scan.scope().part, &now, reranked)
-                });
+            witnesses.update(reranker.witnesses(), |part| {
+                scans.iter().find(|scan| scan.scope().number == part).map_or(0.0, Scan::met_at)
+            });
+            scans.iter_mut().for_each(|scan| scan.set_limit(reranker.limit()));
+            let budgets = budgets(&mut scans, k, &witnesses, &mut workers);
+            for (scan, budget) in scans.iter_mut().zip(budgets) {
                 is_going |= scan.advance(budget, &mut workers, harvest);
                 if let Some(matches) = scan.unscored_matches.take() {
                     reranker.score_matches(parts, scan.scope().number, matches, &mut workers);
@@ -166,4 +158,24 @@ impl Searcher {
         self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
         (self.harvest.scanned, self.harvest.matched) = (0, 0);
     }
+}
+
+/// How many codes each of the `scans` is to reach, as the search now stands.
+fn budgets(
+    scans: &mut [Scan<'_>],
+    k: usize,
+    witnesses: &Witnesses,
+    workers: &mut Workers,
+) -> Vec<f32> {
+    let progress = |scan: &mut Scan<'_>| match scan.committed_budget() {
+        Some(budget) => Break(budget),
+        None => Continue(scan.progress(k, witnesses, workers)),
+    };
+    let all = Vec::from_iter(scans.iter_mut().map(progress));
+    let plausible = all.iter().filter_map(|now| Some(now.continue_value()?.plausible)).sum();
+    let budget = |(scan, now): (&Scan<'_>, _)| match now {
+        Break(budget) => budget,
+        Continue(now) => scan.scope().part.rule.budget(&Progress { plausible, ..now }),
+    };
+    scans.iter().zip(all).map(budget).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{Drift, LARGE_ROWS, LOOSE_ONE_IN, ROUGH, SearchIndex, churn};
+use super::{Drift, LARGE_ROWS, LOOSE_ONE_IN, SearchIndex, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -51,13 +51,6 @@ impl SearchIndex {
         let is_calibrated = self.calibrated(records).is_some()
             && self.calibration.is_some_and(|last| last.rebuilt_at == self.drift.rebuilt_at);
         records.count() < SMALL_ROWS || (is_calibrated && !self.needs_rebuild(records))
-    }
-
-    /// Whether searches of a large index scan all of it, and a calibration alone would end that.
-    pub fn lacks_only_a_rule(&self, records: &Records) -> bool {
-        records.count() > LARGE_ROWS
-            && self.calibrated(records).is_none()
-            && !self.needs_rebuild(records)
     }
 
     pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
@@ -152,11 +145,6 @@ impl Maintenance {
             }
             Job::Calibrate(mut trials) => {
                 let Some(result) = trials.step(index.part(records)) else {
-                    if index.lacks_only_a_rule(records)
-                        && let Some(rough) = trials.rough(records.count())
-                    {
-                        index.save_calibration(rough, ROUGH, records, store)?;
-                    }
                     return Ok(Some(Job::Calibrate(trials)));
                 };
                 index.save_calibration(result, index.drift.rebuilt_at, records, store)?;

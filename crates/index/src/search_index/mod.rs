@@ -26,7 +26,7 @@ struct Saved {
 /// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
 /// Its version is also that of the tree's own blobs.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
-const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 2 };
+const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 3 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.
@@ -48,14 +48,11 @@ struct Drift {
     loose: usize,
 }
 
-/// Marks a calibration that is yet to be finished.
-const ROUGH: u64 = u64::MAX;
-
 /// A calibration, and the index as it then was.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Calibration {
     result: Calibrated,
-    /// [`Drift::rebuilt_at`], or [`ROUGH`].
+    /// [`Drift::rebuilt_at`].
     rebuilt_at: u64,
     end: Row,
     loose: usize,
@@ -210,12 +207,21 @@ impl SearchIndex {
 
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
+        let is_large_and_sound = || records.count() > LARGE_ROWS && !self.needs_rebuild(records);
+        let rule = match self.calibrated(records) {
+            Some(calibrated) => calibrated.rule,
+            None if is_large_and_sound() => StopRule::CAUTIOUS,
+            None => StopRule::EXHAUSTIVE,
+        };
         Part {
             records,
             branches: &self.tree.branches,
             rows: self.tree.totals.primaries,
             codes_per_leaf: self.tree.codes_per_leaf(),
-            rule: self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule),
+            rule: match self.tree.predates_residual_lists() {
+                true => rule.without_residual_lists(),
+                false => rule,
+            },
         }
     }
 }

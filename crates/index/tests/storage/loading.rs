@@ -60,7 +60,7 @@ fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
 }
 
 #[test]
-fn a_first_load_is_scanned_whole_until_it_has_a_rough_rule() {
+fn a_first_load_is_scanned_whole_until_its_leaves_are_rebuilt() {
     let mut index = loaded(MemoryDisk::new(1), CELLS);
     let (truth, scanned) = ask(&index.snapshot());
     assert!(scanned >= ROWS);
@@ -70,7 +70,7 @@ fn a_first_load_is_scanned_whole_until_it_has_a_rough_rule() {
         assert!(scanned < ROWS / 2 && right * 100 >= truth.len() * 97, "{scanned}, {right}");
     };
 
-    while index.snapshot().estimated_recall().is_none() {
+    while ask(&index.snapshot()).1 >= ROWS {
         index.maintain().unwrap();
     }
     assert!(!index.snapshot().is_settled());

@@ -39,7 +39,8 @@ async fn the_status_reads_a_few_objects_for_each_region_however_much_was_logged(
     let before = gets().await;
     assert_eq!(confirmed_captures(&nodes[1]).await, [COMMITS; REGIONS as usize]);
     let used = gets().await - before;
-    assert!(used <= 3 * REGIONS + 20, "{used} GETs");
+    // Each request, also for the metrics, reads the control log.
+    assert!(used <= 3 * REGIONS + 40, "{used} GETs");
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,18 +5,21 @@
 //! notes on different machines do that name one fault. A residual list gathers such rows. It is
 //! stored and searched as a leaf around their mean, but it is no row's own.
 //!
-//! A rebuild trains the `directions`, and `pursuit` then chooses each row's, if it needs any.
+//! A rebuild trains the `directions`, and `pursuit` then chooses each row's, if it needs any. Both
+//! work on residuals after their `whitening`.
 
 mod directions;
 mod pursuit;
 #[cfg(test)]
 mod tests;
+mod whitening;
 
 use cellsync_codec::{Space, kmeans};
 use rayon::prelude::*;
 
 use self::directions::{BATCHES, Training, normalize};
 use self::pursuit::Pursuit;
+use self::whitening::{SAMPLED_EACH, Whitening};
 use super::centroid::Centroid;
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf};
 use super::points::{Points, THREAD_POINTS, piece_len};
@@ -71,8 +74,10 @@ impl Grouping {
         let mut points = points_of(&seeds, records);
         let middle = kmeans::mean(points.iter());
         into_unit_residuals(&mut points, &seeds);
+        let whitening = learn_whitening(space.width(), &clusters, records);
+        whitening.as_ref().inspect(|it| it.apply(&mut points));
         let training = Training::new(points);
-        let pursuit = Pursuit::new(training.directions(space), middle);
+        let pursuit = Pursuit::new(training.directions(space), whitening, middle);
         let groups = vec![Vec::new(); seeds.len()];
         Some(Grouping { clusters, pursuit, training: Some(training), groups })
     }
@@ -109,6 +114,17 @@ impl Grouping {
             self.pursuit.ration(&Vec::from_iter(members(&self.clusters).step_by(stride)), records);
         }
     }
+}
+
+fn learn_whitening(width: usize, clusters: &[Cluster], records: &Records) -> Option<Whitening> {
+    let stride = row_count(clusters).div_ceil(SAMPLED_EACH * width);
+    let sample = Vec::from_iter(members(clusters).step_by(stride));
+    let units = |piece| {
+        let mut points = points_of(piece, records);
+        into_unit_residuals(&mut points, piece);
+        points
+    };
+    Whitening::learn(width, sample.chunks(4 * THREAD_POINTS).map(units))
 }
 
 /// Makes a step's worth of lists, out of the last `groups`.

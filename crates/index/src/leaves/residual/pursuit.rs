@@ -7,6 +7,7 @@ use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
 use super::directions::{Directions, normalize};
+use super::whitening::Whitening;
 use super::{COPIES_EACH, Member, into_unit_residuals, points_of};
 use crate::leaves::points::THREAD_POINTS;
 use crate::leaves::route::Router;
@@ -35,6 +36,7 @@ pub(super) struct SecondCopy<'a> {
 #[derive(Debug)]
 pub(super) struct Pursuit {
     pub directions: Directions,
+    whitening: Option<Whitening>,
     /// About the mean of all the rows.
     middle: Vec<f32>,
     /// A shorter residual gets no copy. Until that is known, each row gets one.
@@ -42,8 +44,8 @@ pub(super) struct Pursuit {
 }
 
 impl Pursuit {
-    pub fn new(directions: Directions, middle: Vec<f32>) -> Pursuit {
-        Pursuit { directions, middle, least_length: None }
+    pub fn new(directions: Directions, whitening: Option<Whitening>, middle: Vec<f32>) -> Pursuit {
+        Pursuit { directions, whitening, middle, least_length: None }
     }
 
     /// Sets the least length so that the rows of a `sample` get [`COPIES_EACH`] copies at most.
@@ -68,6 +70,7 @@ impl Pursuit {
             let distance = |point| dense::squared_distance(Isa::best(), point, &self.middle).sqrt();
             let distances = Vec::from_iter(points.iter().map(distance));
             let lengths = into_unit_residuals(&mut points, members);
+            self.whitening.as_ref().inspect(|it| it.apply(&mut points));
             for (at, unit) in points.values.chunks_mut(points.width).enumerate() {
                 let length = lengths[at] / distances[at].max(f32::MIN_POSITIVE);
                 self.pursue(router, (members[at].0, unit, length), |copy| notes.push(note(copy)));

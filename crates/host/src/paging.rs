@@ -89,7 +89,8 @@ impl Paging {
             || paged_bytes >= self.paged_bytes + ALERTING_BYTES
     }
 
-    fn is_likely(self) -> bool {
+    /// Whether the data has lately been on the disk often enough to fetch it.
+    pub fn is_likely(self) -> bool {
         self.pages_per_piece * FAULT_IN_FETCHES > 1.0
     }
 

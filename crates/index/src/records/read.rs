@@ -41,7 +41,6 @@ impl Records {
     }
 
     /// Whether memory has room for nearly all the codes, so that a search can score thousands.
-    #[allow(dead_code, reason = "filters are about to use it")]
     pub fn are_codes_in_memory(&self) -> bool {
         !self.are_codes_on_disk.load(Relaxed)
     }
@@ -85,6 +84,11 @@ impl Records {
             hits.iter().map(|(records, row)| records.checked(*row)).collect()
         };
         HIT_PAGING.with_borrow_mut(|paging| paging.watch(hits.len(), read))
+    }
+
+    /// Whether this thread has lately found hits' texts on the disk.
+    pub fn are_hits_paging() -> bool {
+        HIT_PAGING.with_borrow(|paging| paging.is_likely())
     }
 
     /// Starts loading what [`Records::checked_hits`] would read, while a long search goes on.

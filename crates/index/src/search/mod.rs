@@ -9,6 +9,7 @@ mod blocks;
 mod calibrate;
 mod exhaustive;
 mod frontier;
+mod hits;
 mod lookahead;
 mod own;
 mod rerank;
@@ -33,6 +34,7 @@ use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
 pub(crate) use self::stop::StopRule;
 pub use self::traffic::Stage;
+use self::workers::Workers;
 use crate::filter::Selection;
 use crate::leaves::Branch;
 use crate::records::{Records, StoredRecord};
@@ -132,7 +134,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
         parts.iter_mut().for_each(|part| part.rule = StopRule::EXHAUSTIVE);
     }
     // Helpers take about as long to wake as this thread does to find out whether the query is hard.
-    let _standby = parts.iter().any(scan::may_be_shared).then(workers::stand_by);
+    let standby = parts.iter().any(scan::may_be_shared).then(workers::stand_by);
     let filter = query.filter.filter(|filter| !filter.is_empty());
     let selections: Option<Vec<Selection>> =
         filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());
@@ -160,7 +162,11 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
                 record: record.filter(passes)?,
             })
         };
-        Vec::from_iter(best.iter().zip(Records::checked_hits(&rows)).filter_map(hit))
+        let mut workers = Workers::default();
+        if standby.is_some() {
+            workers.share();
+        }
+        Vec::from_iter(best.iter().zip(hits::read(&rows, &mut workers)).filter_map(hit))
     };
     Searcher::with(|searcher| {
         let work = match selections {

@@ -15,11 +15,11 @@ use super::stop::Progress;
 use super::traffic::{Stage, Traffic};
 use super::witnesses::Witnesses;
 use super::workers::Workers;
-use super::{Part, Work};
+use super::{Part, Work, hits};
 use crate::blob_store::Trust;
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
-use crate::records::{Records, Row};
+use crate::records::Row;
 
 /// After so many codes a search has most of its hits, whose payloads can load while it goes on.
 const MOST_HITS_KNOWN: usize = 50_000;
@@ -92,7 +92,7 @@ impl Searcher {
             if harvest.scanned >= MOST_HITS_KNOWN {
                 let new = reranker.best().iter().filter(|hit| expected.insert((hit.part, hit.row)));
                 let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
-                Records::expect_hits(&Vec::from_iter(rows));
+                hits::expect(&Vec::from_iter(rows), &mut workers);
             }
             witnesses.update(reranker.witnesses(), |part| {
                 scans.iter().find(|scan| scan.scope().number == part).map_or(0.0, Scan::met_at)

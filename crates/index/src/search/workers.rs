@@ -50,6 +50,19 @@ impl Workers {
         if self.is_shared { SHARES } else { 1 }
     }
 
+    /// Runs `work` on a chunk of `items` for each thread, and returns the results in order.
+    pub fn map_chunks<Item: Sync, T: Send + Default>(
+        &mut self,
+        items: &[Item],
+        work: impl Fn(&[Item]) -> T + Sync,
+    ) -> Vec<T> {
+        let threads = self.team.as_ref().map_or(1, |(_, team)| team.threads());
+        let chunks = Vec::from_iter(items.chunks(items.len().div_ceil(threads).max(1)));
+        let mut results = Vec::from_iter(chunks.iter().map(|_| T::default()));
+        self.run(&mut results, |at, result| *result = work(chunks[at]));
+        results
+    }
+
     /// Runs `work` on each of `jobs`, with its position. A thread takes the same positions every time,
     /// and then any that others have yet to. `tools/model_arm` looks for this function in a trace.
     #[inline(never)]

@@ -1,0 +1,21 @@
+//! Reading the ids and payloads of a search's hits, which are the first things to leave the memory.
+//!
+//! Asking the disk for a page takes as long as scanning thousands of codes, so the threads share that too.
+
+use super::workers::Workers;
+use crate::records::{Records, Row, StoredRecord};
+
+/// Starts loading what [`read`] would wait for, while a long search goes on.
+pub(super) fn expect(hits: &[(&Records, Row)], workers: &mut Workers) {
+    if Records::are_hits_paging() {
+        workers.map_chunks(hits, Records::expect_hits);
+    }
+}
+
+/// Each hit's record, unless it is damaged.
+pub(super) fn read<'a>(
+    hits: &[(&'a Records, Row)],
+    workers: &mut Workers,
+) -> impl Iterator<Item = Option<StoredRecord<'a>>> + use<'a> {
+    workers.map_chunks(hits, Records::checked_hits).into_iter().flatten()
+}

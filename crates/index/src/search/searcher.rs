@@ -1,9 +1,9 @@
 //! The search loop: scan, rerank, and ask the stop rule for the next budget.
 
-use std::cell::RefCell;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::AtomicBool;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::blocks::Harvest;
@@ -27,6 +27,9 @@ const MOST_HITS_KNOWN: usize = 50_000;
 /// How many candidates' memory a thread keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
 
+/// Any more are freed when their searches end.
+const MOST_IDLE_SEARCHERS: usize = 8;
+
 /// A query, made ready.
 #[derive(Clone, Copy)]
 pub(super) struct Task<'a> {
@@ -39,7 +42,7 @@ pub(super) struct Task<'a> {
     pub hidden: Option<Row>,
 }
 
-/// A thread's scratch memory.
+/// A search's scratch memory.
 #[derive(Default)]
 pub(super) struct Searcher {
     query: PreparedQuery,
@@ -49,9 +52,18 @@ pub(super) struct Searcher {
 }
 
 impl Searcher {
+    /// Lends the one that was used last. Each holds megabytes, so there are only as many as there have
+    /// been searches at once, and not one for each thread.
     pub fn with<T>(work: impl FnOnce(&mut Searcher) -> T) -> T {
-        thread_local!(static SEARCHER: RefCell<Searcher> = RefCell::default());
-        SEARCHER.with_borrow_mut(work)
+        #[allow(clippy::vec_box, reason = "a searcher is too large to move in each search")]
+        static IDLE: Mutex<Vec<Box<Searcher>>> = Mutex::new(Vec::new());
+        let idle = IDLE.try_lock().and_then(|mut idle| idle.pop());
+        let mut searcher = idle.unwrap_or_default();
+        let outcome = work(&mut searcher);
+        if let Some(mut idle) = IDLE.try_lock().filter(|idle| idle.len() < MOST_IDLE_SEARCHERS) {
+            idle.push(searcher);
+        }
+        outcome
     }
 
     /// The best rows of the last search, nearest first.

@@ -71,15 +71,18 @@ impl Workers {
             return jobs.iter_mut().enumerate().for_each(|(at, job)| run_job(&work, at, job));
         };
         let (done, threads) = (AtomicUsize::new(0), team.threads());
-        let jobs = Vec::from_iter(jobs.iter_mut().map(|job| Mutex::new(Some(job))));
+        // A job stays locked once it is taken, so that looking for another writes to no shared memory.
+        let jobs = Vec::from_iter(jobs.iter_mut().map(Mutex::new));
         team.run(&|thread| {
             let own = (thread..jobs.len()).step_by(threads);
-            for at in own.chain((0..jobs.len()).rev()) {
-                if let Some(job) = jobs[at].try_lock().and_then(|mut job| job.take()) {
-                    run_job(&work, at, job);
-                    done.fetch_add(1, Ordering::Relaxed);
-                }
+            let free = own.chain((0..jobs.len()).rev()).filter(|&at| !jobs[at].is_locked());
+            let taken = free.filter_map(|at| Some((at, MutexGuard::leak(jobs[at].try_lock()?))));
+            let mut count = 0;
+            for (at, job) in taken {
+                run_job(&work, at, *job);
+                count += 1;
             }
+            done.fetch_add(count, Ordering::Relaxed);
         });
         assert_eq!(done.into_inner(), jobs.len(), "a helper panicked");
     }

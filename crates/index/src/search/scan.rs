@@ -44,6 +44,10 @@ const NORMAL_TAIL: f32 = 0.1;
 /// A scan with a budget of this many codes is shared among the cores.
 const SHARED_BUDGET: f32 = 30_000.0;
 
+/// A shared search scans an index of no more rows, such as a tablet's captures, as if all its leaves were
+/// loose. That one pass is quicker than rounds of its own.
+const SMALL_ROWS: usize = 25_000;
+
 /// Fewer leaves aren't worth a shard of their own, whose loads would have nothing to overlap with.
 const SHARD_LEAVES: usize = 8;
 
@@ -115,11 +119,7 @@ impl<'a> Scan<'a> {
         let ScanMemory { mut unopened, mut shards } = memory;
         let loose = unopened.estimate(&scope, workers);
         let quantiles = unopened.quantiles();
-        let own = own::find(&scope, &mut unopened, workers);
         shards.resize_with(SHARES, Shard::default);
-        let mut shards: Vec<Shard<'a>> = shards;
-        shards[0].open(&scope, &own.positions, own.distance);
-        shards[0].scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY);
         let exhaustive =
             (scope.part.rule == StopRule::EXHAUSTIVE).then(|| exhaustive::leaves(&scope));
         let mut scan = Scan {
@@ -129,7 +129,7 @@ impl<'a> Scan<'a> {
             used: 1,
             edge: None,
             quantiles,
-            own_distance: own.distance,
+            own_distance: 0.0,
             loose,
             chosen: 0,
             matched: 0,
@@ -138,8 +138,20 @@ impl<'a> Scan<'a> {
             exhaustive,
             unscored_matches: None,
         };
-        scan.gather(harvest);
+        if scope.part.rows <= SMALL_ROWS && workers.shares() > 1 {
+            (scan.loose, scan.exhaustive) = (exhaustive::leaves(&scope), Some(Vec::new()));
+        } else {
+            scan.open_own_leaves(workers, harvest);
+        }
         scan
+    }
+
+    fn open_own_leaves(&mut self, workers: &mut Workers, harvest: &mut Harvest) {
+        let own = own::find(&self.scope, &mut self.unopened, workers);
+        self.own_distance = own.distance;
+        self.shards[0].open(&self.scope, &own.positions, own.distance);
+        self.shards[0].scan(&self.scope, FIRST_BLOCKS, &[], f32::INFINITY);
+        self.gather(harvest);
     }
 
     pub fn into_memory(self) -> ScanMemory {

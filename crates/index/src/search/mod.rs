@@ -34,7 +34,7 @@ use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
 pub(crate) use self::stop::StopRule;
 pub use self::traffic::Stage;
-use self::workers::Workers;
+pub(crate) use self::workers::Workers;
 use crate::filter::Selection;
 use crate::leaves::Branch;
 use crate::records::{Records, StoredRecord};

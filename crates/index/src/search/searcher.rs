@@ -11,7 +11,7 @@ use super::rerank::{Reranker, Scored};
 use super::scan::{Scan, ScanMemory, margin};
 use super::scope::Scope;
 use super::score::Wanted;
-use super::stop::Progress;
+use super::stop::{FLOOR, Progress};
 use super::traffic::{Stage, Traffic};
 use super::witnesses::Witnesses;
 use super::workers::Workers;
@@ -21,10 +21,10 @@ use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::Row;
 
-/// After so many codes a search has most of its hits, whose payloads can load while it goes on.
-const MOST_HITS_KNOWN: usize = 50_000;
+/// After its first round a search has most of its hits, whose payloads can load while it goes on.
+const MOST_HITS_KNOWN: usize = FLOOR as usize / 2;
 
-/// How many candidates' memory a thread keeps from one search to the next.
+/// How many candidates' memory a searcher keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
 
 /// Any more are freed when their searches end.

@@ -33,7 +33,7 @@ pub(super) fn stand_by() -> Option<Standby> {
 
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
-pub(super) struct Workers {
+pub(crate) struct Workers {
     is_shared: bool,
     team: Option<(Standby, MutexGuard<'static, Team>)>,
 }

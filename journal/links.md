@@ -43,7 +43,7 @@ other. There links halve the scan, and scoring what they lead to gives part of t
 | Calibration | Residual trials became easy, since their neighbours are all linked to each other. It chose 28,000 codes, and misspelt notes got 0.939. |
 
 The last decided it: with links I had no trial that predicts a hard query's recall. They are the only design found that comes near half of SymphonyQG's
-time on one core, so they are worth another try if the cloud ships them and a harder trial is found.
+time on one core, so they are worth another try if the cloud ships them and a harder trial is found. [That try](walks.md) lost too.
 
 ## More copies instead
 

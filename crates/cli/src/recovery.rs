@@ -73,7 +73,7 @@ pub struct Backup {
     /// The store to copy
     #[arg(long, value_name = "DIR_OR_URL")]
     store: String,
-    /// An empty folder or prefix, or one where this backup was interrupted
+    /// An empty folder or prefix, or an earlier backup to bring up to date
     #[arg(value_name = "TO")]
     to: String,
     #[command(flatten)]

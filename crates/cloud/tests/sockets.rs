@@ -207,7 +207,7 @@ async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks()
         site.at().back_up(copy.at(), &|_| ()).await.unwrap();
         done.store(true, Relaxed);
     });
-    assert!(site.at().back_up(copy.at(), &|_| ()).await.is_err());
+    assert!(copy.at().back_up(site.at(), &|_| ()).await.is_err());
     assert_eq!(copy.at().verify().await.unwrap().faults, [""; 0]);
 
     let sync = |url: &str, captures: &[Capture]| {

@@ -38,6 +38,15 @@ impl Publication {
         self.erase(&oldest, None).await
     }
 
+    /// Deletes the blobs that only collected snapshots need. It commits nothing, so it suits a backup.
+    pub async fn sweep_collected(&self) -> Result<()> {
+        let (blobs, floor) = (self.blobs.list().await?, self.chain.floor().await?);
+        if self.refresh().await?.number > 0 {
+            self.sweep_blobs(blobs, &self.chain.read(floor, floor).await?[0].entry).await?;
+        }
+        Ok(())
+    }
+
     /// Makes a rewrite that an outage has put off, given when the last `slot` before that was logged.
     ///
     /// It has to come before the next version. After that, a rollback could ask for the present one,

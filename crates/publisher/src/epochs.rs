@@ -151,6 +151,11 @@ impl Publisher {
         self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop)
     }
 
+    /// Reads the epochs from the slot `first` of their log on.
+    pub async fn verify_epochs_from(&self, first: u64) -> Result<()> {
+        self.shared.epochs.verify_from(first, |epoch| vec![epoch.centres]).await.map(drop)
+    }
+
     async fn sources(&self, regions: &[String]) -> Result<Vec<SampleSource>> {
         let source = |region: &String| {
             let (publication, region) = (self.region(region), region.clone());

@@ -52,7 +52,7 @@ pub use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub use batch::{Batch, fault};
 use cellsync_store::Result;
 use cellsync_store::context::Context;
-use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Tip};
+use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Piece, Tip};
 pub use entry::{LoggedDelete, Op};
 pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub use feed::{Cursor, FeedEntry};
@@ -151,16 +151,24 @@ impl Region {
 
     /// Reads the whole log and its archives from the store, and counts its slots.
     pub async fn verify(&self) -> Result<u64> {
-        let own_pieces = |entry: &entry::Entry| {
-            let sources = entry.sources(true).into_iter();
-            sources.filter(|source| source.object.is_none()).map(|source| source.piece).collect()
-        };
         let uploads = |slot: Arc<_>| async move { self.verify_uploads(&slot).await };
         let (head, slots) = self.log.verify_with(own_pieces, uploads).await?;
         for device in head.state.devices.keys() {
             self.read_archive(head.clone(), device).await?;
         }
         Ok(slots)
+    }
+
+    /// Reads the slots from `first` on, and the archives that they made. It reads no object of uploads.
+    pub async fn verify_from(&self, first: u64) -> Result<()> {
+        let head = self.log.verify_from(first, own_pieces).await?;
+        for (name, device) in &head.state.devices {
+            // An archive is named after the slot before the one that logs it.
+            if device.archive_slot + 1 >= first {
+                self.read_archive(head.clone(), name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The newest head that this node has seen, which may be stale.
@@ -170,4 +178,10 @@ impl Region {
             None => self.head().await,
         }
     }
+}
+
+/// The pieces of a slot's own body.
+fn own_pieces(entry: &entry::Entry) -> Vec<Piece> {
+    let sources = entry.sources(true).into_iter();
+    sources.filter(|source| source.object.is_none()).map(|source| source.piece).collect()
 }

@@ -178,7 +178,7 @@ impl Region {
     }
 
     /// Removes the archives that newer ones have replaced. The log never takes an older one.
-    pub(super) async fn collect_archives(&self, state: &RegionState) -> Result<()> {
+    pub async fn collect_archives(&self, state: &RegionState) -> Result<()> {
         for object in self.context.store.list(&self.folder.clone().join("marks")).await? {
             let mut parts = object.location.as_ref().rsplit('/');
             let slot = parts.next().and_then(|name| name.parse::<u64>().ok());

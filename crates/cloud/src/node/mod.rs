@@ -22,6 +22,7 @@ mod revocation;
 mod rollback;
 mod rollout;
 mod served;
+mod side_by_side;
 pub(crate) mod status;
 mod upkeep;
 mod vectors;
@@ -30,7 +31,8 @@ mod verify;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub(crate) use backup::{back_up, check_not_unfinished};
+use backup::check_not_unfinished;
+pub(crate) use backup::{Reading, back_up, check_first_run_finished, discard_unfinished_update};
 pub(crate) use cache::work_dir;
 use cellsync_admin::{Restore, Restored};
 use cellsync_host::{Host, Lock};

@@ -2,15 +2,11 @@
 
 use cellsync_admin::Verified;
 use cellsync_store::{AUTHORITY, SALT};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use crate::audit::Copied;
 use crate::control::Control;
 use crate::{Error, Result};
-
-/// Two leave a node half of its calls of the store for other work.
-const PARALLEL_REGIONS: usize = 2;
 
 impl Cloud {
     /// Reads every log and all that is published, from the store and not from memory.
@@ -35,11 +31,10 @@ impl Cloud {
         if control.collection().is_some() {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
         }
-        let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
-        let mut regions = regions
-            .map(|region| self.verify_region(control, audited, region))
-            .buffered(PARALLEL_REGIONS);
-        while let Some(Verified { slots, faults, .. }) = regions.try_next().await? {
+        let job =
+            |name: &String| (name.clone(), self.verify_region(control, audited, name.clone()));
+        let jobs = control.regions.iter().map(job).collect();
+        for Verified { slots, faults, .. } in self.side_by_side(control, jobs).await? {
             found.slots += slots;
             found.faults.extend(faults);
         }

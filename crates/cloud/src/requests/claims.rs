@@ -11,6 +11,7 @@ use cellsync_store::context::Context;
 use cellsync_store::log::{Log, State, Tip};
 use cellsync_store::{Store, numbered, stored, with_retries};
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,8 @@ const FOLDER: &str = "requests";
 pub(crate) const RETENTION: Duration = Duration::from_hours(7 * 24);
 /// A claim is kept for one to two of these. The eighth day is slack.
 const PERIOD: Duration = Duration::from_hours(8 * 24);
-const PARALLEL_CLAIMS: usize = 32;
+const PARALLEL_CLAIMS: usize = 64;
+const PARALLEL_FOLDERS: usize = 16;
 
 /// A slot of the log that orders a request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -164,10 +166,15 @@ fn foremost(claims: Vec<Option<Claim>>) -> Option<Claim> {
     Some(Claim { is_from_lost, ..first })
 }
 
-/// Removes the claims that no copy looks for any more.
+/// Whether no copy looks for the claims of the period `old` any more.
+pub(crate) fn has_expired(context: &Context, old: u64) -> bool {
+    old + 1 < period(context)
+}
+
+/// Removes the claims that have expired.
 pub(crate) async fn collect(context: &Context) -> Result<()> {
     let store = &context.store;
-    for folder in folders(store, |old| old + 1 < period(context)).await? {
+    for folder in folders(store, |old| has_expired(context, old)).await?.concat() {
         store.delete_all(store.list_digests(&folder).await?).await?;
     }
     Ok(())
@@ -187,9 +194,8 @@ pub(crate) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
         let claim = Claim { is_from_lost: true, ..claim };
         with_retries(|| claims.replace(&claim)).await
     };
-    for folder in with_retries(|| folders(lost, |_| true)).await? {
-        let paths = with_retries(|| lost.list_digests(&folder)).await?;
-        stream::iter(paths).map(adopt).buffered(PARALLEL_CLAIMS).try_collect::<()>().await?;
+    for period in with_retries(|| folders(lost, |_| true)).await? {
+        claims_in(lost, period).try_for_each_concurrent(PARALLEL_CLAIMS, adopt).await?;
     }
     Ok(())
 }
@@ -202,24 +208,29 @@ pub(crate) async fn verify(store: &Store) -> Result<Vec<String>> {
             claim => claim.map(|_| None),
         }
     };
-    let mut faults = Vec::new();
-    for folder in folders(store, |_| true).await? {
-        let reads = stream::iter(store.list_digests(&folder).await?).map(fault);
-        let found: Vec<_> = reads.buffered(PARALLEL_CLAIMS).try_collect().await?;
-        faults.extend(found.into_iter().flatten());
-    }
-    Ok(faults)
+    let claims = claims_in(store, folders(store, |_| true).await?.concat());
+    let found = claims.map_ok(fault).try_buffered(PARALLEL_CLAIMS);
+    found.try_filter_map(|fault| async move { Ok(fault) }).try_collect().await
 }
 
-/// The folders of claims in the periods that are `wanted`, oldest first.
-async fn folders(store: &Store, wanted: impl Fn(u64) -> bool) -> Result<Vec<Path>> {
+fn claims_in(store: &Store, folders: Vec<Path>) -> BoxStream<'_, Result<Path>> {
+    let list =
+        move |folder: Path| async move { with_retries(|| store.list_digests(&folder)).await };
+    // No listing is left under way while claims are worked on, as it would time out unattended.
+    let groups = stream::iter(folders).chunks(PARALLEL_FOLDERS);
+    let listings = groups.then(move |group| try_join_all(group.into_iter().map(list)));
+    listings.map_ok(|paths| stream::iter(paths.concat()).map(Ok)).try_flatten().boxed()
+}
+
+/// The folders of claims of each period that is `wanted`, oldest first.
+async fn folders(store: &Store, wanted: impl Fn(u64) -> bool) -> Result<Vec<Vec<Path>>> {
     let (all, mut folders) = (Path::from(FOLDER), Vec::new());
     let names = store.list_folders(&all).await?;
     let periods = BTreeSet::from_iter(names.iter().filter_map(|name| name.parse().ok()));
     for period in periods.into_iter().filter(|&period| wanted(period)) {
         let period = numbered(&all, period);
         let parts = store.list_folders(&period).await?;
-        folders.extend(parts.into_iter().map(|part| period.clone().join(part)));
+        folders.push(parts.into_iter().map(|part| period.clone().join(part)).collect());
     }
     Ok(folders)
 }

@@ -11,12 +11,14 @@ use cellsync_store::backend::Location;
 use cellsync_store::context::Context;
 use cellsync_store::{Format, backend, with_retries};
 
-use crate::node::{Cloud, back_up, check_not_unfinished};
+use crate::node::{Cloud, Reading, back_up, check_first_run_finished, discard_unfinished_update};
 use crate::{Error, Result, Tuning};
 
 /// No client waits on a command, whose link may be slow. A folder's transfers show no progress, and nor
 /// does what a socket has buffered.
 const STORE_TIMEOUT: Duration = Duration::from_mins(3);
+/// A command has the store's calls and a gigabyte or two of memory to itself.
+const LARGE_REGIONS_AT_ONCE: u64 = 8;
 
 /// Where a store is, as in [`Config`](super::Config).
 #[derive(Clone, Copy, Debug)]
@@ -31,15 +33,17 @@ pub struct StoreAt<'a> {
 }
 
 impl StoreAt<'_> {
-    /// Copies the store, which may be in use, to an empty one, or finishes such a copy.
+    /// Copies the store, which may be in use, to an empty one, or brings such a copy up to date.
     /// `progress` is told the size of each object.
     pub async fn back_up(self, to: StoreAt<'_>, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
         let from = self.context().await?;
-        back_up(&from, &to.open().await?, progress).await
+        let reading = Reading::begin(&from.store).await?;
+        back_up(&from, &reading, &to.open().await?, private_folder()?.path(), progress).await
     }
 
     /// Does what [`Client::restore`](cellsync_admin::Client::restore) does, and needs no running node.
     pub async fn restore(self, restore: Restore) -> Result<Restored> {
+        discard_unfinished_update(&self.context().await?.store).await?;
         self.as_lone_node(async |cloud| restore_and_mark(cloud, restore, None).await).await
     }
 
@@ -49,6 +53,7 @@ impl StoreAt<'_> {
         let restore = async |cloud: &Cloud| {
             lost.as_lone_node(async |lost| restore_and_mark(cloud, restore, Some(lost)).await).await
         };
+        discard_unfinished_update(&self.context().await?.store).await?;
         self.as_lone_node(restore).await
     }
 
@@ -59,16 +64,20 @@ impl StoreAt<'_> {
 
     async fn as_lone_node<T>(self, work: impl AsyncFnOnce(&Cloud) -> Result<T>) -> Result<T> {
         let context = self.context().await?;
-        let cache =
-            tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?;
+        let (reading, cache) = (Reading::begin(&context.store).await?, private_folder()?);
         let cloud = Cloud::alone(context, cache.path().into());
         cloud.read_clock().await?;
-        work(&cloud).await
+        let outcome = work(&cloud).await?;
+        reading.check_undisturbed().await.map(|()| outcome)
     }
 
     async fn open(self) -> Result<Arc<Context>> {
         let store = backend::open(self.location, self.instance_credentials).await?;
-        let tuning = Tuning { store_timeout: STORE_TIMEOUT, ..Tuning::default() };
+        let tuning = Tuning {
+            store_timeout: STORE_TIMEOUT,
+            large_regions_at_once: LARGE_REGIONS_AT_ONCE,
+            ..Tuning::default()
+        };
         Ok(Context::new("command", Host::real(), store.objects, tuning))
     }
 
@@ -79,13 +88,17 @@ impl StoreAt<'_> {
             return Err(absent());
         }
         let context = self.open().await?;
-        with_retries(|| check_not_unfinished(&context.store)).await?;
+        with_retries(|| check_first_run_finished(&context.store)).await?;
         let control = "control".into();
         match with_retries(|| context.store.is_empty(&control)).await? {
             true => Err(absent()),
             false => Ok(context),
         }
     }
+}
+
+fn private_folder() -> Result<tempfile::TempDir> {
+    Ok(tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?)
 }
 
 /// A restore switches the format, which would shut such a node out for good.

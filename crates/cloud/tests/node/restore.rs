@@ -13,6 +13,7 @@ mod random;
 mod settings;
 mod snapshots;
 mod unrestored;
+mod updates;
 mod versions;
 mod written_snapshots;
 

@@ -63,6 +63,9 @@ pub struct Tuning {
     /// A region with more devices has its downloads spread over all nodes. The others' go to their
     /// writers, so that each pack is read and cached once.
     pub crowded_region_devices: usize,
+    /// How many large regions a verification or a restore works on at once. Two leave a node half of
+    /// its calls of the store for other work.
+    pub large_regions_at_once: u64,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
     /// The same for devices' downloads.
@@ -99,6 +102,7 @@ impl Default for Tuning {
             upload_object_bytes: 4 << 20,
             upload_object_delay: Duration::from_millis(100),
             crowded_region_devices: 500,
+            large_regions_at_once: 2,
             write_buffer_bytes: bounds::WRITES,
             download_buffer_bytes: bounds::DOWNLOADS,
             publish: PublishTuning::default(),

@@ -26,42 +26,61 @@ impl<S: State> Log<S> {
         pieces: fn(&S::Entry) -> Vec<Piece>,
         check_more: impl Fn(Arc<Slot<S::Entry>>) -> F,
     ) -> Result<(Arc<Tip<S>>, u64)> {
-        let (store, check_more) = (&self.context.store, &check_more);
+        let store = &self.context.store;
         for slot in store.list_numbers(&self.checkpoints()).await? {
             store.get_versioned::<Tip<S>>(&numbered(&self.checkpoints(), slot)).await?;
         }
         // A view of its own has nothing in memory that could hide a loss.
         let log = &Log::<S>::new(self.context.clone(), self.folder.clone());
         log.check_end().await?;
-        let tip = log.refresh().await?;
+        log.verify_slots(1, pieces, check_more).await
+    }
+
+    /// Checks the chain and the `pieces` of each entry from the slot `first` on, and returns the tip.
+    pub async fn verify_from(
+        &self,
+        first: u64,
+        pieces: fn(&S::Entry) -> Vec<Piece>,
+    ) -> Result<Arc<Tip<S>>> {
+        Ok(self.verify_slots(first, pieces, |_| async { Ok(()) }).await?.0)
+    }
+
+    async fn verify_slots<F: Future<Output = Result<()>>>(
+        &self,
+        first: u64,
+        pieces: fn(&S::Entry) -> Vec<Piece>,
+        check_more: impl Fn(Arc<Slot<S::Entry>>) -> F,
+    ) -> Result<(Arc<Tip<S>>, u64)> {
+        let (tip, check_more) = (self.refresh().await?, &check_more);
         let lacks = |number: u64| stored::damaged(&self.folder, &format!("lacks slot {number}"));
         let room = &Semaphore::new(BODY_BYTES as usize);
         let check = |number| async move {
             let (slot, start) =
-                log.slots.get_with_start(number).await?.ok_or_else(|| lacks(number))?;
+                self.slots.get_with_start(number).await?.ok_or_else(|| lacks(number))?;
             let mut pieces = pieces(&slot.entry);
             // Most bodies are so short that they came with their entry.
             pieces.retain(|piece| piece.cut(&start, 0).is_none());
             let bytes = pieces.iter().map(|piece| piece.len).sum::<u64>().min(BODY_BYTES.into());
             let _room = room.acquire_many(bytes as u32).await;
-            log.pieces(&slot, &pieces).await?;
+            self.pieces(&slot, &pieces).await?;
             let slot = Arc::new(slot);
             check_more(slot.clone()).await.map(|()| slot)
         };
         let check = |number| check(number).map(move |slot| (number, slot));
-        let mut slots =
-            stream::iter(log.floor().await?..=tip.slot).map(check).buffered(PARALLEL_SLOTS);
+        let mut slots = stream::iter(first.max(self.floor().await?)..=tip.slot)
+            .map(check)
+            .buffered(PARALLEL_SLOTS);
         let (mut parent, mut count) = (None, 0);
         while let Some((number, slot)) = slots.next().await {
             // The floor is read only after a fault, which is none in a slot that was collected.
             parent = match slot {
                 Ok(slot) if parent.is_none_or(|parent| parent == slot.parent) => Some(slot.digest),
-                Ok(slot) if number <= log.floor().await? => Some(slot.digest),
+                Ok(slot) if number <= self.floor().await? => Some(slot.digest),
                 Ok(_) => {
                     let fault = format!("has a slot {number} from another history");
                     return Err(stored::damaged(&self.folder, &fault));
                 }
-                Err(Error::Damaged(_) | Error::Gone(_)) if number < log.floor().await? => None,
+                Err(Error::Damaged(_) | Error::Gone(_)) if number < self.floor().await? => None,
                 Err(error) => return Err(error),
             };
             count += u64::from(parent.is_some());

@@ -78,12 +78,12 @@ impl Store {
         Ok(objects.iter().filter_map(|object| number(&object.location)).collect())
     }
 
-    /// Whether an entry in the listing of `folder` is litter, or only marks a folder.
+    /// Whether an entry in the listing of `folder` is litter, is hidden, or only marks a folder.
     async fn is_stray(&self, folder: &Path, object: &ObjectMeta) -> Result<bool> {
         let path = &object.location;
         let is_litter =
             path.filename().is_some_and(is_litter) || path.as_ref().split('/').any(is_foreign);
-        if is_litter || path == folder {
+        if is_litter || path == folder || self.is_hidden(path) {
             return Ok(true);
         }
         // A marker's name ends in a slash, which the S3 library drops. What is left names no object.

@@ -9,6 +9,7 @@ mod answers;
 mod copy;
 mod format;
 mod hedge;
+mod hiding;
 mod identity;
 mod listing;
 mod probe;
@@ -34,6 +35,7 @@ pub use format::Format;
 use format::NewestFormat;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use hedge::Hedger;
+pub use hiding::Hidden;
 pub use identity::IDENTITY;
 use identity::Identity;
 use listing::LIST_PAGE;
@@ -89,6 +91,7 @@ pub struct Store {
     absences: Arc<Absences>,
     format: Arc<NewestFormat>,
     identity: Arc<OnceLock<Identity>>,
+    hidden: Arc<OnceLock<Box<dyn Hidden>>>,
     /// When it was last checked for being reachable, and whether it answered.
     last_check: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// For short calls, and for long ones.
@@ -109,6 +112,7 @@ impl Store {
             absences: Arc::default(),
             format,
             identity: Arc::default(),
+            hidden: Arc::default(),
             last_check: Arc::default(),
             turns: turns(),
         }
@@ -316,6 +320,9 @@ impl Store {
     }
 
     async fn read(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        if self.is_hidden(path) {
+            return Ok(None);
+        }
         // A short range is mostly longer than its object, and cheap to read twice.
         let asked = range.as_ref().map_or(0, |range| range.end - range.start);
         let expected = if asked > SHORT_BYTES { asked } else { 0 };

@@ -54,6 +54,27 @@ pub(super) struct Report {
 }
 
 impl Report {
+    fn new(accepts_loss: bool) -> Report {
+        Report { carried: Carried::default(), accepts_loss }
+    }
+
+    /// Takes in the reports of some regions' jobs, and returns their outcomes.
+    fn absorb<T>(&mut self, done: Vec<(T, Report)>) -> Vec<T> {
+        let absorb = |(outcome, Report { carried, .. })| {
+            self.count(&carried);
+            self.carried.kept.extend(carried.kept);
+            carried.faults.into_iter().for_each(|fault| self.list(fault));
+            outcome
+        };
+        done.into_iter().map(absorb).collect()
+    }
+
+    fn list(&mut self, fault: String) {
+        if !self.carried.faults.contains(&fault) {
+            self.carried.faults.push(fault);
+        }
+    }
+
     /// Notes that some of `what` is lost, and fails unless the operator has accepted that.
     pub fn note_loss(&mut self, what: &str, cause: impl std::fmt::Display) -> Result<()> {
         let fault = format!("{what} can't all be carried over: {cause}");
@@ -62,9 +83,7 @@ impl Report {
                 "{fault}. Give --accept-loss to carry over the rest"
             )));
         }
-        if !self.carried.faults.contains(&fault) {
-            self.carried.faults.push(fault);
-        }
+        self.list(fault);
         Ok(())
     }
 
@@ -116,11 +135,10 @@ impl Cloud {
         author: Author,
         issued: &mut Issued,
     ) -> Result<(Carried, u64)> {
-        let mut report = Report { carried: Carried::default(), accepts_loss };
+        let mut report = Report::new(accepts_loss);
         let own = self.control.refresh().await?;
-        let lost = self.examine_control(&own, lost, &mut report).await?;
-        let authority =
-            report.unless_lost("the certificates", self.newer_authority(&lost).await)?;
+        let lost = &self.examine_control(&own, lost, &mut report).await?;
+        let authority = report.unless_lost("the certificates", self.newer_authority(lost).await)?;
         let theirs = &lost.control.state;
         let mut names = BTreeSet::from_iter(&theirs.regions);
         if !report.carried.faults.is_empty() {
@@ -128,10 +146,15 @@ impl Cloud {
             names.extend(&own.state.regions);
             names.extend(theirs.devices.values().flat_map(|device| &device.regions));
         }
-        let mut regions = Vec::new();
+        let mut jobs = Vec::new();
         for name in names {
-            regions.extend(Box::pin(self.examine_region(name, &lost, &mut report)).await?);
+            jobs.push((name.clone(), async move {
+                let mut report = Report::new(accepts_loss);
+                Ok((Box::pin(self.examine_region(name, lost, &mut report)).await?, report))
+            }));
         }
+        let regions = report.absorb(lost.cloud.side_by_side(theirs, jobs).await?);
+        let regions = Vec::from_iter(regions.into_iter().flatten());
 
         let is_merged = lost.has_forked || regions.iter().any(LostRegion::needs_salvage);
         if lost.restored == RestoredStore::Snapshot {
@@ -140,23 +163,35 @@ impl Cloud {
         // The control log comes last, as a name with no log passes for damage.
         self.context.store.note_format(Format::NEWEST);
         self.context.store.copy_missing(&lost.cloud.context.store, &"uploads".into()).await?;
-        let mut versions = BTreeMap::new();
+        let (mut versions, mut jobs) = (BTreeMap::new(), Vec::new());
         for region in regions {
             issued.note(&region.head.state);
             versions.extend(
                 (region.head.slot > 0).then(|| (region.name.clone(), region.head.state.version)),
             );
-            Box::pin(self.carry_region(region, &lost, &mut report)).await?;
+            jobs.push((region.name.clone(), async move {
+                let mut report = Report::new(accepts_loss);
+                Ok((Box::pin(self.carry_region(region, lost, &mut report)).await?, report))
+            }));
         }
+        report.absorb(lost.cloud.side_by_side(theirs, jobs).await?);
         issued.version = issued.version.max(theirs.restored_version());
-        let control = Box::pin(self.carry_control(&lost, &versions, author, &mut report)).await?;
+        let control = &Box::pin(self.carry_control(lost, &versions, author, &mut report)).await?;
         self.adopt_requests(lost.cloud).await?;
         if let Some(authority) = authority.flatten() {
             self.context.store.put(&AUTHORITY.into(), authority).await?;
         }
+        let mut jobs = Vec::new();
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
-            self.check_rollbacks_were_made(&control, name, version, &mut report).await?;
+            jobs.push((name.clone(), async move {
+                let mut report = Report::new(accepts_loss);
+                Ok((
+                    self.check_rollbacks_were_made(control, name, version, &mut report).await?,
+                    report,
+                ))
+            }));
         }
+        report.absorb(self.side_by_side(control, jobs).await?);
         Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }))
     }
 

@@ -22,6 +22,7 @@ use cellsync_region::{Author, KeyId, Write};
 use cellsync_store::Format;
 use object_store::path::Path;
 
+use super::side_by_side::all_at_once;
 use super::{Cloud, Command};
 use crate::control::{Control, Edit};
 use crate::{Error, Result};
@@ -131,23 +132,26 @@ impl Cloud {
 
     /// Until then, a log that an interrupted restore has left slots in may be unreadable.
     pub async fn remove_unfinished_grafts(&self) -> Result<()> {
-        for region in self.context.store.list_folders(&"regions".into()).await? {
-            self.region(&region).log().remove_unfinished_graft().await?;
-        }
+        let names = self.context.store.list_folders(&"regions".into()).await?;
+        let remove =
+            |name: String| async move { self.region(&name).log().remove_unfinished_graft().await };
+        all_at_once(names.into_iter().map(remove).collect()).await?;
         self.control.remove_unfinished_graft().await
     }
 
     async fn check_whole(&self) -> Result<()> {
         let control = &self.control.refresh().await?.state;
-        for region in &control.regions {
-            self.check_publishable(control, region).await.map_err(|error| match error {
-                Error::Damaged(fault) => {
-                    Error::Conflict(format!("{fault}, so this copy of the store is not whole"))
-                }
-                error => error,
-            })?;
+        let checks = control
+            .regions
+            .iter()
+            .map(|name| (name.clone(), self.check_publishable(control, name)))
+            .collect();
+        match self.side_by_side(control, checks).await {
+            Err(Error::Damaged(fault)) => {
+                Err(Error::Conflict(format!("{fault}, so this copy of the store is not whole")))
+            }
+            outcome => outcome.map(drop),
         }
-        Ok(())
     }
 
     /// Has a new `region` start where the others are, if the store has been restored. The lost
@@ -194,10 +198,11 @@ impl Cloud {
         let working = control.devices.values().filter(|device| !device.is_revoked());
         let assigned = working.flat_map(|device| &device.regions);
         let mut versions = BTreeMap::new();
-        for region in BTreeSet::from_iter(control.regions.iter().chain(assigned)) {
-            let head = self.region(region).head().await?;
+        let names = BTreeSet::from_iter(control.regions.iter().chain(assigned).cloned());
+        let read = |name: String| async move { Ok((self.region(&name).head().await?, name)) };
+        for (head, region) in all_at_once(names.into_iter().map(read).collect()).await? {
             issued.note(&head.state);
-            versions.insert(region.clone(), head.state.version);
+            versions.insert(region, head.state.version);
         }
         let reported =
             self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
@@ -208,10 +213,15 @@ impl Cloud {
         let at_least = if by_time > highest { by_time } else { highest + VERSION_MARGIN };
         let at_least = self.first_proposal(command.request, at_least).await?;
 
+        let mut jumps = Vec::new();
         for (region, version) in versions.iter_mut().filter(|(_, version)| **version < at_least) {
-            *version = self.region(region).write(Write::Restore { at_least }).await?;
-            tracing::warn!(region, version, "restored");
+            jumps.push(async move {
+                *version = self.region(region).write(Write::Restore { at_least }).await?;
+                tracing::warn!(region, version, "restored");
+                Ok(())
+            });
         }
+        all_at_once(jumps).await?;
         versions.retain(|region, _| control.regions.contains(region));
         if control.collection().is_some() {
             self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), 0).await?;

@@ -11,7 +11,7 @@ use super::*;
 const KEPT: u64 = 5;
 
 /// Adds the `seq`th record and capture, and deletes an older record.
-async fn write(node: &Member, tablet: &Tablet, seq: u64) {
+pub async fn write(node: &Member, tablet: &Tablet, seq: u64) {
     let payload = json!("long enough for an object of uploads ".repeat(20) + &seq.to_string());
     let long = Write { action: Action::Add { payload: payload.to_string() }, ..add("capture") };
     let stream = 1 + (seq / 4) as u8;
@@ -29,7 +29,7 @@ async fn write(node: &Member, tablet: &Tablet, seq: u64) {
 }
 
 /// Checks that `copy` is sound, and has one whole version with the write `seq` or a later one.
-async fn check(copy: &Cluster, seq: u64) {
+pub async fn check(copy: &Cluster, seq: u64) {
     let node = copy.start_idle().await;
     assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
     node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
@@ -41,7 +41,7 @@ async fn check(copy: &Cluster, seq: u64) {
     assert!(!node.captured("north").await.is_empty());
 }
 
-fn slow_link(cluster: &Cluster, delay_ms: u64) -> Arc<Link> {
+pub fn slow_link(cluster: &Cluster, delay_ms: u64) -> Arc<Link> {
     let write_delay = Duration::from_millis(delay_ms).into();
     Arc::new(Link { objects: cluster.objects.clone(), write_delay, ..Link::default() })
 }

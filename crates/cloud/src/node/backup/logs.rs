@@ -1,0 +1,107 @@
+//! Copying logs that are being appended to and collected.
+
+use cellsync_store::log::Floor;
+use cellsync_store::{leading_number, numbered, stored, with_retries};
+use futures::future::try_join_all;
+use object_store::path::Path;
+
+use super::objects::{Content, Listing, Listings, list};
+use super::{ATTEMPTS, Copier, other_store};
+use crate::{Error, Result};
+
+/// How many checkpoints a log keeps.
+const KEPT_CHECKPOINTS: usize = 2;
+
+impl Copier<'_> {
+    pub(super) async fn lone_log(&self, log: &str) -> Result<()> {
+        self.logs_and(&[log.into()], || async { Ok(()) }).await
+    }
+
+    /// Copies `logs` and then what they refer to, and again if any was collected meanwhile.
+    pub(super) async fn logs_and<F: Future<Output = Result<()>>>(
+        &self,
+        logs: &[String],
+        copy_referred: impl Fn() -> F,
+    ) -> Result<()> {
+        let list_floors =
+            || try_join_all(logs.iter().map(|log| self.list_both(format!("{log}/floors"))));
+        let mut floors = list_floors().await?;
+        for _ in 0..ATTEMPTS {
+            let mut is_whole = true;
+            for (log, floors) in logs.iter().zip(&floors) {
+                is_whole &= self.log(log, floors).await?;
+            }
+            // What has gone meanwhile was needed by none of what was copied before it.
+            copy_referred().await?;
+            let before = std::mem::replace(&mut floors, list_floors().await?);
+            if is_whole && before.iter().zip(&floors).all(|(a, b)| a.stored == b.stored) {
+                return Ok(());
+            }
+        }
+        let logs = logs.join(" or ");
+        Err(Error::Unavailable(format!(
+            "{logs} keeps being collected during the copy, or else lacks a slot or a checkpoint"
+        )))
+    }
+
+    /// Says whether the copy has got all that the log keeps.
+    async fn log(&self, log: &str, floors: &Listings) -> Result<bool> {
+        let (folder, floor) = (format!("{log}/slots"), Floor::new(self.from.clone(), &log.into()));
+        let slot_path = |number| numbered(&Path::from(&*folder), number);
+        let copied = list(self.to, &folder).await?;
+        // The store doesn't continue the copy if it has been put back to an older backup.
+        let last = last_number(&copied);
+        let has_last = last == 0 || self.is_same_slot(&slot_path(last)).await?;
+        let floor = with_retries(|| floor.read()).await?;
+        if !(has_last || last < floor) || last_number(&floors.copied) > last_number(&floors.stored)
+        {
+            return Err(other_store());
+        }
+
+        let mut is_whole = self.checkpoints(log, floor).await?;
+        is_whole &= self.copy_new(floors, Content::Sealed).await?;
+        // A listing may miss a slot that was created while it ran, and yet show the next.
+        let mut listed = list(self.from, &folder).await?;
+        let kept = (floor..=last_number(&listed)).map(slot_path);
+        let stored = kept.map(|path| listed.remove_entry(&path).unwrap_or((path, 0))).collect();
+        let slots = Listings { folder, stored, copied };
+        is_whole &= self.copy_new(&slots, Content::Sealed).await?;
+        let stripes = self.folder(format!("{log}/stripes"), Content::Bulk).await?;
+
+        let copied = slots.copied.into_keys().chain(stripes.copied.into_keys());
+        self.note_obsolete(copied.filter(|it| leading_number(it).is_some_and(|it| it < floor)));
+        Ok(is_whole)
+    }
+
+    /// Lists a folder of `log` whose objects are named after slots. Unless the last backup has such
+    /// a slot, the object may be of another history, and so counts as not copied.
+    pub(super) async fn list_named_after_slots(&self, log: &str, kind: &str) -> Result<Listings> {
+        let mut listings = self.list_both(format!("{log}/{kind}")).await?;
+        let end = self.run.last_slot(log);
+        listings.copied.retain(|path, _| leading_number(path) <= Some(end));
+        Ok(listings)
+    }
+
+    /// Says whether the copy has a checkpoint that the slots from `floor` on can follow.
+    async fn checkpoints(&self, log: &str, floor: u64) -> Result<bool> {
+        let mut listings = self.list_named_after_slots(log, "checkpoints").await?;
+        let are_all_copied = self.copy_new(&listings, Content::Note).await?;
+        listings.copied = list(self.to, &listings.folder).await?;
+        // A listing may miss both the checkpoints that are replaced while it runs, and the new ones.
+        let reaches_floor = floor == 1 || last_number(&listings.copied) >= floor;
+        (0..KEPT_CHECKPOINTS).for_each(|_| _ = listings.copied.pop_last());
+        self.note_obsolete(listings.only_copied());
+        Ok(are_all_copied && reaches_floor)
+    }
+
+    /// Whether the store has the copy's slot at `path`, which stands for all before it.
+    async fn is_same_slot(&self, path: &Path) -> Result<bool> {
+        let (Some(original), Some(copy)) = self.get_both(path).await? else { return Ok(false) };
+        Ok(original == copy || stored::digest(path, &original)? == stored::digest(path, &copy)?)
+    }
+}
+
+fn last_number(listing: &Listing) -> u64 {
+    let is_numbered = |path: &&Path| path.filename().is_some_and(|name| name.len() == 16);
+    listing.keys().rev().filter(is_numbered).find_map(leading_number).unwrap_or(0)
+}

@@ -1,0 +1,186 @@
+//! How a run of `backup` begins and ends, and what a copy is to others meanwhile.
+//!
+//! A *first* run fills an empty store, which is of no use until that run has finished. An *update*
+//! adds to a finished backup. It first notes where that backup's logs end, and removes nothing
+//! until it has finished. So for as long as that note is there, readers go by it and see the last backup.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_store::context::Context;
+use cellsync_store::{Hidden, Store, stored, with_retries};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use super::log_ends::LogEnds;
+use super::{collection_id, delete_many, other_store, read_control};
+use crate::{Error, Result};
+
+/// It is in a copy throughout its first run, and names the collection that is being copied.
+const UNFINISHED: &str = "unfinished-backup";
+/// It is in a copy throughout an update.
+const UNFINISHED_UPDATE: &str = "unfinished-update";
+/// The id of the last update that got to its end.
+const LAST_UPDATE: &str = "last-update";
+
+pub(super) enum Run {
+    First,
+    Update(Update),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Update {
+    /// Random. A run that finds another id here has been replaced by a later run.
+    id: u64,
+    pub last_backup: LogEnds,
+}
+
+impl Run {
+    /// Marks the store `to` as being filled from a store with this `collection`.
+    pub async fn begin(to: &Arc<Context>, collection: Option<u64>) -> Result<Run> {
+        let (store, mark, root) = (&to.store, Path::from(UNFINISHED), Path::default());
+        let check_collection = |copied: Option<u64>| match copied {
+            Some(_) if copied != collection => Err(other_store()),
+            _ => Ok(()),
+        };
+        if let Some(copied) = with_retries(|| store.get_value(&mark)).await? {
+            return check_collection(copied).map(|()| Run::First);
+        }
+        if with_retries(|| store.is_empty(&root)).await? {
+            return with_retries(|| store.put_value(&mark, &collection)).await.map(|()| Run::First);
+        }
+        if !with_retries(|| store.is_untouched_copy()).await? {
+            return Err(Error::Conflict(
+                "a backup needs an empty folder or prefix, or an earlier backup that has not been \
+                 restored"
+                    .into(),
+            ));
+        }
+        let last_backup = match Update::read(store).await? {
+            Some(interrupted) => interrupted.last_backup,
+            None => {
+                let control = read_control(to).await?;
+                check_collection(collection_id(&control))?;
+                LogEnds::read(store, &control.regions).await?
+            }
+        };
+        let update = Update { id: u64::from_le_bytes(to.host.random()), last_backup };
+        let (mark, bytes) = (Path::from(UNFINISHED_UPDATE), stored::seal_tagged(&update));
+        with_retries(|| store.put(&mark, bytes.clone())).await.map(|()| Run::Update(update))
+    }
+
+    /// The logs' ends in the backup that is being updated.
+    pub fn last_backup(&self) -> Option<&LogEnds> {
+        match self {
+            Run::First => None,
+            Run::Update(update) => Some(&update.last_backup),
+        }
+    }
+
+    /// The last slot of a log in the backup that is being updated, or else 0.
+    pub fn last_slot(&self, log: &str) -> u64 {
+        self.last_backup().map_or(0, |ends| ends.slot(log))
+    }
+
+    /// Fails if the `copy` no longer has this run's mark.
+    pub async fn check_is_marked(&self, copy: &Store) -> Result<()> {
+        let mark = Path::from(UNFINISHED);
+        match self {
+            Run::First if with_retries(|| copy.get(&mark)).await?.is_none() => {
+                with_retries(|| copy.put_value(&mark, &None::<u64>)).await?;
+                Err(Error::Unavailable("the copy was emptied meanwhile: run this again".into()))
+            }
+            Run::Update(update) if Update::read(copy).await?.as_ref() != Some(update) => Err(
+                Error::Unavailable("another backup or a restore has taken the copy over".into()),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes what has been copied the backup.
+    pub async fn finish(&self, copy: &Store) -> Result<()> {
+        let mark = match self {
+            Run::First => {
+                with_retries(|| copy.mark_unrestored()).await?;
+                Path::from(UNFINISHED)
+            }
+            Run::Update(update) => {
+                let last = Path::from(LAST_UPDATE);
+                with_retries(|| copy.put_value(&last, &update.id)).await?;
+                Path::from(UNFINISHED_UPDATE)
+            }
+        };
+        self.check_is_marked(copy).await?;
+        with_retries(|| copy.delete(&mark)).await
+    }
+}
+
+impl Update {
+    pub async fn read(copy: &Store) -> Result<Option<Update>> {
+        let mark = Path::from(UNFINISHED_UPDATE);
+        with_retries(|| copy.get_value(&mark)).await
+    }
+}
+
+/// Refuses a store that `backup` is filling or updating, or was when it was interrupted.
+pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
+    check_first_run_finished(store).await?;
+    match store.get(&UNFINISHED_UPDATE.into()).await? {
+        Some(_) => Err(Error::Conflict(
+            "this store is a backup whose update is unfinished: run the same `cellsync backup` \
+             again, or restore the last finished backup with `cellsync restore --store THIS`"
+                .into(),
+        )),
+        None => Ok(()),
+    }
+}
+
+pub(crate) async fn check_first_run_finished(store: &Store) -> Result<()> {
+    match store.get(&UNFINISHED.into()).await? {
+        Some(_) => Err(Error::Conflict(
+            "this store is a backup that was interrupted: run the same `cellsync backup` again"
+                .into(),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Takes a copy back to its last finished backup, if it has an unfinished update.
+pub(crate) async fn discard_unfinished_update(copy: &Store) -> Result<()> {
+    let Some(Update { last_backup, .. }) = Update::read(copy).await? else { return Ok(()) };
+    let (root, mark) = (Path::default(), Path::from(UNFINISHED_UPDATE));
+    let later = with_retries(|| copy.list_where(&root, |path| last_backup.hides(path))).await?;
+    delete_many(copy, later.into_iter().map(|object| object.location)).await?;
+    with_retries(|| copy.delete(&mark)).await
+}
+
+/// A command's reading of a store that may be a backup. An unfinished update is hidden from it.
+pub(crate) struct Reading {
+    store: Store,
+    marks: (Option<LogEnds>, Option<Bytes>),
+}
+
+impl Reading {
+    pub async fn begin(store: &Store) -> Result<Reading> {
+        let marks = Reading::marks(store).await?;
+        if let (Some(last_backup), _) = &marks {
+            store.hide(last_backup.clone());
+        }
+        Ok(Reading { store: store.clone(), marks })
+    }
+
+    /// Fails if an update has begun or finished since, as what was read may then be of two backups.
+    pub async fn check_undisturbed(&self) -> Result<()> {
+        match Reading::marks(&self.store).await? == self.marks {
+            true => Ok(()),
+            false => Err(Error::Unavailable(
+                "the backup was updated while it was read: run this again".into(),
+            )),
+        }
+    }
+
+    async fn marks(store: &Store) -> Result<(Option<LogEnds>, Option<Bytes>)> {
+        let (unfinished, last) = (Update::read(store).await?, Path::from(LAST_UPDATE));
+        Ok((unfinished.map(|it| it.last_backup), with_retries(|| store.get(&last)).await?))
+    }
+}

@@ -9,6 +9,7 @@ import threading
 import time
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
@@ -223,12 +224,33 @@ class Cloud:
         )
         return self._http.call_for("hits", "POST", _path("search"), **fields)
 
-    def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
+    # `read_ahead`: Off by default, as a page that a loop never gets to counts as read, which changes
+    # what a `promote` with no cursor takes. It about doubles a promoting job's speed on a bucket.
+    # Turn it on in a job that passes cursors. See journal/the-promotion-job.md.
+    def captures(
+        self,
+        region: str,
+        after: str | None = None,
+        limit: int = 10_000,
+        *,
+        read_ahead: bool = False,
+    ) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
 
         No page has an id twice, so that an id names one capture while a loop is at its page.
-        Reading lets nothing expire: `ack` does.
+        Reading lets nothing expire: `ack` does. With `read_ahead`, another thread fetches the
+        next page meanwhile, so give each `promote` its cursor.
         """
+        pages = self._pages(region, after, limit)
+        for opened in _one_ahead(pages) if read_ahead else pages:
+            loop, open_pages = (self, region, object()), _this_thread.open_pages
+            open_pages[loop] = opened
+            try:
+                yield opened
+            finally:
+                del open_pages[loop]
+
+    def _pages(self, region: str, after: str | None, limit: int) -> Iterator[Page]:
         while True:
             cursor = {} if after is None else {"after": after}
             query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
@@ -236,13 +258,7 @@ class Cloud:
             if not page["captures"]:
                 return
             after = str(page["next"])
-            opened = Page([_capture(capture) for capture in page["captures"]], after)
-            loop, open_pages = (self, region, object()), _this_thread.open_pages
-            open_pages[loop] = opened
-            try:
-                yield opened
-            finally:
-                del open_pages[loop]
+            yield Page([_capture(capture) for capture in page.pop("captures")], after)
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -434,6 +450,14 @@ def _query(
 def _path(*segments: str) -> str:
     # The dots too, or the ids "." and ".." would be taken for steps in the path.
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+
+
+def _one_ahead(pages: Iterator[Page]) -> Iterator[Page]:
+    with ThreadPoolExecutor(max_workers=1) as reader:
+        coming = reader.submit(next, pages, None)
+        while (page := coming.result()) is not None:
+            coming = reader.submit(next, pages, None)
+            yield page
 
 
 def _capture(fields: Mapping[str, Any]) -> Capture:

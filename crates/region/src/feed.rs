@@ -13,13 +13,15 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
-use super::replay::{WINDOW, captures};
+use super::replay::captures;
 use super::retention::overtaken;
 use super::{Head, Replay};
 use crate::history::RawRecord;
 
 /// The most vector values in a page, whatever its limit.
 const MAX_PAGE_VALUES: usize = 8 << 20;
+/// A full page of an ordinary day's captures has about 70 slots.
+const SLOTS_AT_ONCE: u64 = 96;
 
 type Slots = Vec<Arc<Slot<Entry>>>;
 
@@ -90,13 +92,16 @@ impl Replay {
     /// a reader that cut the page there itself would count as having read the rest.
     pub async fn feed_entries(
         &self,
+        head: &Head,
         after: Option<Cursor>,
         limit: usize,
         distinct_ids: bool,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
-        match self.page(after, limit, distinct_ids).await {
+        match self.page(head, after, limit, distinct_ids).await {
             // A collection may have overtaken the read, and taken nothing that it needs.
-            Err(Error::Unavailable(_)) => self.page(after, limit, distinct_ids).await,
+            Err(Error::Unavailable(_)) => {
+                self.page(&self.region.head().await?, after, limit, distinct_ids).await
+            }
             page => page,
         }
     }
@@ -107,37 +112,43 @@ impl Replay {
     }
 
     /// The cursor `count` captures further on, or else at the end, and whether there were that many.
-    pub async fn skip(&self, after: Option<Cursor>, count: u64) -> Result<(Cursor, bool)> {
-        let head = self.region.head().await?;
-        let (cursor, slots) = self.resume(&head, after).await?;
+    pub async fn skip(
+        &self,
+        head: &Head,
+        after: Option<Cursor>,
+        count: u64,
+    ) -> Result<(Cursor, bool)> {
+        let (cursor, slots) = self.resume(head, after).await?;
         let Some(first) = slots.first() else { return Ok((cursor, false)) };
         let passed = head.state.captures.min(cursor.passed.saturating_add(count));
         let slot = async { self.slot(self.seek(passed, first.number..head.slot).await?).await };
         let slot = slot.await.map_err(overtaken)?;
-        Ok((Cursor::new(passed, &slot, &head), passed - cursor.passed == count))
+        Ok((Cursor::new(passed, &slot, head), passed - cursor.passed == count))
     }
 
     async fn page(
         &self,
+        head: &Head,
         after: Option<Cursor>,
         limit: usize,
         distinct_ids: bool,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
-        let head = self.region.head().await?;
-        let (cursor, slots) = self.resume(&head, after).await?;
+        let (cursor, slots) = self.resume(head, after).await?;
         let limit = self.page_len(limit) as u64;
         let mut end = head.state.captures.min(cursor.passed + limit);
-        let read = |end| self.read_on(&head, cursor, slots.clone(), end);
-        let note = |end| self.region.note_page(cursor.passed, end);
-        if distinct_ids {
-            let (page, next) = read(end).await?;
-            let mut seen = BTreeSet::new();
-            match page.iter().position(|entry| !seen.insert(&entry.record.id)) {
-                Some(repeat) => end = cursor.passed + repeat as u64,
-                None => return note(end).await.map(|()| (page, next)),
-            }
+        if end == cursor.passed {
+            return Ok((Vec::new(), cursor));
         }
-        Ok(tokio::try_join!(biased; read(end), note(end))?.0)
+        let read = |end| self.read_on(head, cursor, slots.clone(), end);
+        let (mut page, before) = tokio::try_join!(biased; read(end), self.region.handed_out())?;
+        let mut seen = BTreeSet::new();
+        if distinct_ids
+            && let Some(repeat) = page.0.iter().position(|it| !seen.insert(&it.record.id))
+        {
+            end = cursor.passed + repeat as u64;
+            page = read(end).await?;
+        }
+        self.region.note_page(before, end).await.map(|()| page)
     }
 
     /// The captures from `cursor`, whose first `slots` have been read, up to the `end`th.
@@ -165,7 +176,11 @@ impl Replay {
     }
 
     /// Checks a cursor, and reads the first slot that may have captures after it.
-    async fn resume(&self, head: &Head, after: Option<Cursor>) -> Result<(Cursor, Slots)> {
+    pub(super) async fn resume(
+        &self,
+        head: &Head,
+        after: Option<Cursor>,
+    ) -> Result<(Cursor, Slots)> {
         let lost =
             || Error::Gone("the cursor is not from this history; read from the start".into());
         let cursor = after.unwrap_or_default();
@@ -198,7 +213,7 @@ impl Replay {
             return Ok(Vec::new());
         }
         let per_slot = (head.state.captures - wanted.start) / (head.slot - last).max(1);
-        let count = ((wanted.end - wanted.start) / per_slot.max(1) + 1).min(WINDOW);
+        let count = ((wanted.end - wanted.start) / per_slot.max(1) + 1).min(SLOTS_AT_ONCE);
         let slots = self.region.log.read(last + 1, head.slot.min(last + count)).await?;
         if slots.iter().any(|slot| slot.entry.captures_after() > wanted.start) {
             return Ok(slots);
@@ -207,7 +222,7 @@ impl Replay {
     }
 
     /// The slot with the capture that has `passed` others before it. It is `among.end` at most.
-    async fn seek(&self, passed: u64, mut among: Range<u64>) -> Result<u64> {
+    pub(super) async fn seek(&self, passed: u64, mut among: Range<u64>) -> Result<u64> {
         while !among.is_empty() {
             let middle = among.start.midpoint(among.end);
             match self.slot(middle).await?.entry.captures_after() > passed {

@@ -1,22 +1,29 @@
 //! Finding the slots of a region's log that may mention some captures' ids.
 //!
-//! The index is derived from the log, and is built when it is first needed. A *segment* covers an
+//! The index is derived from the log, and a region's writer keeps it up. A *segment* covers an
 //! aligned range of 32, 1,024 or 32,768 slots, and lists a fingerprint of each id with its slot.
 //! It is named by its last slot's digest, so rivals store the same bytes, and a segment of another
 //! history is never read.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::split_capture_id;
+use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::entry::{Entry, Op};
 use super::history::RawRecord;
+use super::live_captures::Wanted;
 use super::replay::WINDOW;
 use super::{Head, Region, Replay};
 
@@ -28,6 +35,8 @@ const MAX_SEGMENT_IDS: usize = 1 << 20;
 /// It is in each name. Earlier releases' segments leave out imports and rollbacks.
 const EDITION: u8 = 2;
 const PARALLEL_SEGMENTS: usize = 4;
+/// The segments or the slots that a search reads at once.
+const PARALLEL_READS: usize = 64;
 
 /// Stands for an id. Two ids may have the same, which costs a needless read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +82,15 @@ pub fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
     })
 }
 
+/// The [`spans`] of `slots` in groups that are worth reading side by side. Most searches end early,
+/// so each group is far longer than the one before.
+fn groups_of_spans(slots: RangeInclusive<u64>) -> Vec<Vec<Span>> {
+    let spans = Vec::from_iter(spans(slots));
+    let is_alike =
+        |newer: &Span, older: &Span| older.len <= newer.len.min(FAN_OUT.pow(2));
+    spans.chunk_by(is_alike).map(Vec::from).collect()
+}
+
 impl Span {
     /// Those that it is made of, newest first, as far back as the slot `first`.
     fn parts(self, first: u64) -> impl Iterator<Item = Span> {
@@ -93,21 +111,60 @@ impl Replay {
         if span.len == 1 {
             return Ok(vec![span.last]);
         }
-        let mut slots = Vec::new();
-        match self.segment(span, floor).await? {
-            Segment::Ids(ids) => {
-                let found = ids.into_iter().filter(|(id, _)| wanted.contains(id));
-                slots.extend(found.map(|(_, back)| span.last - u64::from(back)));
-                slots.dedup();
-                slots.retain(|&slot| slot >= floor);
-            }
-            Segment::Split => {
-                for part in span.parts(floor) {
-                    slots.extend(Box::pin(self.slots_mentioning(part, floor, wanted)).await?);
-                }
-            }
-        }
+        let Segment::Ids(ids) = self.segment(span, floor).await? else {
+            return Box::pin(self.slots_in_spans(span.parts(floor).collect(), floor, wanted)).await;
+        };
+        let wanted = Vec::from_iter(wanted.iter().map(|id| u32::from_be_bytes(id.0)));
+        let is_wanted = |id: &Fingerprint| wanted.binary_search(&u32::from_be_bytes(id.0)).is_ok();
+        let found = ids.iter().filter(|(id, _)| is_wanted(id));
+        let mut slots = Vec::from_iter(found.map(|&(_, back)| span.last - u64::from(back)));
+        slots.dedup();
+        slots.retain(|&slot| slot >= floor);
         Ok(slots)
+    }
+
+    async fn slots_in_spans(
+        &self,
+        spans: Vec<Span>,
+        floor: u64,
+        wanted: &BTreeSet<Fingerprint>,
+    ) -> Result<Vec<u64>> {
+        let reads =
+            Vec::from_iter(spans.into_iter().map(|it| self.slots_mentioning(it, floor, wanted)));
+        stream::iter(reads).buffered(PARALLEL_READS).try_concat().await
+    }
+
+    /// What `read` makes of each of the kept `slots` that may mention a `wanted` id, newest first.
+    pub(super) fn search_log<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        wanted: &'a Wanted,
+        slots: RangeInclusive<u64>,
+        floor: u64,
+        read: &'a (impl Fn(Arc<Slot<Entry>>) -> F + Sync),
+    ) -> BoxStream<'a, Result<T>> {
+        let read = move |number| async move {
+            let slot = self.slot(number).await?;
+            let _room = self.room_for(&slot, |op| wanted.may_be_in(op)).await;
+            read(slot).await
+        };
+        let first = floor.max(*slots.start());
+        let search = move |spans| async move {
+            let mut numbers = self.slots_in_spans(spans, floor, &wanted.fingerprints).await?;
+            numbers.retain(|&number| number >= first);
+            Result::Ok(stream::iter(numbers).map(read).buffered(PARALLEL_READS))
+        };
+        stream::iter(groups_of_spans(first..=*slots.end())).then(search).try_flatten().boxed()
+    }
+
+    /// Waits for the memory that the bodies of a slot's `chosen` ops take.
+    async fn room_for(
+        &self,
+        slot: &Slot<Entry>,
+        chosen: impl Fn(&Op) -> bool,
+    ) -> Option<OwnedSemaphorePermit> {
+        let sources = slot.entry.ops.iter().filter(|op| chosen(op)).flat_map(|op| op.sources(true));
+        let bytes = sources.map(|source| source.piece.len as usize).sum();
+        self.region.context.jobs.log_searches.take(bytes).await
     }
 
     /// The live held captures among `ids`, as of `head`.
@@ -117,13 +174,20 @@ impl Replay {
         Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
     }
 
-    /// Builds the segments that are missing, so that a promotion seldom has to.
+    /// Builds the segments of the slots that this node has seen since it last did, so that a promotion
+    /// seldom has to. Until those complete a segment, it makes no call of the store.
     pub async fn update_id_index(&self) -> Result<()> {
-        let (head, floor) = (self.region.head().await?, self.region.log.floor().await?);
-        let stored = self.region.context.store.list(&self.region.id_index()).await?;
-        let stored = BTreeSet::from_iter(stored.into_iter().map(|object| object.location));
-        for span in spans(floor..=head.slot).filter(|span| span.len > 1) {
-            if !stored.contains(&self.segment_path(span).await?) {
+        let (indexed, head) = (self.region.indexed_slot.load(Relaxed), self.region.seen().await?);
+        let last = head.slot / FAN_OUT * FAN_OUT;
+        if last <= indexed {
+            return Ok(());
+        }
+        // After a failure the next segment is tried, so that damage isn't read again every few seconds.
+        self.region.indexed_slot.store(last, Relaxed);
+        let floor = self.region.log.floor().await?;
+        for span in spans(floor..=last).filter(|span| span.len > 1 && span.last > indexed) {
+            let path = self.segment_path(span).await?;
+            if self.region.context.store.get_range(&path, 0..1).await?.is_none() {
                 self.segment(span, floor).await?;
             }
         }
@@ -134,7 +198,10 @@ impl Replay {
     fn segment(&self, span: Span, floor: u64) -> BoxFuture<'_, Result<Segment>> {
         let load_or_build = async move {
             if span.len == 1 {
-                let ids = self.fingerprints(self.slot(span.last).await?).await?;
+                let _turn = self.region.context.jobs.indexed_slots.acquire().await;
+                let slot = self.slot(span.last).await?;
+                let _room = self.room_for(&slot, |op| !matches!(op, Op::StoredUpload { .. })).await;
+                let ids = self.fingerprints(slot).await?;
                 return Ok(Segment::Ids(ids.into_iter().map(|id| (id, 0)).collect()));
             }
             let (store, path) = (&self.region.context.store, self.segment_path(span).await?);

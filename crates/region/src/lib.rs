@@ -45,8 +45,8 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 pub use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub use batch::{Batch, fault};
@@ -92,6 +92,8 @@ pub struct Region {
     next_archives: Mutex<BTreeMap<String, Instant>>,
     /// The versions of the rollbacks that the publisher has skipped. They are no [`Act`].
     skipped_rollbacks: Mutex<Vec<u64>>,
+    /// How far this node has kept up the [index of ids](id_index).
+    indexed_slot: AtomicU64,
 }
 
 impl Region {
@@ -111,6 +113,7 @@ impl Region {
             polls,
             next_archives,
             skipped_rollbacks,
+            indexed_slot: AtomicU64::new(0),
         }
     }
 

@@ -14,14 +14,13 @@ use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use cellsync_store::Result;
 use cellsync_store::log::Slot;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 
 use super::acts::{Act, SentRun, SentWrite};
 use super::carried::{Carried, Effect};
 use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
-use super::id_index::{Fingerprint, is_capture_id, spans};
-use super::replay::WINDOW;
+use super::id_index::{Fingerprint, is_capture_id};
 use super::{Replay, Timestamps, Undone};
 
 /// What a search of some slots has found.
@@ -105,45 +104,40 @@ impl Replay {
             return Ok(found);
         }
         let (floor, mut first_modes) = (self.region.log.floor().await?, BTreeMap::new());
-        for span in spans(floor.max(*slots.start())..=*slots.end()) {
-            if missing.is_empty() {
-                break;
-            }
-            let wanted = Arc::new(Wanted::new(&missing, first));
-            let mut numbers = self.slots_mentioning(span, floor, &wanted.fingerprints).await?;
-            numbers.retain(|number| slots.contains(number));
-            let reads = numbers.into_iter().map(|number| self.events(wanted.clone(), number));
-            let mut reads = stream::iter(Vec::from_iter(reads)).buffered(WINDOW as usize);
-            while let Some(events) = reads.try_next().await? {
-                let mut bounds = Vec::new();
-                for (version, event) in events.into_iter().rev() {
-                    match event {
-                        Event::Write { is_upsert: true, .. } | Event::Import
-                            if undone.has(version) => {}
-                        Event::FirstMode { id, name, held } => {
-                            first_modes.entry((id, name)).or_insert(held);
+        let wanted = Arc::new(Wanted::new(ids, first));
+        let read = |slot| self.events(wanted.clone(), slot);
+        let mut reads = self.search_log(&wanted, slots, floor, &read);
+        while !missing.is_empty()
+            && let Some(events) = reads.try_next().await?
+        {
+            let mut bounds = Vec::new();
+            for (version, event) in events.into_iter().rev() {
+                match event {
+                    Event::Write { is_upsert: true, .. } | Event::Import if undone.has(version) => {
+                    }
+                    Event::FirstMode { id, name, held } => {
+                        first_modes.entry((id, name)).or_insert(held);
+                    }
+                    Event::Write { id, mut write, earlier_adds_up_to, add, .. } => {
+                        if let Some((name, place)) = add
+                            && let Some(held) = first_modes.remove(&(id.clone(), name))
+                        {
+                            let held = held.filter(|_| place < first);
+                            write.held = held.map(|record| Held { record, version, place });
                         }
-                        Event::Write { id, mut write, earlier_adds_up_to, add, .. } => {
-                            if let Some((name, place)) = add
-                                && let Some(held) = first_modes.remove(&(id.clone(), name))
-                            {
-                                let held = held.filter(|_| place < first);
-                                write.held = held.map(|record| Held { record, version, place });
-                            }
-                            bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
-                            found.add_earlier(id, write);
-                        }
-                        Event::Import => found.imports.push(version),
-                        Event::Rollback { to, until } => {
-                            undone.add_earlier_rollback(version, to, until);
-                            found.last_rollback.get_or_insert(version);
-                        }
+                        bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
+                        found.add_earlier(id, write);
+                    }
+                    Event::Import => found.imports.push(version),
+                    Event::Rollback { to, until } => {
+                        undone.add_earlier_rollback(version, to, until);
+                        found.last_rollback.get_or_insert(version);
                     }
                 }
-                for (id, bound) in bounds {
-                    if found.highest[&id].timestamp.beats(bound) {
-                        missing.remove(&id);
-                    }
+            }
+            for (id, bound) in bounds {
+                if found.highest[&id].timestamp.beats(bound) {
+                    missing.remove(&id);
                 }
             }
         }
@@ -151,8 +145,12 @@ impl Replay {
     }
 
     /// Those of a slot, in order, each with its version.
-    async fn events(&self, wanted: Arc<Wanted>, slot: u64) -> Result<Vec<(u64, Event)>> {
-        let (slot, collection) = (self.slot(slot).await?, self.collection.clone());
+    async fn events(
+        &self,
+        wanted: Arc<Wanted>,
+        slot: Arc<Slot<Entry>>,
+    ) -> Result<Vec<(u64, Event)>> {
+        let collection = self.collection.clone();
         let acts = self.region.acts_by_op(&slot, |_, op| wanted.may_be_in(op)).await?;
         let find = move || {
             let Entry { mut version, mut captures, ref ops, .. } = slot.entry;

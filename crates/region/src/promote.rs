@@ -85,6 +85,8 @@ impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
     /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
     /// out those that [have replaced](super::replaced) the ones that were read.
+    ///
+    /// The region's head must have been read since the request arrived.
     pub async fn promote(
         &self,
         ticket: Ticket,
@@ -92,9 +94,9 @@ impl Replay {
         cursor: Option<Cursor>,
         published: &Arc<impl PublishedIds>,
     ) -> Result<Promotion> {
-        if let Some(cursor) = cursor {
+        if cursor.is_some() {
             // It refuses one of another history.
-            self.skip(Some(cursor), 0).await?;
+            self.resume(&self.region.seen().await?, cursor).await?;
         }
         self.look_up_and_commit(ticket, ids, cursor, published).await.map_err(overtaken)
     }
@@ -107,9 +109,10 @@ impl Replay {
         published: &Arc<impl PublishedIds>,
     ) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
-        let (head, mut found) = match self.look_up(&wanted, cursor).await {
+        let (head, mut found) = match self.look_up(self.region.seen().await?, &wanted, cursor).await
+        {
             // A collection overtook the search.
-            Err(Error::Gone(_)) => self.look_up(&wanted, cursor).await,
+            Err(Error::Gone(_)) => self.look_up(self.region.head().await?, &wanted, cursor).await,
             found => found,
         }?;
         drop_beaten(&head, &mut found, published).await?;
@@ -144,14 +147,17 @@ impl Replay {
 
     async fn look_up(
         &self,
+        head: Head,
         ids: &BTreeSet<String>,
         cursor: Option<Cursor>,
     ) -> Result<(Head, Found)> {
-        let head = self.region.head().await?;
         let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
-        let mut found = self.find_captures(ids, first, slots).await?;
-        if cursor.is_none() {
-            self.drop_replacements(&head, &mut found).await?;
+        let handed_out =
+            async { if cursor.is_some() { Ok(None) } else { self.handed_out(&head).await } };
+        let (mut found, handed_out) =
+            tokio::try_join!(biased; self.find_captures(ids, first, slots), handed_out)?;
+        if let Some(handed_out) = handed_out {
+            self.drop_replacements(&head, handed_out, &mut found).await?;
         }
         Ok((head, found))
     }

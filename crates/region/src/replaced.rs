@@ -7,15 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cellsync_store::log::Slot;
 use cellsync_store::{Error, Format, Result, leading_number, numbered};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use object_store::path::Path;
 
 use super::acts::Act;
 use super::carried::Effect;
-use super::id_index::spans;
+use super::entry::Entry;
 use super::live_captures::{Found, Wanted, adds_in};
-use super::replay::WINDOW;
 use super::{Head, Region, Replay};
 
 /// The one note of reads that is overwritten, and never removed.
@@ -38,6 +38,13 @@ pub struct Reads {
     latest: Option<u64>,
 }
 
+/// How far the back office has got in the feed.
+pub(super) struct HandedOut {
+    /// A count of captures.
+    acknowledged: u64,
+    reads: Reads,
+}
+
 impl Reads {
     /// There is none if the feed has never had a reader.
     pub fn count(&self) -> Option<u64> {
@@ -46,14 +53,16 @@ impl Reads {
 }
 
 impl Region {
-    /// Notes that the feed is about to hand out its captures from `start` to `end`.
-    pub(super) async fn note_page(&self, start: u64, end: u64) -> Result<()> {
-        if start == end {
-            return Ok(());
-        }
+    pub(super) async fn handed_out(&self) -> Result<HandedOut> {
         let (acknowledged, reads) = tokio::try_join!(biased; self.acknowledged(), self.reads())?;
+        Ok(HandedOut { acknowledged: acknowledged.passed(), reads })
+    }
+
+    /// Notes that the feed is about to hand out its captures up to `end`, given what it had before.
+    pub(super) async fn note_page(&self, before: HandedOut, end: u64) -> Result<()> {
+        let HandedOut { acknowledged, reads } = before;
         // What is acknowledged counts as handed out, once any reader is known.
-        if end <= acknowledged.passed() && reads.count().is_some() {
+        if end <= acknowledged && reads.count().is_some() {
             return Ok(());
         }
         self.raise(reads, end).await
@@ -94,16 +103,29 @@ impl Region {
 }
 
 impl Replay {
+    /// What the feed has handed out, unless no capture can have been: it has had no reader, and all
+    /// its slots are of releases that would have noted one.
+    pub(super) async fn handed_out(&self, head: &Head) -> Result<Option<HandedOut>> {
+        let is_all_noted = async {
+            let oldest = self.region.log.floor().await?;
+            Ok(oldest > head.slot
+                || self.slot(oldest).await.is_ok_and(|it| !is_in_earlier_format(&it)))
+        };
+        let (handed_out, is_all_noted) =
+            tokio::try_join!(biased; self.region.handed_out(), is_all_noted)?;
+        Ok(Some(handed_out).filter(|it| it.reads.count().is_some() || !is_all_noted))
+    }
+
     /// Takes those captures out of `found` that nobody has read, and that have replaced another.
-    pub(super) async fn drop_replacements(&self, head: &Head, found: &mut Found) -> Result<()> {
+    pub(super) async fn drop_replacements(
+        &self,
+        head: &Head,
+        HandedOut { acknowledged, reads }: HandedOut,
+        found: &mut Found,
+    ) -> Result<()> {
         let live =
             BTreeMap::from_iter(found.live().map(|(it, _)| (it.record.id.clone(), it.place)));
-        if live.is_empty() {
-            return Ok(());
-        }
-        let (acknowledged, reads) =
-            tokio::try_join!(biased; self.region.acknowledged(), self.region.reads())?;
-        let read = acknowledged.passed().max(reads.count().unwrap_or(0));
+        let read = acknowledged.max(reads.count().unwrap_or(0));
         let unread = live.iter().filter(|(_, place)| **place >= read).map(|(id, _)| id.clone());
         let unread = BTreeSet::from_iter(unread);
         if unread.is_empty() {
@@ -126,22 +148,16 @@ impl Replay {
 
     /// Every add of `ids` that the feed keeps.
     async fn fed(&self, ids: BTreeSet<String>, head: &Head) -> Result<Vec<Fed>> {
-        let (wanted, floor) = (Arc::new(Wanted::new(&ids, 0)), self.region.log.floor().await?);
-        let (slots, mut fed) = (floor.max(head.state.deleted_slot)..=head.slot, Vec::new());
-        for span in spans(slots.clone()) {
-            let mut numbers = self.slots_mentioning(span, floor, &wanted.fingerprints).await?;
-            numbers.retain(|number| slots.contains(number));
-            let reads = numbers.into_iter().map(|number| self.fed_in(wanted.clone(), number));
-            let reads = stream::iter(Vec::from_iter(reads)).buffered(WINDOW as usize);
-            fed.extend(reads.try_concat().await?);
-        }
-        Ok(fed)
+        let (wanted, floor) = (Wanted::new(&ids, 0), self.region.log.floor().await?);
+        let read = |slot| self.fed_in(&wanted, slot);
+        self.search_log(&wanted, head.state.deleted_slot..=head.slot, floor, &read)
+            .try_concat()
+            .await
     }
 
-    async fn fed_in(&self, wanted: Arc<Wanted>, slot: u64) -> Result<Vec<Fed>> {
-        let slot = self.slot(slot).await?;
+    async fn fed_in(&self, wanted: &Wanted, slot: Arc<Slot<Entry>>) -> Result<Vec<Fed>> {
         let acts = self.region.acts_by_op(&slot, |_, op| wanted.may_be_in(op)).await?;
-        let is_in_earlier_format = slot.format < Some(Format::Third);
+        let is_in_earlier_format = is_in_earlier_format(&slot);
         let (mut fed, mut passed) = (Vec::new(), slot.entry.captures);
         for (op, acts) in slot.entry.ops.iter().zip(acts) {
             let writes = acts.into_iter().flat_map(|act| match act {
@@ -155,4 +171,9 @@ impl Replay {
         }
         Ok(fed)
     }
+}
+
+/// Whether a release that noted no reads of the feed wrote it.
+fn is_in_earlier_format(slot: &Slot<Entry>) -> bool {
+    slot.format < Some(Format::Third)
 }

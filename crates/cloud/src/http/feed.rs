@@ -19,6 +19,7 @@ use super::auth::Access;
 use super::relay::Repeats;
 use super::replies::{ReplyRoom, SMALL_BYTES};
 use super::{Answer, RegionName, Shared, page_size};
+use crate::Error;
 use crate::requests::{Attempt, Scope};
 
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.
@@ -73,11 +74,11 @@ pub(super) async fn captures(
                 limit = limit.min(SMALL_BYTES / capture_bytes).max(1);
             }
             if skip == 0 {
-                replay.feed_entries(after, limit, distinct_ids).await?
+                replay.feed_entries(&head, after, limit, distinct_ids).await?
             } else {
-                match replay.skip(after, skip).await? {
+                match replay.skip(&head, after, skip).await? {
                     (cursor, true) => {
-                        replay.feed_entries(Some(cursor), limit, distinct_ids).await?
+                        replay.feed_entries(&head, Some(cursor), limit, distinct_ids).await?
                     }
                     (end, false) => (Vec::new(), end),
                 }
@@ -140,8 +141,12 @@ pub(super) async fn promote(
         check_id(id).map_err(|cause| fault("ids", at, id, cause))?;
     }
     let promote = async |Attempt { ticket, earlier, .. }| {
-        if earlier.is_none() {
-            cloud.existing_region(access.control(), &region).await?;
+        // The request's claim has just read the head.
+        let is_named = access.control().regions.contains(&region);
+        if earlier.is_none()
+            && (!is_named || cloud.region(&region).seen().await?.state.is_deleted())
+        {
+            return Err(Error::no_region(&region));
         }
         let served = cloud.served(access.control(), &region)?;
         let Promotion { version, promoted, skipped } = match earlier {

@@ -46,6 +46,7 @@ impl Cloud {
                 is_open(self.check_sightings().await).map(drop)
             }),
             self.every(publish, "publish", || self.publish_own()),
+            self.every(publish, "index captures' ids", || self.index_own()),
             self.every(publish, "repair blobs", || self.repair_blobs()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || {
                 self.unless_unrestored(self.keep_up_epochs())
@@ -80,6 +81,20 @@ impl Cloud {
                 let served = served?;
                 served.publish(served.log().seen().await?.state.version).await.map(drop)
             }
+        })
+        .await;
+        Ok(())
+    }
+
+    /// Indexes the ids of held captures as they are logged, so that a promotion needn't.
+    async fn index_own(&self) -> Result<()> {
+        let Some(tip) = self.control.seen() else { return Ok(()) };
+        let (control, mut regions) = (&tip.state, published(&tip.state));
+        regions.retain(|name| {
+            self.region(name).log().seen().is_some_and(|head| head.state.mode == CaptureMode::Hold)
+        });
+        self.for_own_regions(regions, "index captures' ids", |region| async move {
+            self.served(control, &region)?.replay.update_id_index().await
         })
         .await;
         Ok(())
@@ -128,9 +143,6 @@ impl Cloud {
             let served = self.served(control, &region)?;
             served.log().collect(served.publish_all().await?.slot).await?;
             served.publication.collect().await?;
-            if served.log().seen().await?.state.mode == CaptureMode::Hold {
-                served.replay.update_id_index().await?;
-            }
             served.collect_part_notes().await
         })
         .await;

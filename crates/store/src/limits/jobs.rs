@@ -16,6 +16,10 @@ pub struct JobLimits {
     pub parsing: ByteLimit,
     /// The memory in which pages of feeds are put together.
     pub feed_pages: ByteLimit,
+    /// The memory for the bodies of slots that are searched for ids.
+    pub log_searches: ByteLimit,
+    /// Reading a slot for the index of ids.
+    pub indexed_slots: Semaphore,
     /// Putting together a page of a feed or of the status, which takes tens of megabytes.
     pub pages: Semaphore,
     /// Publishing an import, an epoch or anything else that goes through a whole region.
@@ -46,6 +50,8 @@ impl Default for JobLimits {
             computing: Semaphore::new(8),
             parsing: ByteLimit::new(bounds::PARSING),
             feed_pages: ByteLimit::new(bounds::FEED_PAGES),
+            log_searches: ByteLimit::new(bounds::LOG_SEARCHES),
+            indexed_slots: Semaphore::new(64),
             pages: Semaphore::new(8),
             large_publishes: Semaphore::new(1),
             rollouts: Semaphore::new(1),

@@ -16,6 +16,8 @@ pub mod bounds {
     pub const REPLIES: usize = 512 << 20;
     /// Pages of feeds that are being put together.
     pub const FEED_PAGES: usize = 448 << 20;
+    /// The bodies of slots that are searched for ids.
+    pub const LOG_SEARCHES: usize = 128 << 20;
 }
 
 /// A job of up to this size never waits for larger ones. A count bounds such jobs.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::Entry;
 use super::replay::captures;
 use super::retention::overtaken;
-use super::{Head, Replay};
+use super::{Head, Region, Replay};
 use crate::history::RawRecord;
 
 /// The most vector values in a page, whatever its limit.
@@ -121,7 +121,8 @@ impl Replay {
         let (cursor, slots) = self.resume(head, after).await?;
         let Some(first) = slots.first() else { return Ok((cursor, false)) };
         let passed = head.state.captures.min(cursor.passed.saturating_add(count));
-        let slot = async { self.slot(self.seek(passed, first.number..head.slot).await?).await };
+        let slot =
+            async { self.slot(self.region.seek(passed, first.number..head.slot).await?).await };
         let slot = slot.await.map_err(overtaken)?;
         Ok((Cursor::new(passed, &slot, head), passed - cursor.passed == count))
     }
@@ -218,23 +219,13 @@ impl Replay {
         if slots.iter().any(|slot| slot.entry.captures_after() > wanted.start) {
             return Ok(slots);
         }
-        Ok(vec![self.slot(self.seek(wanted.start, last + count + 1..head.slot).await?).await?])
-    }
-
-    /// The slot with the capture that has `passed` others before it. It is `among.end` at most.
-    pub(super) async fn seek(&self, passed: u64, mut among: Range<u64>) -> Result<u64> {
-        while !among.is_empty() {
-            let middle = among.start.midpoint(among.end);
-            match self.slot(middle).await?.entry.captures_after() > passed {
-                true => among.end = middle,
-                false => among.start = middle + 1,
-            }
-        }
-        Ok(among.start)
+        Ok(vec![
+            self.slot(self.region.seek(wanted.start, last + count + 1..head.slot).await?).await?,
+        ])
     }
 
     pub async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
-        Ok(self.region.log.read(number, number).await?.remove(0))
+        self.region.slot(number).await
     }
 
     /// A slot's share of the `wanted` captures.
@@ -264,6 +255,24 @@ impl Replay {
             Ok(found.into_iter().map(entry).collect())
         };
         self.region.context.host.offload(decode).await
+    }
+}
+
+impl Region {
+    /// The slot with the capture that has `passed` others before it. It is `among.end` at most.
+    pub(super) async fn seek(&self, passed: u64, mut among: Range<u64>) -> Result<u64> {
+        while !among.is_empty() {
+            let middle = among.start.midpoint(among.end);
+            match self.slot(middle).await?.entry.captures_after() > passed {
+                true => among.end = middle,
+                false => among.start = middle + 1,
+            }
+        }
+        Ok(among.start)
+    }
+
+    pub(super) async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
+        Ok(self.log.read(number, number).await?.remove(0))
     }
 }
 

@@ -63,6 +63,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 pub use promote::{Promotion, PublishedIds};
 pub use replay::Replay;
+pub use retention::Unacknowledged;
 pub use salvaged::Salvaged;
 pub use state::{Headline, RegionState};
 pub use streams::{Stream, Streams};

@@ -5,6 +5,7 @@
 //! nothing, so it is ignored.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_protocol::Digest;
 use cellsync_store::log::{ATTEMPTS, Slot};
@@ -19,6 +20,13 @@ use super::{Cursor, DeviceTimes, Head, Region, Ticket, Write};
 /// How a long search for held captures is split.
 const SEARCHED_AT_ONCE: u64 = 256;
 const PARALLEL_SEARCHES: usize = 4;
+
+/// The captures that the feed has after its acknowledged cursor.
+pub struct Unacknowledged {
+    pub captures: u64,
+    /// Of the oldest.
+    pub age: Duration,
+}
 
 impl Region {
     /// Collects the slots up to `published_slot` that have passed their retention.
@@ -96,6 +104,22 @@ impl Region {
             }
         }
         Err(self.log.contended())
+    }
+
+    /// What is not acknowledged, if any of that is held. It reads only a few slots.
+    pub async fn unacknowledged(&self) -> Result<Option<Unacknowledged>> {
+        let (head, acknowledged) = (self.head().await?, self.acknowledged().await?);
+        let first = acknowledged.slot().max(head.state.deleted_slot).max(self.log.floor().await?);
+        let last = head.state.last_held_slot.unwrap_or(head.slot);
+        if first > last || !self.slot(last).await?.entry.holds_captures_past(acknowledged.passed())
+        {
+            return Ok(None);
+        }
+        let passed = acknowledged.passed().max(self.slot(first).await?.entry.captures);
+        let oldest = self.slot(self.seek(passed, first..last).await?).await?;
+        let age_ms = self.context.steady_unix_ms().saturating_sub(oldest.steady_unix_ms());
+        let captures = head.state.captures - passed;
+        Ok(Some(Unacknowledged { captures, age: Duration::from_millis(age_ms) }))
     }
 
     /// Whether a capture that was held since the region's last deletion is not acknowledged.

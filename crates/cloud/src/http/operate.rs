@@ -117,6 +117,7 @@ pub(super) async fn metrics(State(cloud): Shared, headers: HeaderMap) -> Answer<
         }
         checked => checked?,
     };
+    cloud.update_fleet_metrics().await;
     let metrics = &cloud.context.metrics;
     metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
     metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);

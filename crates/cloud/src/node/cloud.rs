@@ -50,6 +50,8 @@ pub(crate) struct Cloud {
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
     pub last_retrain: Mutex<Option<Instant>>,
+    /// When the fleet's metrics are next worked out. Whoever does that holds the lock.
+    pub(super) fleet_metrics_due: Arc<tokio::sync::Mutex<Option<Instant>>>,
     pub(super) closure: Closure,
     pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
@@ -77,6 +79,7 @@ impl Cloud {
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),
+            fleet_metrics_due: Arc::default(),
             closure: Closure::default(),
             cache,
             logs: Mutex::default(),

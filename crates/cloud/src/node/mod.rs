@@ -10,6 +10,7 @@ mod closure;
 mod cloud;
 mod control_edits;
 mod device_writes;
+mod fleet_metrics;
 pub(crate) mod health;
 mod history;
 mod import;

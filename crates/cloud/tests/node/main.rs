@@ -8,6 +8,7 @@ mod counts;
 mod devices;
 mod failover;
 mod feed;
+mod fleet_metrics;
 mod gone_back;
 mod jobs;
 mod keys;

@@ -19,7 +19,7 @@ fn timings() -> Timings {
 
 macro_rules! metrics {
     ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
-        /// A node's metrics. No label names a region or a device, so their number is bounded.
+        /// A node's metrics. No label names a device, so their number stays small.
         #[derive(Debug)]
         pub struct Metrics {
             $(#[doc = $help] pub $name: $kind,)*
@@ -63,9 +63,23 @@ metrics! {
     heap_bytes: Gauge = Gauge::default(), "The process's anonymous resident memory, on Linux";
     cpu_seconds_total: Gauge<f64, AtomicU64> = Gauge::default(), "Processor time that the process has used";
     nodes_up: Gauge = Gauge::default(), "Nodes whose heartbeat this one sees, itself included";
+    tablets: Family<Labels<1>, Gauge> = Family::default(), "The fleet's tablets, by condition";
+    longest_download_bytes: Family<Labels<1>, Gauge> = Family::default(), "The most that an online tablet has left to download, by its first region";
+    most_pending_writes: Family<Labels<1>, Gauge> = Family::default(), "The most writes that an online tablet has left to upload, by its first region";
+    unacknowledged_captures: Family<Labels<1>, Gauge> = Family::default(), "Captures past the acknowledged cursor, in each region where any of them is held";
+    unacknowledged_seconds: Family<Labels<1>, Gauge> = Family::default(), "The age of the oldest of a region's unacknowledged captures";
 }
 
 impl Metrics {
+    /// Removes the metrics of the whole fleet, which only one node reports.
+    pub fn clear_fleet(&self) {
+        self.tablets.clear();
+        self.longest_download_bytes.clear();
+        self.most_pending_writes.clear();
+        self.unacknowledged_captures.clear();
+        self.unacknowledged_seconds.clear();
+    }
+
     /// The page that Prometheus reads.
     pub fn text(&self) -> String {
         let used = clock_gettime(ClockId::ProcessCPUTime);

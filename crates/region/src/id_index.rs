@@ -86,8 +86,7 @@ pub fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
 /// so each group is far longer than the one before.
 fn groups_of_spans(slots: RangeInclusive<u64>) -> Vec<Vec<Span>> {
     let spans = Vec::from_iter(spans(slots));
-    let is_alike =
-        |newer: &Span, older: &Span| older.len <= newer.len.min(FAN_OUT.pow(2));
+    let is_alike = |newer: &Span, older: &Span| older.len <= newer.len.min(FAN_OUT.pow(2));
     spans.chunk_by(is_alike).map(Vec::from).collect()
 }
 

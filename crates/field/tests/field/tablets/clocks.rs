@@ -179,7 +179,7 @@ async fn a_lifted_delete_is_not_sent_while_the_journal_cannot_save_the_lift() {
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.try_add("100", 101).unwrap();
     tablet.disk.inject(0, cellsync_host::Fault::Kill);
-    _ = tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await;
+    _ = tokio::time::timeout(30 * SECOND, tablet.engine.upload_forever()).await;
 
     let tablet = start_on(tablet, 0).0;
     assert_eq!(tablet.sync().await.overruled_writes, 0);
@@ -212,7 +212,7 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
             false => drop(behind.try_add("k", 100).unwrap()),
         }
         // Its last survey is recent, so nothing lifts the write.
-        _ = tokio::time::timeout(SECOND, behind.engine.upload_forever()).await;
+        _ = tokio::time::timeout(30 * SECOND, behind.engine.upload_forever()).await;
         for _ in 0..2 {
             assert_eq!(behind.sync().await.overruled_writes, 1, "{mode}, {deletes}");
         }

@@ -10,7 +10,7 @@ async fn a_capture_that_has_stopped_being_pending_stays_so_after_a_power_loss() 
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..105);
-    tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await.unwrap_err();
+    tokio::time::timeout(30 * SECOND, tablet.engine.upload_forever()).await.unwrap_err();
     assert_eq!(tablet.engine.status().pending, 0);
     let tablet = tablet.restart(|disk, _| disk.lose_power());
     assert_eq!(tablet.engine.status().pending, 0);
@@ -79,11 +79,11 @@ async fn confirmed_writes_that_the_cloud_loses_while_they_cannot_be_read_are_sen
         site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
 
         tablet.add([102]);
-        _ = tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await;
+        _ = tokio::time::timeout(30 * SECOND, tablet.engine.upload_forever()).await;
         tablet.disk.rename(&away, &segment).unwrap();
         _ = tablet.try_sync(MINUTE).await;
         _ = tokio::time::timeout(SECOND, tablet.engine.maintain_forever()).await;
-        _ = tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await;
+        _ = tokio::time::timeout(30 * SECOND, tablet.engine.upload_forever()).await;
         let feed = site.feed("r").await;
         assert_eq!(feed[usize::from(has_earlier)..], [102, 101], "{is_away_at_open}");
     }

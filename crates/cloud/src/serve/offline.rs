@@ -19,6 +19,7 @@ use crate::{Error, Result, Tuning};
 const STORE_TIMEOUT: Duration = Duration::from_mins(3);
 /// A command has the store's calls and a gigabyte or two of memory to itself.
 const LARGE_REGIONS_AT_ONCE: u64 = 8;
+const MORE_PUBLISHES: usize = 60;
 
 /// Where a store is, as in [`Config`](super::Config).
 #[derive(Clone, Copy, Debug)]
@@ -78,7 +79,11 @@ impl StoreAt<'_> {
             large_regions_at_once: LARGE_REGIONS_AT_ONCE,
             ..Tuning::default()
         };
-        Ok(Context::new("command", Host::real(), store.objects, tuning))
+        let context = Context::new("command", Host::real(), store.objects, tuning);
+        // A command's publishes are limited by their regions' sizes, so small ones needn't queue.
+        context.jobs.small_publishes.add_permits(MORE_PUBLISHES);
+        context.jobs.unpublished_reads.add_permits(MORE_PUBLISHES);
+        Ok(context)
     }
 
     async fn context(self) -> Result<Arc<Context>> {

@@ -224,7 +224,10 @@ impl Cloud {
         all_at_once(jumps).await?;
         versions.retain(|region, _| control.regions.contains(region));
         if control.collection().is_some() {
-            self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), 0).await?;
+            let publish =
+                |name: String| async move { self.publish_regions(control, &[name], 0).await };
+            let jobs = versions.keys().map(|name| (name.clone(), publish(name.clone()))).collect();
+            self.side_by_side(control, jobs).await?;
         }
         Ok((at_least, versions))
     }

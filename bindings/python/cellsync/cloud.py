@@ -224,7 +224,7 @@ class Cloud:
         )
         return self._http.call_for("hits", "POST", _path("search"), **fields)
 
-    # `read_ahead`: Off by default, as a page that a loop never gets to counts as read, which changes
+    # `read_ahead`: Off by default, as a page that a loop never gets counts as read, which changes
     # what a `promote` with no cursor takes. It about doubles a promoting job's speed on a bucket.
     # Turn it on in a job that passes cursors. See journal/the-promotion-job.md.
     def captures(

@@ -90,6 +90,26 @@ def test_a_replacement_beyond_the_only_page_that_was_read_is_not_promoted(
     assert [len(page.captures) for page in cloud.captures("north")] == [2, 1]
 
 
+def test_a_job_that_reads_ahead_promotes_only_the_captures_that_it_chose(
+    cloud: Cloud, tmp_path: Path, vectors: Floats
+) -> None:
+    cloud.set_collection(16)
+    cloud.set_default_captures("hold")
+    token, keys = cloud.enroll("t", "north"), ["withdrawn", "stands", "withdrawn", "last"]
+    with cellsync.Device.open(tmp_path / "t", cloud=cloud.url, token=token) as device:
+        for key, is_fault in zip(keys, [True, True, False, True], strict=True):
+            device.delete([f"t/{key}"])
+            device.add(vectors[:1], keys=[key], payloads=[is_fault])
+            device.sync()
+    read: list[str] = []
+    promoted: list[str] = []
+    for page in cloud.captures("north", limit=2, read_ahead=True):
+        read += [capture.id for capture in page.captures]
+        faults = [capture.id for capture in page.captures if capture.payload]
+        promoted += cloud.promote("north", faults, cursor=page.next).promoted
+    assert (read, promoted) == ([f"t/{key}" for key in keys], ["t/stands", "t/last"])
+
+
 def test_the_promote_job_skips_a_deleted_capture(
     cloud: Cloud, tmp_path: Path, vectors: Floats
 ) -> None:

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
 use super::history::RawRecord;
-use super::live_captures::Wanted;
+use super::live_captures::{Reach, Wanted};
 use super::replay::WINDOW;
 use super::{Head, Region, Replay};
 
@@ -82,12 +82,13 @@ pub fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
     })
 }
 
-/// The [`spans`] of `slots` in groups that are worth reading side by side. Most searches end early,
-/// so each group is far longer than the one before.
-fn groups_of_spans(slots: RangeInclusive<u64>) -> Vec<Vec<Span>> {
-    let spans = Vec::from_iter(spans(slots));
-    let is_alike = |newer: &Span, older: &Span| older.len <= newer.len.min(FAN_OUT.pow(2));
-    spans.chunk_by(is_alike).map(Vec::from).collect()
+/// The [`spans`] of `slots` in groups that are worth reading side by side. The first has those that
+/// reach back to the slot `needed`. Most searches end soon after, so each later group is of one size.
+fn groups_of_spans(slots: RangeInclusive<u64>, needed: u64) -> Vec<Vec<Span>> {
+    let is_alike = |newer: &Span, older: &Span| {
+        older.last >= needed || older.len <= newer.len.min(FAN_OUT.pow(2))
+    };
+    Vec::from_iter(spans(slots)).chunk_by(is_alike).map(Vec::from).collect()
 }
 
 impl Span {
@@ -114,12 +115,16 @@ impl Replay {
             return Box::pin(self.slots_in_spans(span.parts(floor).collect(), floor, wanted)).await;
         };
         let wanted = Vec::from_iter(wanted.iter().map(|id| u32::from_be_bytes(id.0)));
-        let is_wanted = |id: &Fingerprint| wanted.binary_search(&u32::from_be_bytes(id.0)).is_ok();
-        let found = ids.iter().filter(|(id, _)| is_wanted(id));
-        let mut slots = Vec::from_iter(found.map(|&(_, back)| span.last - u64::from(back)));
-        slots.dedup();
-        slots.retain(|&slot| slot >= floor);
-        Ok(slots)
+        let search = move || {
+            let is_wanted =
+                |id: &Fingerprint| wanted.binary_search(&u32::from_be_bytes(id.0)).is_ok();
+            let found = ids.iter().filter(|(id, _)| is_wanted(id));
+            let mut slots = Vec::from_iter(found.map(|&(_, back)| span.last - u64::from(back)));
+            slots.dedup();
+            slots.retain(|&slot| slot >= floor);
+            slots
+        };
+        Ok(self.region.context.host.offload(search).await)
     }
 
     async fn slots_in_spans(
@@ -152,7 +157,10 @@ impl Replay {
             numbers.retain(|&number| number >= first);
             Result::Ok(stream::iter(numbers).map(read).buffered(PARALLEL_READS))
         };
-        stream::iter(groups_of_spans(first..=*slots.end())).then(search).try_flatten().boxed()
+        stream::iter(groups_of_spans(first..=*slots.end(), wanted.last_slot))
+            .then(search)
+            .try_flatten()
+            .boxed()
     }
 
     /// Waits for the memory that the bodies of a slot's `chosen` ops take.
@@ -169,7 +177,7 @@ impl Replay {
     /// The live held captures among `ids`, as of `head`.
     pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
         let slots = head.state.deleted_slot..=head.slot;
-        let found = self.find_captures(ids, u64::MAX, slots).await?;
+        let found = self.find_captures(ids, Reach::of(head, None), slots).await?;
         Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
     }
 
@@ -234,7 +242,7 @@ impl Replay {
     }
 
     async fn segment_path(&self, Span { last, len }: Span) -> Result<Path> {
-        let digest = self.slot(last).await?.digest;
+        let digest = self.region.log.digest_of(last).await?;
         Ok(self.region.id_index().join(format!("{last:016}-{len}-{digest}-{EDITION}")))
     }
 }

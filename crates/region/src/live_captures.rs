@@ -21,7 +21,24 @@ use super::carried::{Carried, Effect};
 use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id};
-use super::{Replay, Timestamps, Undone};
+use super::{Cursor, Head, Replay, Timestamps, Undone};
+
+/// How far into the feed a capture may lie, to count as live.
+#[derive(Clone, Copy)]
+pub(super) struct Reach {
+    /// A count from the feed's start.
+    captures: u64,
+    /// No later slot has any of them.
+    slot: u64,
+}
+
+impl Reach {
+    /// What a caller can have read when the log was at `head`, with or without a `cursor` to say so.
+    pub fn of(head: &Head, cursor: Option<Cursor>) -> Reach {
+        let captures = cursor.map_or(head.state.captures, Cursor::passed);
+        Reach { captures, slot: cursor.map_or(head.slot, Cursor::slot) }
+    }
+}
 
 /// What a search of some slots has found.
 #[derive(Clone, Default)]
@@ -90,12 +107,11 @@ enum Event {
 }
 
 impl Replay {
-    /// Searches the kept `slots` from the newest back, until every id's highest add is passed. Only
-    /// the `first` so many captures of the feed can be live.
+    /// Searches the kept `slots` from the newest back, until every id's highest add is passed.
     pub(super) async fn find_captures(
         &self,
         ids: &BTreeSet<String>,
-        first: u64,
+        reach: Reach,
         slots: RangeInclusive<u64>,
     ) -> Result<Found> {
         let (mut found, mut missing, mut undone) =
@@ -104,7 +120,7 @@ impl Replay {
             return Ok(found);
         }
         let (floor, mut first_modes) = (self.region.log.floor().await?, BTreeMap::new());
-        let wanted = Arc::new(Wanted::new(ids, first));
+        let wanted = Arc::new(Wanted::new(ids, reach.captures, reach.slot));
         let read = |slot| self.events(wanted.clone(), slot);
         let mut reads = self.search_log(&wanted, slots, floor, &read);
         while !missing.is_empty()
@@ -122,7 +138,7 @@ impl Replay {
                         if let Some((name, place)) = add
                             && let Some(held) = first_modes.remove(&(id.clone(), name))
                         {
-                            let held = held.filter(|_| place < first);
+                            let held = held.filter(|_| place < reach.captures);
                             write.held = held.map(|record| Held { record, version, place });
                         }
                         bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
@@ -213,14 +229,16 @@ pub(super) struct Wanted {
     devices: BTreeSet<String>,
     /// How many of the feed's first captures can be live.
     first: u64,
+    /// The search has to go back at least to this slot.
+    pub last_slot: u64,
 }
 
 impl Wanted {
-    pub fn new(ids: &BTreeSet<String>, first: u64) -> Wanted {
+    pub fn new(ids: &BTreeSet<String>, first: u64, last_slot: u64) -> Wanted {
         let devices = ids.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
         let fingerprints = ids.iter().map(|id| Fingerprint::of(id));
         let fingerprints = fingerprints.chain([Fingerprint::WHOLE_REGION]).collect();
-        Wanted { ids: ids.clone(), fingerprints, devices: devices.collect(), first }
+        Wanted { ids: ids.clone(), fingerprints, devices: devices.collect(), first, last_slot }
     }
 
     pub fn may_be_in(&self, op: &Op) -> bool {

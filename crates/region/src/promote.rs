@@ -11,9 +11,11 @@ use std::sync::Arc;
 use cellsync_protocol::split_capture_id;
 use cellsync_protocol::v2::Timestamp;
 use cellsync_store::{Error, Result};
+use futures::future::OptionFuture;
+use futures::{FutureExt, TryFutureExt};
 
 use super::id_index::is_capture_id;
-use super::live_captures::{Found, Held};
+use super::live_captures::{Found, Held, Reach};
 use super::retention::overtaken;
 use super::{Batch, Cursor, Head, Replay, Ticket, Write};
 
@@ -44,8 +46,7 @@ pub struct PendingPromotion {
     replay: Replay,
     ticket: Ticket,
     ids: BTreeSet<String>,
-    /// How many of the feed's first captures it may take.
-    first: u64,
+    reach: Reach,
     /// The last slot that `found` covers.
     checked_slot: u64,
     found: Found,
@@ -60,7 +61,7 @@ impl PendingPromotion {
         let (mut live, unchecked) =
             (Vec::from_iter(self.found.live()), self.checked_slot + 1..=head.slot);
         if !unchecked.is_empty() && head.state.answered(self.ticket.request).is_none() {
-            let newer = self.replay.find_captures(&self.ids, self.first, unchecked).await?;
+            let newer = self.replay.find_captures(&self.ids, self.reach, unchecked).await?;
             if head.state.deleted_slot > self.checked_slot {
                 return Err(Error::Conflict("the region was deleted meanwhile".into()));
             }
@@ -94,31 +95,38 @@ impl Replay {
         cursor: Option<Cursor>,
         published: &Arc<impl PublishedIds>,
     ) -> Result<Promotion> {
-        if cursor.is_some() {
-            // It refuses one of another history.
-            self.resume(&self.region.seen().await?, cursor).await?;
-        }
-        self.look_up_and_commit(ticket, ids, cursor, published).await.map_err(overtaken)
+        let wanted = capture_ids(&ids);
+        let head = self.region.seen().await?;
+        // That refuses a cursor of another history.
+        let check_cursor = OptionFuture::from(cursor.map(|_| self.resume(&head, cursor)));
+        let look_up = async {
+            match self.look_up(head.clone(), &wanted, cursor).await {
+                // A collection overtook the search.
+                Err(Error::Gone(_)) => {
+                    self.look_up(self.region.head().await?, &wanted, cursor).await
+                }
+                found => found,
+            }
+        };
+        let (check_cursor, look_up) =
+            (check_cursor.map(Option::transpose), look_up.map_err(overtaken));
+        let (_, looked_up) = tokio::try_join!(biased; check_cursor, Box::pin(look_up))?;
+        self.commit_promotion(ticket, ids, cursor, looked_up, published).await.map_err(overtaken)
     }
 
-    async fn look_up_and_commit(
+    async fn commit_promotion(
         &self,
         ticket: Ticket,
         ids: Vec<String>,
         cursor: Option<Cursor>,
+        (head, mut found): (Head, Found),
         published: &Arc<impl PublishedIds>,
     ) -> Result<Promotion> {
-        let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
-        let (head, mut found) = match self.look_up(self.region.seen().await?, &wanted, cursor).await
-        {
-            // A collection overtook the search.
-            Err(Error::Gone(_)) => self.look_up(self.region.head().await?, &wanted, cursor).await,
-            found => found,
-        }?;
         drop_beaten(&head, &mut found, published).await?;
         let (replay, checked_slot) = (self.clone(), head.slot);
-        let first = first_captures(&head, cursor);
-        let pending = PendingPromotion { replay, ticket, ids: wanted, first, checked_slot, found };
+        let reach = Reach::of(&head, cursor);
+        let pending =
+            PendingPromotion { replay, ticket, ids: capture_ids(&ids), reach, checked_slot, found };
         let head = self.region.submit(Write::Promote(Box::new(pending))).await?.head;
 
         // From the log, because an earlier copy of the request may be what took effect.
@@ -151,11 +159,11 @@ impl Replay {
         ids: &BTreeSet<String>,
         cursor: Option<Cursor>,
     ) -> Result<(Head, Found)> {
-        let (first, slots) = (first_captures(&head, cursor), head.state.deleted_slot..=head.slot);
+        let (reach, slots) = (Reach::of(&head, cursor), head.state.deleted_slot..=head.slot);
         let handed_out =
             async { if cursor.is_some() { Ok(None) } else { self.handed_out(&head).await } };
         let (mut found, handed_out) =
-            tokio::try_join!(biased; self.find_captures(ids, first, slots), handed_out)?;
+            tokio::try_join!(biased; self.find_captures(ids, reach, slots), handed_out)?;
         if let Some(handed_out) = handed_out {
             self.drop_replacements(&head, handed_out, &mut found).await?;
         }
@@ -192,9 +200,8 @@ async fn drop_beaten(
     Ok(())
 }
 
-/// How many of the feed's first captures the caller can have read, when the log was at `head`.
-fn first_captures(head: &Head, cursor: Option<Cursor>) -> u64 {
-    cursor.map_or(head.state.captures, Cursor::passed)
+fn capture_ids(ids: &[String]) -> BTreeSet<String> {
+    ids.iter().filter(|id| is_capture_id(id)).cloned().collect()
 }
 
 fn forgotten() -> Error {

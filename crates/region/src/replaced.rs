@@ -148,7 +148,7 @@ impl Replay {
 
     /// Every add of `ids` that the feed keeps.
     async fn fed(&self, ids: BTreeSet<String>, head: &Head) -> Result<Vec<Fed>> {
-        let (wanted, floor) = (Wanted::new(&ids, 0), self.region.log.floor().await?);
+        let (wanted, floor) = (Wanted::new(&ids, 0, 0), self.region.log.floor().await?);
         let read = |slot| self.fed_in(&wanted, slot);
         self.search_log(&wanted, head.state.deleted_slot..=head.slot, floor, &read)
             .try_concat()

@@ -261,6 +261,17 @@ impl<S: State> Log<S> {
         }
     }
 
+    /// The digest of a committed slot. It reads no floor, so for a collected slot it may be of another.
+    pub async fn digest_of(&self, number: u64) -> Result<Digest> {
+        if let Some(slot) = self.slots.recall(number) {
+            return Ok(slot.digest);
+        }
+        match self.slots.get(number).await? {
+            Some(slot) => Ok(slot.digest),
+            None => Err(self.absent(number).await),
+        }
+    }
+
     /// Pieces of a slot's body, given in order, each checked against its digest.
     pub async fn pieces(
         &self,

@@ -121,6 +121,21 @@ async fn promoting_an_add_that_came_in_order_reads_no_earlier_part_of_the_log() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn promoting_an_old_add_finds_the_index_built_within_seconds_of_its_slots() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start().await;
+    node.hold("north").await;
+    let device = Device::enroll(&node, "north").await;
+    for seq in 1..=100 {
+        device.upload(&node, &[numbered(1, seq..=seq)]).await;
+    }
+    wait(10).await;
+    assert_eq!(cluster.stored("regions/north/ids").await.len(), 3);
+    assert_eq!(node.promote_newest(["t/1"]).await["promoted"], json!(["t/1"]));
+    assert_eq!(cluster.stored("regions/north/ids").await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_add_is_not_promoted_over_a_delete_or_a_deletion_of_its_region() {
     let node = Cluster::lone().await;
     let device = Device::enroll(&node, "north").await;

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 
 use crate::leaves::branch::{Branch, Leaf};
 use crate::leaves::centroid::Centroid;
-use crate::leaves::points::{Points, THREAD_POINTS};
-use crate::leaves::route::Router;
+use crate::leaves::points::Points;
+use crate::leaves::route::{LeafPosition, Router};
 
 /// How many batches train the directions.
 pub(super) const BATCHES: usize = 64;
@@ -20,20 +20,26 @@ const BALANCING: std::ops::Range<usize> = BATCHES / 8..BATCHES * 7 / 8;
 const STARVED: f32 = 0.25;
 const CROWDED: f32 = 2.0;
 
-/// Unit vectors, coded as the leaves of one branch so that a [`Router`] finds the nearest.
+/// How many directions share a branch. Those are made side by side, and in little memory.
+const BRANCH_DIRECTIONS: usize = 512;
+
+/// Unit vectors, coded as the leaves of branches so that a [`Router`] finds the nearest.
 #[derive(Debug)]
-pub(super) struct Directions([Arc<Branch>; 1]);
+pub(super) struct Directions(Vec<Arc<Branch>>);
 
 impl Directions {
     /// The number of the direction that is nearest to a `unit` vector, and their cosine.
     pub fn nearest(&self, router: &mut Router, unit: &[f32]) -> (usize, f32) {
+        let number = |at: LeafPosition| at.branch as usize * BRANCH_DIRECTIONS + at.leaf as usize;
         let nearest = router.nearest(&self.0, unit, 1).first();
-        nearest.map_or((0, 0.0), |it| (it.position.leaf as usize, 1.0 - it.distance / 2.0))
+        nearest.map_or((0, 0.0), |it| (number(it.position), 1.0 - it.distance / 2.0))
     }
 
     /// Takes so many `times` a direction from a vector.
     pub fn subtract(&self, direction: usize, times: f32, vector: &mut [f32]) {
-        let Centroid { shape, coordinates } = &self.0[0].leaves[direction].centroid;
+        let branch = &self.0[direction / BRANCH_DIRECTIONS];
+        let Centroid { shape, coordinates } =
+            &branch.leaves[direction % BRANCH_DIRECTIONS].centroid;
         for (value, byte) in vector.iter_mut().zip(&coordinates[..]) {
             *value -= times * shape.step * f32::from(byte.cast_signed());
         }
@@ -58,9 +64,14 @@ impl Training {
 
     /// The directions as they now are.
     pub fn directions(&self, space: &Space) -> Directions {
-        let sums = self.sums.values.par_chunks(self.sums.width).with_min_len(THREAD_POINTS);
-        let leaves: Vec<Leaf> = sums.map(|sum| Leaf::bare(0, Centroid::direction(sum))).collect();
-        Directions([Branch::in_memory(space, &leaves)])
+        let branch = |sums: &[f32]| {
+            let leaves =
+                sums.chunks(self.sums.width).map(|sum| Leaf::bare(0, Centroid::direction(sum)));
+            Branch::in_memory(space, &Vec::from_iter(leaves))
+        };
+        Directions(
+            self.sums.values.par_chunks(BRANCH_DIRECTIONS * self.sums.width).map(branch).collect(),
+        )
     }
 
     /// Adds some unit vectors of a batch to the directions that they have `chosen`.
@@ -96,4 +107,28 @@ pub(super) fn normalize(vector: &mut [f32]) -> f32 {
     let scale = if length > 0.0 { length.recip() } else { 0.0 };
     vector.iter_mut().for_each(|value| *value *= scale);
     length
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_codec::Metric;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn each_direction_of_several_branches_is_nearest_to_itself_and_leaves_nothing() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut values = vec![0.0; 64 * (2 * BRANCH_DIRECTIONS + 1)];
+        values.fill_with(|| random.random_range(-1.0..1.0));
+        let training = Training::new(Points { width: 64, values: values.clone() });
+        let directions = training.directions(&Space::new(64, Metric::Dot, 1).unwrap());
+        for (number, unit) in values.chunks_mut(64).enumerate() {
+            normalize(unit);
+            let (nearest, cosine) = directions.nearest(&mut Router::default(), unit);
+            directions.subtract(nearest, cosine, unit);
+            assert!(nearest == number && normalize(unit) < 0.02);
+        }
+    }
 }

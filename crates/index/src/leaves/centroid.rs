@@ -218,9 +218,7 @@ impl Encoder {
     pub fn encode_residual(&mut self, residual: &[f32], block: &mut [u8], lane: usize) {
         let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);
         let Encoder { centroid, signs, .. } = self;
-        for (sign, &residual) in signs.iter_mut().zip(residual) {
-            *sign = if residual >= 0.0 { 1.0 } else { -1.0 };
-        }
+        signs::write_signs(Isa::best(), block, lane, residual, signs);
         let square = dot(residual, residual);
         let scale = square / dot(residual, signs).max(f32::MIN_POSITIVE);
         // The shared table gives <y, query> where <y, query - centroid> is wanted.
@@ -229,7 +227,6 @@ impl Encoder {
             Metric::Dot => Factors { add: shift - dot(residual, centroid), scale },
             _ => Factors { add: square + 2.0 * shift, scale: 2.0 * scale },
         };
-        signs::write_signs(block, lane, residual);
         factors.write(block, lane);
     }
 }

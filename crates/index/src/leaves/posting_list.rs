@@ -184,11 +184,13 @@ pub(super) fn write<'a>(
     order: Order,
 ) -> Vec<u8> {
     let (mut blocks, mut rows, mut primaries) = (Blocks::new(width), Vec::new(), 0);
-    let mut arranged: Vec<f32> = Vec::new();
+    // Each member's row and any code that it has, and its residual from the centroid.
+    let most = old.iter().map(|list| list.rows.len()).sum::<usize>() + fresh.clone().count();
+    let (mut members, mut residuals) = (Vec::new(), Vec::with_capacity(most * width));
+    let mut arranged = Vec::new();
     for is_primary in [true, false] {
         primaries = rows.len() as u32;
-        // Each member's row and any code that it has, and its residual from the centroid.
-        let (mut members, mut residuals) = (Vec::new(), Vec::new());
+        let start = members.len();
         for list in old {
             for (at, entry) in list.entries().enumerate() {
                 if entry.is_primary == is_primary && keep(entry.row) {
@@ -203,19 +205,20 @@ pub(super) fn write<'a>(
             residuals.extend(encoder.residual(point));
         }
         let positions = match order {
-            Order::Arranged => arrange::order(width, &residuals, rows.len()),
-            Order::AsGiven => Vec::from_iter(0..members.len()),
+            Order::Arranged => arrange::order(width, &residuals[start * width..], start),
+            Order::AsGiven => Vec::from_iter(0..members.len() - start),
         };
-        for at in positions {
+        for at in positions.into_iter().map(|at| start + at) {
             let ((row, code), residual) = (members[at], &residuals[at * width..][..width]);
             match code {
                 Some((block, lane)) => blocks.copy(block, lane),
                 None => blocks.encode_residual(encoder, residual),
             }
             rows.push(row);
-            arranged.extend(residual);
+            arranged.push(at);
         }
     }
+    let arranged = Vec::from_iter(arranged.into_iter().map(|at| &residuals[at * width..][..width]));
     let mut blob = block_centroids(width, &arranged, encoder);
     if !rows.is_empty() {
         blob.append(&mut blocks.bytes);
@@ -225,13 +228,13 @@ pub(super) fn write<'a>(
 }
 
 /// The centroids and variances of blocks whose members have these `residuals`.
-fn block_centroids(width: usize, residuals: &[f32], encoder: &mut Encoder) -> Vec<u8> {
+fn block_centroids(width: usize, residuals: &[&[f32]], encoder: &mut Encoder) -> Vec<u8> {
     let (mut block_centroids, mut variances) = (Blocks::new(width), Vec::new());
-    if residuals.len() > FEW_BLOCKS * LANES * width {
-        for members in residuals.chunks(LANES * width) {
-            let mean = kmeans::mean(members.chunks(width));
+    if residuals.len() > FEW_BLOCKS * LANES {
+        for members in residuals.chunks(LANES) {
+            let mean = kmeans::mean(members.iter().copied());
             block_centroids.encode_residual(encoder, &mean);
-            variances.push(variance(encoder.metric(), &mean, members.chunks(width)));
+            variances.push(variance(encoder.metric(), &mean, members.iter().copied()));
         }
         variances.resize(variances.len().next_multiple_of(LANES), 0.0);
     }

@@ -30,6 +30,7 @@ pub use self::select::{smallest, threshold};
 use self::table::Entries;
 pub use self::table::Table;
 use crate::cache::prefetch_at;
+use crate::simd::{Simd, dispatch};
 use crate::{Isa, Level, prefetch};
 
 /// Codes in a block.
@@ -86,12 +87,21 @@ impl Factors {
     }
 }
 
-/// Stores the signs of `vector` in a block's `lane`. Zero counts as positive.
-pub fn write_signs(block: &mut [u8], lane: usize, vector: &[f32]) {
-    assert_eq!(block.len(), block_bytes(vector.len()));
-    for (bytes, run) in block.as_chunks_mut::<LANES>().0.iter_mut().zip(vector.as_chunks::<8>().0) {
-        bytes[lane] = (0..8).fold(0, |byte, bit| byte | u8::from(run[bit] >= 0.0) << bit);
+/// Stores the signs of `vector` in a block's `lane`, and as 1 or -1 in `signs`. Zero counts as positive.
+pub fn write_signs(isa: Isa, block: &mut [u8], lane: usize, vector: &[f32], signs: &mut [f32]) {
+    #[inline(always)]
+    fn kernel<S: Simd>(s: S, block: &mut [u8], lane: usize, vector: &[f32], signs: &mut [f32]) {
+        let pairs_of_runs = block.as_chunks_mut::<{ 2 * LANES }>().0;
+        for (bytes, values) in pairs_of_runs.iter_mut().zip(vector.as_chunks().0) {
+            [bytes[lane], bytes[LANES + lane]] =
+                s.at_most(s.splat(0.0), s.load(values)).to_le_bytes();
+        }
+        for (sign, &value) in signs.iter_mut().zip(vector) {
+            *sign = if value >= 0.0 { 1.0 } else { -1.0 };
+        }
     }
+    assert!(block.len() == block_bytes(vector.len()) && signs.len() == vector.len());
+    dispatch!(isa, kernel(block: &mut [u8], lane: usize, vector: &[f32], signs: &mut [f32]))
 }
 
 /// For each coordinate of a block's `lane`, whether it is positive.

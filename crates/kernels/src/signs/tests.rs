@@ -10,11 +10,33 @@ fn vector(rng: &mut ChaCha8Rng, width: usize) -> Vec<f32> {
     (0..width).map(|_| rng.random_range(-1.0..1.0)).collect()
 }
 
+fn store_signs(block: &mut [u8], lane: usize, vector: &[f32]) {
+    write_signs(Isa::best(), block, lane, vector, &mut vec![0.0; vector.len()]);
+}
+
 fn scanned(isa: Isa, query: &[f32], blocks: &[u8], terms: Terms) -> Vec<f32> {
     let (mut table, mut bounds) = (Table::default(), Vec::new());
     table.fill(isa, query);
     scan(isa, &table, [Run { blocks, next: blocks, terms }].into_iter(), &mut bounds);
     bounds
+}
+
+#[test]
+fn every_level_writes_signs_that_read_back() {
+    let mut values = vector(&mut ChaCha8Rng::seed_from_u64(4), 128);
+    values[..2].copy_from_slice(&[0.0, -0.0]);
+    let expected = Vec::from_iter(values.iter().map(|&value| value >= 0.0));
+    for &isa in Isa::supported() {
+        let (mut block, mut signs) = (vec![0; block_bytes(128)], [0.0; 128]);
+        write_signs(isa, &mut block, 5, &values, &mut signs);
+        assert_eq!(Vec::from_iter(read_signs(&block, 5)), expected, "{isa:?}");
+        assert!(
+            signs
+                .iter()
+                .zip(&expected)
+                .all(|(&sign, &is_up)| sign == if is_up { 1.0 } else { -1.0 })
+        );
+    }
 }
 
 #[test]
@@ -42,7 +64,7 @@ fn a_scan_gives_the_product_of_the_query_and_the_signs() {
         let mut products = Vec::new();
         for lane in 0..LANES {
             let code = vector(&mut rng, width);
-            write_signs(&mut block, lane, &code);
+            store_signs(&mut block, lane, &code);
             Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
             products.push(query.iter().zip(&code).map(|(q, c)| q * c.signum()).sum::<f32>());
         }
@@ -61,7 +83,7 @@ fn the_largest_sum_does_not_overflow() {
     let ones = [1.0; 4096];
     let mut block = vec![0; block_bytes(4096)];
     for lane in 0..LANES {
-        write_signs(&mut block, lane, &ones);
+        store_signs(&mut block, lane, &ones);
         Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
     }
     for &isa in Isa::supported() {
@@ -77,7 +99,7 @@ fn a_copied_lane_scans_alike_and_unused_lanes_never_show() {
     let mut from = vec![0; block_bytes(128)];
     (0..LANES).for_each(|lane| Factors::UNUSED.write(&mut from, lane));
     let mut to = from.clone();
-    write_signs(&mut from, 3, &vector(&mut rng, 128));
+    store_signs(&mut from, 3, &vector(&mut rng, 128));
     Factors { add: 1.5, scale: 0.25 }.write(&mut from, 3);
     copy_lane(&from, 3, &mut to, 14);
     for &isa in Isa::supported() {
@@ -120,7 +142,7 @@ fn a_scan_takes_queries_of_any_size() {
     for width in [64, 320, 4032] {
         let (query, mut block) = (vector(&mut rng, width), vec![0; block_bytes(width)]);
         for lane in 0..LANES {
-            write_signs(&mut block, lane, &vector(&mut rng, width));
+            store_signs(&mut block, lane, &vector(&mut rng, width));
             Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
         }
         let usual = scanned(Isa::SCALAR, &query, &block, EVERYTHING);

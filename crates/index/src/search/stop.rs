@@ -24,8 +24,11 @@ const FORECAST_POWER: f32 = 0.4;
 /// A search that has had no late witness may have been unlucky, so it counts this many more.
 const UNSEEN_WITNESSES: f32 = 0.4;
 
-/// The ceiling of a search for ten hits among up to [`FULL_ROWS`].
-const CEILING: f32 = 120_000.0;
+/// No search for ten hits has a lower ceiling, whatever calibration sees.
+const LEAST_CEILING: f32 = 65_000.0;
+
+/// Calibration chooses none higher among up to [`FULL_ROWS`].
+const MOST_CEILING: f32 = 330_000.0;
 
 /// A full tablet's rows. Among more, budgets grow as the root of the rows, and ceilings as the rows.
 const FULL_ROWS: f32 = 2e6;
@@ -35,7 +38,7 @@ const DEPTH_POWER: f32 = 0.35;
 
 /// With more late witnesses than this, the leaves hardly lead to the hits, and the ceiling rises.
 /// A scan in random order would have sixteen.
-const UNGUIDED_WITNESSES: f32 = 5.0;
+const UNGUIDED_WITNESSES: f32 = 4.0;
 
 /// With less [`Progress::guidance`], hits may lie anywhere, as those of one word do among sparse
 /// vectors. That has under 0.05, and typed queries of text embeddings over 0.1.
@@ -51,9 +54,10 @@ const LEFT_TO_CHANCE: f32 = 0.15;
 /// What calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
-    /// Multiplies what a witness is worth, and its root multiplies the ceiling. It is 1 unless trials
-    /// missed too much.
+    /// Multiplies what a witness is worth. It is 1 unless trials missed too much.
     pub effort: f32,
+    /// The most codes that a search of this index alone scans for ten hits, if the leaves lead to them.
+    pub ceiling: f32,
 }
 
 /// Where a search of one index stands.
@@ -78,14 +82,14 @@ pub(super) struct Progress {
 
 impl StopRule {
     /// For an index whose leaves can't be trusted to lead to hits: every search scans all of it.
-    pub const EXHAUSTIVE: StopRule = StopRule { effort: f32::INFINITY };
+    pub const EXHAUSTIVE: StopRule = StopRule { effort: f32::INFINITY, ceiling: f32::INFINITY };
 
     /// For sound leaves that calibration has yet to try.
-    pub const CAUTIOUS: StopRule = StopRule { effort: 2.0 };
+    pub const CAUTIOUS: StopRule = StopRule { effort: 1.5, ceiling: f32::INFINITY };
 
     /// The rule for an older release's leaves. They have no residual lists, which typed words rely on.
     pub fn without_residual_lists(self) -> StopRule {
-        StopRule { effort: self.effort.max(6.0) }
+        StopRule { effort: self.effort.max(6.0), ceiling: self.ceiling.max(260_000.0) }
     }
 
     /// The codes that the search is likely to need in all. It ends once it has scanned that many.
@@ -97,7 +101,9 @@ impl StopRule {
         let worth = self.effort * depth * CODES_PER_WITNESS * witnesses * (size * plausible).sqrt();
         let needed = now.scanned * libm::powf(worth / now.scanned.max(1.0), FORECAST_POWER);
 
-        let ceiling = self.effort.sqrt() * CEILING * size * depth;
+        // What one index of all the rows would have.
+        let ceiling = (self.ceiling / now.share.sqrt()).max(LEAST_CEILING * size);
+        let ceiling = depth * ceiling.min(MOST_CEILING * size);
         // Several indexes share the ceiling by their sizes, or by where the witnesses lie.
         let unguided = now.weighted_late() / UNGUIDED_WITNESSES;
         let ceiling = ceiling * now.share.max(unguided).max(unguided * unguided);
@@ -123,7 +129,8 @@ impl Progress {
 mod tests {
     use super::*;
 
-    const RULE: StopRule = StopRule { effort: 1.0 };
+    const CEILING: f32 = 100_000.0;
+    const RULE: StopRule = StopRule { effort: 1.0, ceiling: CEILING };
     const EASY: Progress = Progress {
         scanned: 20_000.0,
         late: 0.0,

@@ -26,7 +26,7 @@ struct Saved {
 /// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
 /// Its version is also that of the tree's own blobs.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
-const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 3 };
+const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 4 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.

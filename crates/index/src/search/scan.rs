@@ -44,9 +44,10 @@ const NORMAL_TAIL: f32 = 0.1;
 /// A scan with a budget of this many codes is shared among the cores.
 const SHARED_BUDGET: f32 = 30_000.0;
 
-/// A shared search scans an index of no more rows, such as a tablet's captures, as if all its leaves were
-/// loose. That one pass is quicker than rounds of its own.
+/// An index with no more rows and no larger a share of the search's, such as a tablet's captures, is scanned
+/// as if all its leaves were loose. That one pass is quicker than rounds of its own.
 const SMALL_ROWS: usize = 25_000;
+const SMALL_SHARE: f32 = 1.0 / 64.0;
 
 /// Fewer leaves aren't worth a shard of their own, whose loads would have nothing to overlap with.
 const SHARD_LEAVES: usize = 8;
@@ -138,7 +139,9 @@ impl<'a> Scan<'a> {
             exhaustive,
             unscored_matches: None,
         };
-        if scope.part.rows <= SMALL_ROWS && workers.shares() > 1 {
+        let is_small = scope.part.rows <= SMALL_ROWS && scope.share <= SMALL_SHARE;
+        // An earlier part's candidates will give the pass a limit.
+        if is_small && !harvest.candidates.is_empty() {
             (scan.loose, scan.exhaustive) = (exhaustive::leaves(&scope), Some(Vec::new()));
         } else {
             scan.open_own_leaves(workers, harvest);

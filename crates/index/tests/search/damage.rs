@@ -123,3 +123,23 @@ fn a_bit_that_flips_in_a_small_shard_after_its_check_hides_no_match() {
         }
     }
 }
+
+#[test]
+fn a_small_index_beside_a_large_one_hides_no_record_even_with_damaged_leaves() {
+    let vectors = Source::new().topics(20_300);
+    let [large, mut small] =
+        [&vectors[300..], &vectors[..300]].map(|it| Model::of(Metric::Cosine, it));
+    let large = large.index.snapshot();
+    let assert_finds_all = |small: &Model| {
+        let snapshot = small.index.snapshot();
+        for (&id, point) in small.points.iter().step_by(5) {
+            let found = find(&[&large, &snapshot], point, 1);
+            assert_eq!((found.hits[0].part, ids(&found)), (1, vec![id]));
+        }
+    };
+    assert_finds_all(&small);
+    small.reopen();
+    blank(&small, "leaves", 1);
+    assert_finds_all(&small);
+    assert!(small.index.snapshot().is_damaged());
+}

@@ -5,21 +5,22 @@
 //!
 //! On a busy machine Linux wakes a thread on its waker's core, and a whole team ends up on one. So the
 //! cores are dealt into *seats*, each with a helper that keeps to it. The caller takes the seat that it
-//! is on, and that seat's helper sleeps.
+//! is on, and that seat's helper sleeps. A helper that loses its core in the middle of a job is lent the caller's.
 
 #![allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, PoisonError, RwLock};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use crate::real::system::hints;
+use crate::real::system::hints::{self, SystemThread};
 
 /// A helper on standby sleeps after this long without a job, since its caller is then waiting for the disk.
 const HELPER_PATIENCE: Duration = Duration::from_millis(1);
-/// The caller sleeps after waiting this long for a helper. If that one was preempted, it gets the core.
-const CALLER_PATIENCE: Duration = Duration::from_micros(200);
+/// The caller checks this often whether the helpers that it waits for are still running.
+const CALLER_PATIENCE: Duration = Duration::from_micros(120);
 /// How often a waiting thread looks for each time that it reads the clock.
 const LOOKS: u32 = 256;
 
@@ -33,12 +34,31 @@ struct Shared {
     posted: AtomicU64,
     /// How many [`Standby`]s there are.
     standbys: AtomicUsize,
-    /// Each seat's cores, if the system tells them.
-    seats: Vec<Vec<usize>>,
+    seats: Vec<Seat>,
     /// Each seat's helper, unless the system refused the thread.
     helpers: OnceLock<Vec<Option<Thread>>>,
     /// The core that the caller was last seen on.
     callers_core: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Seat {
+    /// It has none if the system doesn't tell them.
+    cores: Vec<usize>,
+    helper: OnceLock<SystemThread>,
+    /// Whether its helper is in a job.
+    is_working: OwnLine<AtomicBool>,
+}
+
+/// Keeps a value that one thread writes often away from what others read.
+#[derive(Default)]
+#[repr(align(128))]
+struct OwnLine<T>(T);
+
+impl Seat {
+    fn working_helper(&self) -> Option<&SystemThread> {
+        self.helper.get().filter(|_| self.is_working.0.load(Ordering::Relaxed))
+    }
 }
 
 /// Its threads last as long as the process.
@@ -60,7 +80,10 @@ impl Team {
     /// Starts the helpers, so that so many `threads` can run a job, with the caller's.
     pub fn new(name: &str, threads: usize) -> Team {
         let cores = hints::allowed_cores();
-        let seat = |number| cores.iter().copied().skip(number).step_by(threads).collect();
+        let seat = |number| Seat {
+            cores: cores.iter().copied().skip(number).step_by(threads).collect(),
+            ..Seat::default()
+        };
         let shared =
             Arc::new(Shared { seats: (0..threads).map(seat).collect(), ..Shared::default() });
         let spawn = |seat| {
@@ -101,10 +124,35 @@ impl Team {
 
 impl Shared {
     fn set(&self, job: Option<Job>) {
-        let try_lock = || self.job.try_write().ok();
-        // A helper ends its share within microseconds, which is sooner than this thread would wake.
-        let spun = try_lock().or_else(|| spin(CALLER_PATIENCE, || true, try_lock));
-        *spun.unwrap_or_else(|| self.job.write().unwrap_or_else(PoisonError::into_inner)) = job;
+        *self.job.try_write().unwrap_or_else(|_| self.wait_for_helpers()) = job;
+    }
+
+    /// A helper ends its share within microseconds, which is sooner than this thread would wake. So this
+    /// thread sleeps only if one has stopped running, and hands that one its core.
+    fn wait_for_helpers(&self) -> RwLockWriteGuard<'_, Option<Job>> {
+        let mut times = Vec::new();
+        let stopped = loop {
+            if let Some(job) = spin(CALLER_PATIENCE, || true, || self.job.try_write().ok()) {
+                return job;
+            }
+            let time = |seat: &Seat| seat.working_helper().map(SystemThread::processor_time);
+            let before = std::mem::replace(&mut times, self.seats.iter().map(time).collect());
+            let has_stopped = |&at: &usize| times[at].is_some() && times[at] == before[at];
+            let stopped = Vec::from_iter((0..before.len()).filter(has_stopped));
+            if !stopped.is_empty() || times == before {
+                break stopped;
+            }
+        };
+        let send_to = |cores: Option<&[usize]>| {
+            for seat in stopped.iter().map(|&at| &self.seats[at]) {
+                seat.helper.get().inspect(|it| it.keep_to_cores(cores.unwrap_or(&seat.cores)));
+            }
+        };
+        self.seat_caller();
+        send_to(Some(hints::current_core().as_slice()));
+        let job = self.job.write().unwrap_or_else(PoisonError::into_inner);
+        send_to(None);
+        job
     }
 
     /// Notes where this thread is, and returns its seat.
@@ -115,7 +163,7 @@ impl Shared {
 
     fn callers_seat(&self) -> usize {
         let core = self.callers_core.load(Ordering::Relaxed);
-        self.seats.iter().position(|cores| cores.contains(&core)).unwrap_or(0)
+        self.seats.iter().position(|seat| seat.cores.contains(&core)).unwrap_or(0)
     }
 
     /// The helpers of all other seats but the caller's.
@@ -141,7 +189,8 @@ impl Shared {
     }
 
     fn help(&self, seat: usize) {
-        hints::keep_to_cores(&self.seats[seat]);
+        let Seat { cores, helper, is_working: OwnLine(is_working) } = &self.seats[seat];
+        helper.get_or_init(SystemThread::current).keep_to_cores(cores);
         let mut seen = 0;
         loop {
             let news = || Some(self.posted.load(Ordering::Acquire)).filter(|&now| now != seen);
@@ -151,7 +200,10 @@ impl Shared {
             };
             seen = posted;
             if let Ok(Some(job)) = self.job.try_read().as_deref() {
-                job(seat);
+                is_working.store(true, Ordering::Relaxed);
+                // The thread must outlast a panic, or its id could come to name another.
+                _ = catch_unwind(AssertUnwindSafe(|| job(seat)));
+                is_working.store(false, Ordering::Relaxed);
             }
         }
     }
@@ -194,6 +246,30 @@ fn spin<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_helper_that_stops_in_a_job_is_waited_for_and_gets_its_own_cores_back() {
+        let (mut team, caller) = (Team::new("test", 2), thread::current().id());
+        let (_standby, shared) = (team.stand_by(), team.shared.clone());
+        let [running, ended, strays] = [0; 3].map(AtomicUsize::new);
+        for round in 0..40 {
+            team.run(&|seat| {
+                let (is_helper, own) =
+                    (thread::current().id() != caller, &shared.seats[seat].cores);
+                let is_stray = is_helper && !own.is_empty() && hints::allowed_cores() != *own;
+                // Only a caller that has ended its own share lends its core.
+                if is_stray && ended.load(Ordering::SeqCst) == round {
+                    strays.fetch_add(1, Ordering::SeqCst);
+                }
+                running.fetch_add(1, Ordering::SeqCst);
+                thread::sleep(Duration::from_millis(if is_helper { 4 } else { 1 }));
+                running.fetch_sub(1, Ordering::SeqCst);
+                ended.fetch_add(usize::from(!is_helper), Ordering::SeqCst);
+            });
+            assert_eq!(running.load(Ordering::SeqCst), 0);
+        }
+        assert_eq!(strays.into_inner(), 0);
+    }
 
     #[test]
     fn a_job_has_ended_on_every_thread_when_run_returns() {

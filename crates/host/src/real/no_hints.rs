@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 pub fn read_sparingly(_: &File) {}
 
@@ -27,7 +28,19 @@ pub fn allowed_cores() -> Vec<usize> {
     Vec::new()
 }
 
-pub fn keep_to_cores(_: &[usize]) {}
+pub struct SystemThread;
+
+impl SystemThread {
+    pub fn current() -> SystemThread {
+        SystemThread
+    }
+
+    pub fn processor_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    pub fn keep_to_cores(&self, _: &[usize]) {}
+}
 
 pub fn current_core() -> Option<usize> {
     None

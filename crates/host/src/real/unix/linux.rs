@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
 // The bindings to some C libraries, such as Android's, lack these.
 const MADV_PAGEOUT: i32 = 21;
@@ -118,11 +119,37 @@ pub fn allowed_cores() -> Vec<usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
-/// Has this thread run only on some of its [`allowed_cores`].
-pub fn keep_to_cores(cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    let _ = sched_setaffinity(None, &set);
+/// A thread that lasts as long as the process, as the system knows it.
+pub struct SystemThread {
+    id: Pid,
+    clock: libc::clockid_t,
+}
+
+#[allow(unsafe_code)]
+impl SystemThread {
+    pub fn current() -> SystemThread {
+        let mut clock = libc::CLOCK_MONOTONIC;
+        // SAFETY: this thread exists, and the call writes only to `clock`.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+        SystemThread { id: gettid(), clock }
+    }
+
+    /// How long it has run.
+    pub fn processor_time(&self) -> Duration {
+        // SAFETY: all zeros are a valid `timespec`, and the call writes only to it.
+        unsafe {
+            let mut time: libc::timespec = std::mem::zeroed();
+            libc::clock_gettime(self.clock, &mut time);
+            Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        }
+    }
+
+    /// Has it run only on these cores.
+    pub fn keep_to_cores(&self, cores: &[usize]) {
+        let mut set = CpuSet::new();
+        cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+        let _ = sched_setaffinity(Some(self.id), &set);
+    }
 }
 
 /// The core that this thread is running on.

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
+use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
@@ -8,6 +9,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Index;
+use crate::leaves::posting_list::Entry;
+use crate::leaves::{LeafPosition, Rebuild, Tree};
 use crate::records::Row;
 
 const WIDTH: usize = 64;
@@ -110,4 +113,27 @@ fn an_index_whose_rows_have_all_died_drops_its_lists_and_takes_new_rows() {
     assert!(lists(&index).is_empty());
     add(&mut index, ROWS..2 * ROWS, 0.4);
     assert!(share_listed_by_trait(&settled(index), ROWS..2 * ROWS) > 0.6);
+}
+
+#[test]
+fn only_leaves_that_hold_second_copies_themselves_count_as_an_older_releases() {
+    let mut index = loaded(0.02);
+    let (records, change) = (index.snapshot().records, index.begin());
+    let mut tree = Tree::clear(records.anchors().space(), change.store);
+    tree.insert(&Vec::from_iter(0..ROWS), &records, change.store).unwrap();
+    // The second turn rebuilds what the first has left.
+    for _ in 0..2 {
+        let mut rest = ControlFlow::Continue(Rebuild::new(&tree, &records, change.store));
+        while let ControlFlow::Continue(rebuild) = rest {
+            rest = rebuild.step(&mut tree, &records, change.store).unwrap();
+        }
+        assert!(!tree.predates_residual_lists());
+        Arc::make_mut(&mut tree.branches).retain(|branch| !branch.is_residual);
+        let spilled = (LeafPosition::default(), vec![Entry { row: 0, is_primary: false }]);
+        // With no arrivals, a merge moves the delta into the base.
+        for arrivals in [spilled, Default::default()] {
+            tree.merge(&[arrivals], &records, change.store).unwrap();
+        }
+        assert!(tree.predates_residual_lists());
+    }
 }

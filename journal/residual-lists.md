@@ -40,7 +40,10 @@ The last figure flatters inserts, since an opened leaf's delta is always scanned
 
 Spilled copies suit data with no shared traits, so I also made up seven such sets of 700,000 or 2M rows: tight clusters, small topics, log-normal lengths under dot, and Gaussians of 12 to 32 dimensions.
 With the lists and the [new stop rule](witnesses.md) together, the least recall is 0.967, where it was 0.980. Most queries scan less. But noisy ones more often end in a scan of everything: on 20 dimensions their median
-went from 290,000 codes to 1,100,000, and under dot their p99 from 200,000 to 740,000. I didn't find out which of the two changes does that.
+went from 290,000 codes to 1,100,000, and under dot their p99 from 200,000 to 740,000.
+
+The first comes from the lists' wide blocks, which the rule of chance weighs at face value. Leaving those out brought that median to 190,000, for 0.003 of recall. It is not in the code, since random directions rely on that rule
+and I didn't check them. It changed nothing under dot, whose cause I didn't find.
 
 ## What it costs
 

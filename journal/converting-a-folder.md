@@ -17,6 +17,22 @@ The first open turns each ledger into entries of the journal, and rewrites no se
 
 The receipts that absent writes had missed aren't converted. A segment that returns has all receipts read again, as any other does.
 
+## How each old write is sent
+
+An old write keeps its region, and its time is its number in its log. That time isn't final until a survey shows that the cloud has the write, so it may be lifted.
+
+| An old write | Is sent |
+| --- | --- |
+| that is pending | under its own id. If it is a delete, a twin goes to the other write regions. |
+| that uploads had stepped over | under an id that is derived from its own, since its stream's mark has passed it |
+| whose segment is missing | in the same way, once the segment is back. Meanwhile answers are incomplete, and each stretch of such writes counts as one pending write. |
+| that is out of turn, and whose key has been written again | to the feed alone if it is an add, and not at all if it is a delete or was retried |
+| that 0.1.0 or c35b7ec had given up, and whose bytes are still in the log | if it is above its stream's mark. One that was given up in the week before is also sent if the mark has passed it since, so it may arrive twice. |
+
+A write that was logged in format 1 retires by the receipts of format 1, which the cloud goes on making for that device.
+
+A capture that the app added again while its segment was missing reaches the feed once, unless one copy is sent after the upgrade while the other is still missing.
+
 ## What the first version got wrong
 
 A throwaway script drove the real binary of 0.2.0 through random adds, deletes, retries, moves, kills and missing files. It upgraded the tablet at a random step, and went on.

@@ -9,6 +9,15 @@ them again took their finer codes away too, for 0.78 and 0.76, as it saw them in
 
 Records of one kind gather in space, whenever they arrive, and the encoder has already decoded their cell. So [it finds them itself](../docs/codes.md#odd-records), and every path that encodes gets that.
 
+- **Under dot,** it takes the directions of the group's 32 longest records out of a sample of the others. No code may have more error than suits neighbours that are 2.8 times the usual rest apart.
+  So a record that a few huge directions dominate gets up to eight more bits, even if it is the first of its kind.
+- **Under cosine and l2,** it tries the whole group, and clusters of 32 or more around the fresh points, for a thin shell whose centre is not the origin. A member's code keeps its distance from
+  that centre, and gets up to three more bits, the more the thinner the shell is.
+
+Under l2, a shell that overlaps other records may fall into so many cells that none shows it. So there the publisher also looks at the new records of every version that has 32 or more, in batches of 1,024.
+Smaller writes are looked at together, in windows of the latest 64, 256 and 1,024 records, each whenever half of it is new. A shell with 32 records in a batch is measured with its own probes, and gets another bit while it loses over 0.035, up to five with the region's own.
+In a write of over 32,768 records, or of most of its region, only every eighth record is looked at first, so a shell needs 256.
+
 Recall of 50 hard queries, with every code scored, for odd records beside 9,000 ordinary ones of 320 dimensions. The ordinary codes stayed within a byte of 250.
 
 | Odd records | In writes of | The batch check alone | The encoder alone |

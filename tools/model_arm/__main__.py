@@ -22,6 +22,7 @@ from .trace import build_plugin, record
 @dataclass(frozen=True)
 class Query:
     kind: str
+    """With any filter after an `@`."""
     number: int
     recall: float
     """That of its whole kind."""
@@ -47,7 +48,9 @@ def p99_queries(arguments: list[str], kinds: list[str]) -> list[Query]:
 
 
 def model(program: Program, plugin: Path, arguments: list[str], query: Query) -> Model:
-    only = ["--no-upkeep", f"--kinds={query.kind}", f"--query={query.number}"]
+    kind, _, cut = query.kind.partition("@")
+    only = ["--no-upkeep", f"--kinds={kind}", f"--query={query.number}"]
+    only += [f"--filters={cut}"] if cut else []
     replay = Replay(
         program, record(program, plugin, arguments + only, min(os.sched_getaffinity(0)))
     )
@@ -81,6 +84,7 @@ def main() -> None:
     add("data", help="a folder from tools.embeddings")
     add("index", help="the benchmark's index, which is built if the folder is empty")
     add("--kinds", nargs="+", default=[], help="such as fault-note (default: all of the set's)")
+    add("--filters", nargs="+", default=[], help="such as random:10 (default: none)")
     add("--functions", type=int, default=20, help="how many to list for the slowest kind")
     add("--rustc", default="target/arm-rust/bin/rustc", help="one with aarch64's standard library")
     options = parser.parse_args()
@@ -89,7 +93,8 @@ def main() -> None:
 
     arguments = [options.data, options.index]
     benchmark = build_for_arm(str(Path(options.rustc).absolute()))
-    queries = p99_queries(arguments, options.kinds)
+    filters = [f"--filters={cut}" for cut in options.filters]
+    queries = p99_queries(arguments + filters, options.kinds)
     with tempfile.TemporaryDirectory() as folder:
         program = Program.traceable(benchmark, Path(folder, benchmark.name))
         work = partial(model, program, build_plugin(Path(folder)), arguments)

@@ -1,10 +1,11 @@
 //! The rows that match a filter, as a bitmap that is worked out once for each search.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use cellsync_codec::Record;
 use cellsync_host::Paging;
+use cellsync_kernels::bitmaps::count_common;
 use cellsync_kernels::{Isa, signs};
 
 use super::condition::Test;
@@ -12,13 +13,22 @@ use super::{Condition, Expression, Filter};
 use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
 use crate::records::word_index::Lookup;
 use crate::records::{Records, Row, count_set, is_set, set_bits};
+use crate::search::Workers;
 use crate::words::AllWords;
 
 /// A filter's pages are evicted together. This many shards show that they have been, so that those
 /// of the rest can be fetched.
 const FIRST_SHARDS: usize = 3;
 
+/// So many shards are worth sharing among the cores.
+const SHARED_SHARDS: usize = 12;
+
+/// A thread keeps the memory of a selection of more words.
+const SPARE_WORDS: usize = 8192;
+
 thread_local! {
+    /// Reusing a large selection's memory saves clearing it, and faulting in new pages.
+    static SPARE_BITS: Cell<Vec<u64>> = Cell::default();
     static PAGING: RefCell<Paging> = RefCell::default();
 }
 
@@ -31,29 +41,41 @@ pub(crate) struct Selection {
 
 impl Selection {
     pub(super) fn new(filter: &Filter, records: &Records) -> Selection {
-        let mut bits = Vec::with_capacity(records.live_words().len() + 1);
-        bits.extend(records.live_words());
-        if !filter.is_empty() {
-            let (shards, damaged): (Vec<_>, Vec<_>) =
-                records.shards().partition(|shard| records.is_shard_intact(shard));
-            let (first, rest) = shards.split_at(shards.len().min(FIRST_SHARDS));
-            for shards in [first, rest].into_iter().filter(|shards| !shards.is_empty()) {
-                let apply =
-                    |is_paging| apply_to_shards(filter, records, shards, is_paging, &mut bits);
-                PAGING.with_borrow_mut(|paging| paging.watch(shards.len(), apply));
-            }
-            let unindexed = || {
-                let rows = damaged.iter().flat_map(|shard| shard.rows());
-                rows.filter(|&row| records.is_live(row)).chain(records.unindexed_rows())
-            };
-            unindexed().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
-            records.visit(unindexed(), |row, record| {
-                bits[row as usize / 64] |= u64::from(filter.accepts(record)) << (row % 64);
-            });
+        let live = records.live_words();
+        let mut bits = if live.len() >= SPARE_WORDS { SPARE_BITS.take() } else { Vec::new() };
+        // Any row that damage has put past the end is looked up in one more word.
+        bits.resize(live.len() + 1, 0);
+        if filter.is_empty() {
+            bits.splice(.., live.iter().copied().chain([0]));
+            return Selection { count: count_set(&bits), bits };
         }
-        // Any row that damage has put past the end is looked up here.
-        bits.push(0);
-        Selection { count: count_set(&bits), bits }
+        let (shards, damaged): (Vec<_>, Vec<_>) =
+            records.shards().partition(|shard| records.is_shard_intact(shard));
+        let (mut pieces, mut workers) = (Piece::cut(&mut bits, &shards), Workers::default());
+        if shards.len() >= SHARED_SHARDS {
+            workers.share();
+        }
+        let (first, rest) = pieces.split_at_mut(shards.len().min(FIRST_SHARDS));
+        for pieces in [first, rest].into_iter().filter(|pieces| !pieces.is_empty()) {
+            let count = pieces.len();
+            let select = |is_paging| {
+                if is_paging {
+                    fetch(filter, records, &Vec::from_iter(pieces.iter().map(|piece| piece.shard)));
+                }
+                workers.run(pieces, |_, piece| piece.select(filter, records));
+            };
+            PAGING.with_borrow_mut(|paging| paging.watch(count, select));
+        }
+        let mut count = pieces.iter().map(|piece| piece.count).sum();
+        let rows = damaged.iter().flat_map(|shard| shard.rows());
+        let unindexed = rows.filter(|&row| records.is_live(row)).chain(records.unindexed_rows());
+        records.visit(unindexed, |row, record| {
+            if filter.accepts(record) {
+                bits[row as usize / 64] |= 1 << (row % 64);
+                count += 1;
+            }
+        });
+        Selection { bits, count }
     }
 
     pub fn contains(&self, row: Row) -> bool {
@@ -94,32 +116,60 @@ impl Selection {
     }
 }
 
-fn apply_to_shards(
-    filter: &Filter,
-    records: &Records,
-    shards: &[&Shard],
-    is_paging: bool,
-    bits: &mut [u64],
-) {
-    // Each wave's pages say which the next needs. That is three waits for the disk, not hundreds.
-    if is_paging {
-        shards.iter().for_each(|shard| shard.fetch_labels());
-        for wave in [Condition::fetch_tables, Condition::fetch] {
-            for &shard in shards {
-                filter.expression.for_each_condition(&mut |condition| wave(condition, shard));
-            }
+impl Drop for Selection {
+    fn drop(&mut self) {
+        if self.bits.len() > SPARE_WORDS {
+            SPARE_BITS.set(std::mem::take(&mut self.bits));
         }
-        filter.expression.for_each_condition(&mut |condition| {
-            if let Test::Match(words) = &condition.test {
-                Lookup::new(records, shards.iter().copied()).find(words.terms(), |at| at);
-            }
-        });
     }
-    for &shard in shards {
-        let [start, end] =
-            [shard.rows().start, shard.rows().end].map(|row| bits.len().min(row as usize / 64));
-        Evaluator { records, shard }.apply(filter, &mut bits[start..end]);
+}
+
+/// One shard's part of a selection.
+struct Piece<'a> {
+    shard: &'a Shard,
+    words: &'a mut [u64],
+    count: usize,
+}
+
+impl<'a> Piece<'a> {
+    /// Cuts out the words of rising `shards`, and clears all the other `bits`.
+    fn cut(mut bits: &'a mut [u64], shards: &[&'a Shard]) -> Vec<Piece<'a>> {
+        let (last, mut done, mut pieces) = (bits.len() - 1, 0, Vec::with_capacity(shards.len()));
+        for &shard in shards {
+            let [start, end] =
+                [shard.rows().start, shard.rows().end].map(|row| last.min(row as usize / 64));
+            let (gap, rest) = bits.split_at_mut(start - done);
+            let (words, rest) = rest.split_at_mut(end - start);
+            gap.fill(0);
+            pieces.push(Piece { shard, words, count: 0 });
+            (bits, done) = (rest, end);
+        }
+        bits.fill(0);
+        pieces
     }
+
+    fn select(&mut self, filter: &Filter, records: &Records) {
+        let live = records.live_words().get(self.shard.rows().start as usize / 64..);
+        self.words.copy_from_slice(&live.unwrap_or_default()[..self.words.len()]);
+        Evaluator { records, shard: self.shard }.apply(filter, self.words);
+        self.count = count_common(Isa::best(), self.words, self.words);
+    }
+}
+
+/// Asks the disk for what a filter reads of some `shards`. Each wave's pages say which the next needs. That
+/// is three waits for the disk, not hundreds.
+fn fetch(filter: &Filter, records: &Records, shards: &[&Shard]) {
+    shards.iter().for_each(|shard| shard.fetch_labels());
+    for wave in [Condition::fetch_tables, Condition::fetch] {
+        for &shard in shards {
+            filter.expression.for_each_condition(&mut |condition| wave(condition, shard));
+        }
+    }
+    filter.expression.for_each_condition(&mut |condition| {
+        if let Test::Match(words) = &condition.test {
+            Lookup::new(records, shards.iter().copied()).find(words.terms(), |at| at);
+        }
+    });
 }
 
 /// Works on one shard, whose bitmaps fit the processor's nearest cache. Each method is given the

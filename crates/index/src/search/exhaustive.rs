@@ -20,6 +20,12 @@ const RANKING_COST: f32 = 0.8;
 const ROW_COST: f32 = 0.15;
 const MATCH_COST: f32 = 10.0;
 
+/// Scoring so many matches takes as long as a hard query with no filter. A budget may yet grow, and the
+/// slowest searches are those that rank for long and then score the matches anyway. So for no more matches
+/// a budget is taken to grow this many times.
+const AFFORDABLE_MATCHES: f32 = 30_000.0;
+const BUDGET_GROWTH: f32 = 3.5;
+
 /// A way to go on with a search of one part.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Method {
@@ -38,7 +44,10 @@ pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     // Only a block that has a match is read.
     let cost = 1.0 - (1.0 - share.min(1.0)).powi(LANES as i32) + ROW_COST;
     let (ranked, exhaustive) = (budget * (cost + RANKING_COST), rows * cost);
-    if share * rows * MATCH_COST < ranked.min(exhaustive)
+    let matches = share * rows;
+    let feared = if matches <= AFFORDABLE_MATCHES { BUDGET_GROWTH * ranked } else { ranked };
+    if scope.selection.is_some()
+        && matches * MATCH_COST < feared.min(exhaustive)
         && scope.part.records.are_codes_in_memory()
     {
         Method::Matches

@@ -159,6 +159,23 @@ mod tests {
 
     proptest! {
         #[test]
+        fn the_groups_within_a_rank_are_found_on_every_processor(
+            groups in prop::collection::vec((0.0_f32..3.0, 0.0_f32..1.0), 1200),
+            worst in 0.0_f32..2.0,
+        ) {
+            let (means, variances): (Vec<f32>, Vec<f32>) = groups.iter().copied().unzip();
+            for by in [Optimism::Variance(0.3), Optimism::Deviation(0.3)] {
+                let ranked = (0..).zip(&groups).filter(|(_, it)| by.rank(it.0, it.1) <= worst);
+                let expected = Vec::from_iter(ranked.map(|(lane, _)| lane));
+                for &isa in Isa::supported() {
+                    let mut lanes = Vec::new();
+                    within(isa, &means, &variances, by, worst, &mut lanes);
+                    prop_assert_eq!(&lanes, &expected);
+                }
+            }
+        }
+
+        #[test]
         fn weights_are_near_their_formula_and_the_same_everywhere(
             groups in prop::collection::vec((0.0_f32..3.0, 0.01_f32..1.0), 1..60),
             limit in 0.0_f32..2.0,

@@ -90,23 +90,16 @@ impl Frontier {
         groups.map(move |(&mean, &variance)| by.rank(mean, variance))
     }
 
-    /// The lanes before `end` of the groups whose ranks are at most `worst`.
-    pub fn within(&self, by: Optimism, worst: f32, end: usize) -> Vec<u32> {
-        let mut lanes = Vec::with_capacity(end / 4);
-        groups::within(
-            Isa::best(),
-            &self.means[..end],
-            &self.variances[..end],
-            by,
-            worst,
-            &mut lanes,
-        );
-        lanes
+    /// Replaces `lanes` with those before `end` of the groups whose ranks are at most `worst`.
+    pub fn within(&self, by: Optimism, worst: f32, end: usize, lanes: &mut Vec<u32>) {
+        lanes.clear();
+        groups::within(Isa::best(), &self.means[..end], &self.variances[..end], by, worst, lanes);
     }
 
     /// Takes out up to `most` of the groups whose ranks are at most `worst`, and gives their lanes.
     pub fn take_within(&mut self, by: Optimism, worst: f32, most: usize) -> Vec<u32> {
-        let mut lanes = self.within(by, worst, self.lanes());
+        let mut lanes = Vec::with_capacity(self.lanes() / 4);
+        self.within(by, worst, self.lanes(), &mut lanes);
         lanes.truncate(most);
         lanes.iter().for_each(|&lane| self.remove(lane as usize));
         lanes

@@ -5,7 +5,7 @@
 
 use cellsync_kernels::groups::Optimism;
 use cellsync_kernels::signs::{self, LANES};
-use cellsync_kernels::{Isa, prefetch};
+use cellsync_kernels::{Isa, prefetch, prefetch_ends, prefetch_start};
 
 use super::frontier::Frontier;
 use super::scope::Scope;
@@ -14,8 +14,8 @@ use super::traffic::Stage;
 use super::workers::{SHARES, Workers};
 use crate::leaves::{Branch, LeafLanes, LeafPosition, Probe};
 
-/// Estimating so many branches takes longer than waking the helpers does.
-const SHARED_BRANCHES: usize = 4 * SHARES;
+/// A grove has at least this many branches, unless it is the only one.
+const GROVE_BRANCHES: usize = 4;
 
 /// One leaf in this many is sampled. An odd stride doesn't fall in step with the blocks.
 const STRIDE: usize = 17;
@@ -68,7 +68,15 @@ impl Grove {
         let mut loose = Vec::new();
         frontier.clear();
         *primary_lanes = 0;
+        let mut later = branches.iter().map(|&at| &scope.part.branches[at as usize]);
+        for branch in later.clone() {
+            prefetch_start(&branch.centroid.coordinates);
+            prefetch_start(&branch.variances);
+            prefetch_ends(branch.codes(query.metric()));
+        }
+        later.next().inspect(|first| prefetch(&first.variances));
         self.lanes.estimate(scope.part.branches, branches, query, |branch, estimator| {
+            later.next().inspect(|next| prefetch(&next.variances));
             if !branch.is_intact(trust) {
                 scope.note_damage();
             }
@@ -85,14 +93,14 @@ impl Grove {
         self.loose = loose.iter().map(|&lane| self.lanes.position(lane)).collect();
         let codes = frontier.lanes() / LANES * (signs::block_bytes(query.width()) + 4 * LANES);
         scope.traffic.add(Stage::Rank, codes + branches.len() * query.width());
-        let sample = (0..frontier.lanes() as u32).step_by(STRIDE).collect();
-        self.offer(sample);
+        self.offered.clear();
+        self.offered.extend((0..frontier.lanes() as u32).step_by(STRIDE));
+        self.copy_offers();
     }
 
-    fn offer(&mut self, lanes: Vec<u32>) {
+    fn copy_offers(&mut self) {
         self.offers.clear();
-        self.offers.extend(&self.leaves.frontier, lanes.iter().map(|&lane| lane as usize));
-        self.offered = lanes;
+        self.offers.extend(&self.leaves.frontier, self.offered.iter().map(|&lane| lane as usize));
     }
 }
 
@@ -112,7 +120,7 @@ impl Unopened {
     /// Starts with every leaf but the loose, which it returns.
     pub fn estimate(&mut self, scope: &Scope<'_>, workers: &mut Workers) -> Vec<LeafPosition> {
         let (branches, is_ranked) = (scope.part.branches, scope.part.rule != StopRule::EXHAUSTIVE);
-        let count = if branches.len() >= SHARED_BRANCHES { SHARES } else { 1 };
+        let count = (branches.len() / GROVE_BRANCHES).clamp(1, SHARES);
         if count > 1 {
             workers.share();
         }
@@ -183,15 +191,17 @@ impl Unopened {
         by: Optimism,
         workers: &mut Workers,
     ) -> Vec<Probe> {
-        let (best, mut probes) = (self.pick(Among::Primary, count, by, workers), Vec::new());
-        for of_one in best.chunk_by(|a, b| a.0 == b.0) {
-            let (grove, lanes) = (of_one[0].0, Vec::from_iter(of_one.iter().map(|one| one.1)));
-            let renumber =
-                |probe: Probe| Probe { lane: probe.lane * SHARES as u32 + grove as u32, ..probe };
+        let best = self.pick(Among::Primary, count, by, workers);
+        let by_grove = Vec::from_iter(best.chunk_by(|a, b| a.0 == b.0));
+        let mut probes = vec![Vec::new(); by_grove.len()];
+        workers.run(&mut probes, |at, probes| {
+            let (grove, lanes) = (by_grove[at][0].0, by_grove[at].iter().map(|one| one.1));
+            *probes = scope.measure(&self.groves[grove].lanes, &Vec::from_iter(lanes));
             probes
-                .extend(scope.measure(&self.groves[grove].lanes, &lanes).into_iter().map(renumber));
-        }
-        probes
+                .iter_mut()
+                .for_each(|probe| probe.lane = probe.lane * SHARES as u32 + grove as u32);
+        });
+        probes.concat()
     }
 
     /// Takes out a leaf that [`Unopened::measure_best`] gave.
@@ -234,7 +244,8 @@ impl Unopened {
             return Vec::new();
         }
         self.call_for_offers(among, count, by, workers);
-        let (mut offered, mut best) = (Vec::new(), Vec::new());
+        let all = self.groves.iter().map(|grove| grove.offered.len()).sum();
+        let (mut offered, mut best) = (Vec::with_capacity(all), Vec::with_capacity(all));
         self.offers.clear();
         for (number, grove) in self.groves.iter().enumerate() {
             offered.extend(grove.offered.iter().map(|&lane| (number, lane)));
@@ -254,7 +265,9 @@ impl Unopened {
             sampled += 2 * sampled.isqrt() + 3;
             let worst = signs::threshold(Isa::best(), ranks, sampled);
             workers.run(&mut self.groves, |_, grove| {
-                grove.offer(grove.leaves.frontier.within(by, worst, grove.leaves.end(among)));
+                let Grove { leaves, offered, .. } = grove;
+                leaves.frontier.within(by, worst, leaves.end(among), offered);
+                grove.copy_offers();
             });
             let offered: usize = self.groves.iter().map(|grove| grove.offered.len()).sum();
             if offered >= count || worst == f32::MAX {

@@ -565,6 +565,24 @@ fn every_record_of_many_small_topics_is_found_by_its_own_vector() {
 }
 
 #[test]
+fn sparse_matches_are_scored_when_ranking_would_read_more() {
+    let mut source = Source::new();
+    let model = Model::of(Metric::Cosine, &source.blob(100_000, 64));
+    let filter = Filter::try_from(serde_json::json!({"fiftieth": 7})).unwrap();
+    let (snapshot, mut right) = (model.index.snapshot(), 0);
+    for point in &Vec::from_iter(source.blob(30, 64).iter().map(|query| model.project(query))) {
+        let mut exact = Vec::from_iter((7..100_000).step_by(50));
+        exact.sort_by_cached_key(|id| model.space.distance(point, &model.points[id]).to_bits());
+        let found = search(&[&snapshot], Query { point, k: 10, filter: Some(&filter) });
+        assert!(found.work.rescored >= 2000 && found.work.scanned < 10_000, "{:?}", found.work);
+        let ids = BTreeSet::from_iter(ids(&found));
+        assert_eq!(ids.len(), 10);
+        right += exact[..10].iter().filter(|id| ids.contains(id)).count();
+    }
+    assert!(right >= 291, "{right} of 300");
+}
+
+#[test]
 fn too_many_matches_to_score_are_found_far_from_the_query() {
     const MATCHES: usize = 31_000;
     let mut source = Source::new();

@@ -13,7 +13,7 @@ use crate::records::Row;
 
 /// So many rows are worth waking the helpers for, and so many make a share.
 const WAKING_ROWS: usize = 512;
-const SHARE_ROWS: usize = 12;
+const SHARE_ROWS: usize = 8;
 
 /// How many rows' memory a thread keeps from one search to the next.
 const KEPT_ROWS: usize = 2048;
@@ -126,7 +126,8 @@ impl Reranker {
         workers: &mut Workers,
     ) {
         let reach = |it: &Reranker| (WIDEST_MARGIN, it.witness_limit());
-        self.score_in_batches(parts, candidates, 2 * self.k, reach, workers);
+        self.enqueue(candidates, self.witness_limit());
+        self.score_in_batches(parts, 2 * self.k, reach, workers);
     }
 
     /// Scores the candidates that have a fair chance of being hits. The more those are, the greater a
@@ -139,22 +140,27 @@ impl Reranker {
         workers: &mut Workers,
     ) {
         let reach = |it: &Reranker| (it.margin(most_risk), f32::INFINITY);
-        self.score_in_batches(parts, candidates, 10 * self.k, reach, workers);
+        self.enqueue(candidates, f32::INFINITY);
+        self.score_in_batches(parts, 10 * self.k, reach, workers);
     }
 
-    /// Scores `candidates` in batches that grow from `count`. Before each, `reach` gives the margin and the
+    /// Queues the `candidates` that may be hits, and whose estimates are at most `far`.
+    fn enqueue(&mut self, candidates: &[Candidate], far: f32) {
+        let limit = self.limit();
+        let is_kept = |one: &&Candidate| (one.bound(WIDEST_MARGIN) < limit) & (one.estimate <= far);
+        self.queue.extend(candidates.iter().filter(is_kept));
+    }
+
+    /// Scores the queue in batches that grow from `count`. Before each, `reach` gives the margin and the
     /// worst estimate. The best go first, since they lower the limit and so spare many of the rest.
     fn score_in_batches(
         &mut self,
         parts: &[Part<'_>],
-        candidates: &[Candidate],
         mut count: usize,
         reach: impl Fn(&Reranker) -> (f32, f32),
         workers: &mut Workers,
     ) {
-        let (mut batch, limit) = (Vec::new(), self.limit());
-        self.queue.extend_from_slice(candidates);
-        keep(&mut self.queue, |one| one.bound(WIDEST_MARGIN) < limit);
+        let mut batch = Vec::with_capacity(self.queue.len());
         while !self.queue.is_empty() {
             let (limit, (margin, far)) = (self.limit(), reach(self));
             keep(&mut self.queue, |one| (one.bound(margin) < limit) & (one.estimate <= far));

@@ -52,8 +52,9 @@ const SMALL_SHARE: f32 = 1.0 / 64.0;
 /// Fewer leaves aren't worth a shard of their own, whose loads would have nothing to overlap with.
 const SHARD_LEAVES: usize = 8;
 
-/// A round's blocks are chosen by a threshold, from a sample of the ranks with about this many under it.
-const SAMPLED_BLOCKS: usize = 400;
+/// A round's blocks are chosen by a threshold, from a sample of the ranks. About this many of all the blocks
+/// that the scan will then have chosen are in the sample.
+const SAMPLED_BLOCKS: usize = 500;
 
 /// Among so few rows, a margin that loses no hit costs next to nothing.
 const FEW_ROWS: usize = 2048;
@@ -318,7 +319,7 @@ impl<'a> Scan<'a> {
 
         let wanted = target.saturating_sub(self.chosen).div_ceil(LANES);
         // An odd stride doesn't fall in step with the lanes of a leaf.
-        let stride = (wanted / SAMPLED_BLOCKS) | 1;
+        let stride = (target / LANES / SAMPLED_BLOCKS) | 1;
         let (shards, used) = (&mut self.shards[..self.used], self.used);
         workers.run(shards, |number, shard| {
             let own = Vec::from_iter(picked.iter().copied().skip(number).step_by(used));

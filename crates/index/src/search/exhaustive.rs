@@ -9,7 +9,6 @@ use super::blocks::{self, Harvest, OpenList};
 use super::lookahead::Lookahead;
 use super::scope::Scope;
 use super::traffic::Stage;
-use crate::filter::Selection;
 use crate::leaves::{Branch, Leaf, LeafPosition};
 
 /// How many leaves lie between the one whose rows are tested and the one whose rows are fetched.
@@ -26,9 +25,6 @@ const MATCH_COST: f32 = 10.0;
 /// a budget is taken to grow this many times.
 const AFFORDABLE_MATCHES: f32 = 30_000.0;
 const BUDGET_GROWTH: f32 = 3.5;
-
-/// One leaf in this many shows how a filter's matches lie.
-const SAMPLED_ONE_IN: usize = 64;
 
 /// A way to go on with a search of one part.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,12 +43,7 @@ pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     let share = scope.selection.map_or(1.0, |selection| selection.at_most() as f32 / rows);
     // Only a block that has a match is read.
     let cost = 1.0 - (1.0 - share.min(1.0)).powi(LANES as i32) + ROW_COST;
-    let ranked = budget * (cost + RANKING_COST);
-    // The matches of a filter that goes by topic fill far fewer blocks than those of a random one.
-    let may_be_quicker = scope.selection.filter(|_| rows * (share + ROW_COST) < ranked);
-    let exhaustive = rows
-        * may_be_quicker
-            .map_or(cost, |it| cost.min(matching_blocks(scope, it).max(share) + ROW_COST));
+    let (ranked, exhaustive) = (budget * (cost + RANKING_COST), rows * cost);
     let matches = share * rows;
     let feared = if matches <= AFFORDABLE_MATCHES { BUDGET_GROWTH * ranked } else { ranked };
     if scope.selection.is_some()
@@ -65,22 +56,6 @@ pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
     } else {
         Method::Ranked
     }
-}
-
-/// About what share of the blocks of primary copies have a selected row.
-fn matching_blocks(scope: &Scope<'_>, selection: &Selection) -> f32 {
-    let branches = scope.part.branches.iter().filter(|branch| !branch.is_residual);
-    let leaves = branches.flat_map(|branch| branch.leaves.iter().step_by(SAMPLED_ONE_IN));
-    let leaves = Lookahead::new(leaves, |&leaf| prefetch(std::slice::from_ref(leaf)));
-    let rows = leaves.map(|leaf| leaf.list(Leaf::BASE, scope.query.width()).rows);
-    let blocks =
-        Lookahead::new(rows.filter_map(|rows| rows.chunks(LANES).next()), |rows| prefetch(rows));
-    let (mut matching, mut all) = (1, 1);
-    for rows in blocks {
-        matching += u32::from(selection.test(rows) != 0);
-        all += 1;
-    }
-    matching as f32 / all as f32
 }
 
 /// All the leaves that aren't residual lists.

@@ -33,6 +33,8 @@ use crate::data::Vectors;
 const FREE_BYTES: u64 = 20 << 30;
 /// The time between two captures, in a shift of eight hours with 15,000.
 const CAPTURE_INTERVAL: u64 = 1920 * TIME_UNITS_PER_MS;
+/// Frames are much alike, so the meter learns the length of only one for each so many captures.
+const WEIGH_EVERY: u64 = 128;
 
 pub struct LightClient {
     regions: Arc<Regions<LightRegion>>,
@@ -192,8 +194,11 @@ impl Tablet for LightClient {
         _: usize,
     ) -> Result<Option<Frame>, LocalError> {
         let seqs = seqs.start..seqs.end.min(seqs.start + FRAME_WRITES as u64);
+        let is_weighed = seqs.clone().any(|seq| seq % WEIGH_EVERY == 1);
         let frame = self.region().frame(seqs);
-        self.region().meter.made(frame.writes.len() as u64, seal(&frame).len());
+        if is_weighed {
+            self.region().meter.made(frame.writes.len() as u64, seal(&frame).len());
+        }
         Ok(Some(frame))
     }
 

@@ -28,7 +28,7 @@ pub struct Meter {
 
 #[derive(Default)]
 struct State {
-    /// The captures that it has put in frames, and those frames' length.
+    /// The captures in a sample of its frames, and those frames' length.
     made: (u64, u64),
     /// When the last byte left of the earliest upload that nothing has confirmed yet.
     upload_left: Option<Instant>,

@@ -6,8 +6,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -118,6 +119,9 @@ impl Radio {
             let socket = TcpSocket::new_v4()?;
             socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
             socket.set_nodelay(true)?;
+            if node.ip().is_loopback() {
+                bind_to_own_loopback_address(&socket);
+            }
             socket.connect(node).await
         };
         let mut cut = Box::pin(sleep_until(cut));
@@ -151,6 +155,15 @@ impl Radio {
         *free_at = (Instant::now() - TIMER_SLACK).max(*free_at) + time;
         *free_at
     }
+}
+
+/// Connections from one address to one node share 28,000 ports, and keep them for a minute after
+/// they close. Once half are taken, Linux searches for milliseconds to find each new one a port.
+fn bind_to_own_loopback_address(socket: &TcpSocket) {
+    static CONNECTIONS: AtomicU16 = AtomicU16::new(0);
+    let [high, low] = CONNECTIONS.fetch_add(1, Relaxed).to_be_bytes();
+    // Some systems have only one such address, which the socket then gets as usual.
+    socket.bind(([127, 1, high, low], 0).into()).ok();
 }
 
 /// What a socket has sent.
@@ -210,14 +223,14 @@ impl AsyncRead for Socket {
             this.received = BytesMut::new();
             ready!(this.tcp.poll_read_ready(context))?;
             this.received.reserve(this.radio.burst_bytes);
-            match this.tcp.try_read_buf(&mut this.received) {
-                Ok(0) => return Poll::Ready(Ok(())),
-                Ok(bytes) => {
+            // Unlike `try_read_buf`, this knows after a short read that another would find nothing.
+            match pin!(this.tcp.read_buf(&mut this.received)).poll(context)? {
+                Poll::Ready(0) => return Poll::Ready(Ok(())),
+                Poll::Ready(bytes) => {
                     let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
                     on_air.as_mut().reset(this.radio.reserve(bytes, Direction::Down) + delay);
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error)),
+                Poll::Pending => return Poll::Pending,
             }
         }
         ready!(on_air.as_mut().poll(context));
@@ -262,7 +275,7 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;

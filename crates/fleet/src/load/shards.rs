@@ -8,8 +8,9 @@ use std::io;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// So many clients keep a thread about a third busy.
-const CLIENTS_PER_SHARD: usize = 1000;
+/// So many clients keep a thread about a quarter busy, which leaves room for their handshakes when
+/// they all reconnect.
+const CLIENTS_PER_SHARD: usize = 500;
 
 /// Runtimes of one thread each. Their tasks end when this is dropped.
 pub struct Shards(Vec<(Handle, oneshot::Sender<()>)>);

@@ -99,6 +99,8 @@ pub struct Tuning {
     pub stall_timeout: Duration,
     /// The most writes in an upload's frame. A cut wastes half a frame on average.
     pub frame_writes: usize,
+    /// The most bytes in an upload, before the frame that runs over. A slow link gets fewer.
+    pub upload_bytes: usize,
     /// The pause between passes that check all stored bytes.
     pub scrub_interval: Duration,
 }
@@ -106,7 +108,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         const DAY: Duration = Duration::from_secs(24 * 3600);
-        let Settings { poll_interval, stall_timeout, .. } = Settings::default();
+        let Settings { poll_interval, stall_timeout, upload_bytes, .. } = Settings::default();
         Tuning {
             tail_records: 32,
             max_tail_records: 256,
@@ -116,6 +118,7 @@ impl Default for Tuning {
             poll_interval,
             stall_timeout,
             frame_writes: FRAME_WRITES,
+            upload_bytes,
             scrub_interval: DAY,
         }
     }

@@ -31,7 +31,7 @@ const LOGGING_WEIGHT: f64 = 0.125;
 /// A request with no frames mostly follows a cut, and waits for handshakes. No more of it counts as a round trip.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// With the frame that runs over, this stays under nginx's usual limit of 1 MiB.
-const LONGEST_UPLOAD_BYTES: usize = 640 << 10;
+pub const LONGEST_UPLOAD_BYTES: usize = 640 << 10;
 /// Shorter frames would be mostly their envelopes.
 const LEAST_FRAME_BYTES: usize = 512;
 /// Room for eight writes of 384 dimensions. A link that only seems slow, for its round trip, needs as much.

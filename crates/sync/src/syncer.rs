@@ -23,6 +23,7 @@ use crate::download::Downloads;
 use crate::failure::{Attempt, Failure};
 use crate::hold::{HoldLength, PollRate};
 use crate::link::Link;
+use crate::pace::LONGEST_UPLOAD_BYTES;
 use crate::queue::Goal;
 use crate::rounds::{Rounds, Timing};
 use crate::survey::Surveyed;
@@ -52,6 +53,8 @@ pub struct Settings {
     pub poll_interval: Duration,
     /// A request that makes next to no progress for this long has failed.
     pub stall_timeout: Duration,
+    /// The most bytes in an upload, before the frame that runs over.
+    pub upload_bytes: usize,
     /// Random, and the same at each open of one folder. It shows the cloud two devices with one token.
     pub folder_id: [u8; 4],
 }
@@ -63,6 +66,7 @@ impl Default for Settings {
             allow_http: false,
             poll_interval: Duration::from_secs(5),
             stall_timeout: Duration::from_secs(10),
+            upload_bytes: LONGEST_UPLOAD_BYTES,
             folder_id: [0; 4],
         }
     }
@@ -103,6 +107,7 @@ pub struct Syncer<T: Tablet> {
     pub(crate) tablet: Arc<T>,
     pub(crate) link: Arc<Link>,
     poll_interval: Duration,
+    pub(crate) upload_bytes: usize,
     pub(crate) uploads: tokio::sync::Mutex<Lane<Uploads>>,
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     pub(crate) surveyed: Mutex<Surveyed>,
@@ -171,6 +176,7 @@ impl<T: Tablet> Syncer<T> {
             tablet,
             link: Arc::new(link),
             poll_interval: settings.poll_interval.min(LONGEST_WAIT),
+            upload_bytes: settings.upload_bytes,
             uploads: Default::default(),
             downloads: Default::default(),
             surveyed: Mutex::default(),

@@ -346,7 +346,7 @@ impl<T: Tablet> Syncer<T> {
             can_wait: goal.can_wait,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
-            bytes: uploads.pace.next_upload_bytes(),
+            bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
             frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
             max_bytes,
         };

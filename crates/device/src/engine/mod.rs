@@ -73,6 +73,7 @@ impl Engine {
             allow_http: options.allow_http,
             poll_interval: options.tuning.poll_interval,
             stall_timeout: options.tuning.stall_timeout,
+            upload_bytes: options.tuning.upload_bytes,
             ..Settings::default()
         };
         let has_cloud = !settings.checked_urls()?.is_empty();

@@ -205,6 +205,8 @@ impl Tablet {
                 sim.millis(500..5000)
             },
             frame_writes: sim.range(1..6) as usize,
+            // The shorter ones make a stream of any few writes.
+            upload_bytes: 1 << sim.range(0..12),
             ..Tuning::default()
         };
         let token = Some(self.token.clone());

@@ -86,6 +86,8 @@ pub struct Pace {
     round_trip: Duration,
     /// The mean time that the cloud says it takes from an upload's last byte to its reply.
     logging_time: Option<Duration>,
+    /// Whether the cloud is short of processor time, of which longer uploads cost it less.
+    pub is_cloud_busy: bool,
     /// Whether the last request had no frames, so that the link has been idle since its answer.
     has_idled: bool,
     /// The sum of the doubts since a stream last worked.
@@ -101,6 +103,7 @@ impl Default for Pace {
             frame_bytes: None,
             round_trip: Duration::ZERO,
             logging_time: None,
+            is_cloud_busy: false,
             has_idled: false,
             doubts: Doubt::Strong as u32,
             streams_rest_until: None,
@@ -123,6 +126,9 @@ impl Pace {
     fn upload_time(&self) -> Duration {
         if !self.may_stream() && self.frame_bytes.is_some() {
             return UNSTREAMED_UPLOAD_TIME;
+        }
+        if self.is_cloud_busy {
+            return LONGEST_UPLOAD_TIME;
         }
         self.logging_time.unwrap_or_default().clamp(UPLOAD_TIME, LONGEST_UPLOAD_TIME)
     }

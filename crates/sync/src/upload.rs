@@ -337,6 +337,7 @@ impl<T: Tablet> Syncer<T> {
         goal: &Goal,
         budget: &Budget,
     ) -> Attempt<Option<Batch>> {
+        uploads.pace.is_cloud_busy = self.link.is_cloud_busy();
         let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let (streams, destination) = (self.tablet.streams(), queue.destination().clone());

@@ -186,6 +186,10 @@ impl Link {
         *self.logging_time.lock()
     }
 
+    pub fn is_cloud_busy(&self) -> bool {
+        self.prober.is_busy()
+    }
+
     pub fn traffic(&self) -> Traffic {
         Traffic { sent: self.sent_bytes.load(Relaxed), received: self.received_bytes.load(Relaxed) }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use cellsync_sync::{Body, Transport, UploadPieces};
 use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -68,6 +69,7 @@ impl Destinations {
             ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
         let mut tls = tls.with_root_certificates(roots).with_no_client_auth();
         tls.alpn_protocols = vec![b"http/1.1".into()];
+        tls.max_fragment_size = Some(TLS_RECORD_BYTES);
         Ok(Destinations { endpoints: endpoints.to_vec(), tls })
     }
 

@@ -110,7 +110,7 @@ pub fn check_name(name: &str) -> Result<(), RecordError> {
 
 /// The id of a device's capture.
 pub fn capture_id(device: &str, key: &str) -> String {
-    format!("{device}/{key}")
+    [device, "/", key].concat()
 }
 
 /// The device and key of an id that could be a capture's.

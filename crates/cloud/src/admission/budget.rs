@@ -148,8 +148,16 @@ impl Held {
 }
 
 impl Reservation {
+    /// What it was let in with.
+    pub fn reserved_bytes(&self) -> usize {
+        self.reserved
+    }
+
     /// Records that the request now holds `bytes`, and says whether there is room for more.
     pub fn hold(&mut self, bytes: usize) -> bool {
+        if bytes < self.reserved && self.bytes == self.reserved {
+            return true;
+        }
         let (mut held, counted) = (self.budget.held.lock(), bytes.max(self.reserved));
         held.change(
             &self.caller,

@@ -154,7 +154,7 @@ impl Uploader {
                 sleep(self.cloud.context.tuning.upload_chunk_delay).await;
                 self.caller.until_revoked().await;
             };
-            let mut frames = tokio::select! {
+            let (mut frames, weight) = tokio::select! {
                 biased;
                 frames = envelopes.next_chunk(&self.cloud) => frames,
                 () = is_revoked => break logged.ok_or_else(token_revoked),
@@ -172,7 +172,7 @@ impl Uploader {
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
                 turn.wait().await?;
                 let (began, has_frames) = (Instant::now(), !frames.is_empty());
-                let answer = self.log(head, frames).await;
+                let answer = self.log(head, frames, weight).await;
                 // A query or a refusal is quick however slow the store is.
                 if has_frames && (answer.is_ok() || began.elapsed() > OVERLOADED) {
                     self.cloud.budget.confirmed_after(began.elapsed());
@@ -196,9 +196,9 @@ impl Uploader {
         Ok((outcome?, last_read))
     }
 
-    async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<ChunkReply> {
+    async fn log(&self, head: &Bytes, frames: Vec<Bytes>, weight: usize) -> Answer<ChunkReply> {
         let Uploader { cloud, region, parts: request, .. } = self;
-        let chunk = Chunk { cloud, region, request, head, frames };
+        let chunk = Chunk { cloud, region, request, head, frames, weight };
         if Kind::UploadHeadV2.is_kind_of(head) {
             let reply = Box::pin(writes::log(&chunk)).await?;
             return Ok(ChunkReply {

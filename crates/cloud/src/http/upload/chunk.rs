@@ -8,7 +8,6 @@ use cellsync_protocol::WireError;
 use cellsync_region::Limits;
 use cellsync_server::ApiError;
 
-use super::envelopes::weight;
 use crate::cluster::Forwarded;
 use crate::http::Answer;
 use crate::http::auth::{Access, Need};
@@ -26,6 +25,8 @@ pub(in crate::http) struct Chunk<'a> {
     pub request: &'a Parts,
     pub head: &'a Bytes,
     pub frames: Vec<Bytes>,
+    /// At least their length, and more if they unpack to far more.
+    pub weight: usize,
 }
 
 impl Chunk<'_> {
@@ -76,9 +77,7 @@ impl Chunk<'_> {
         check: fn(&str, Vec<Bytes>, &Limits<'_>) -> crate::Result<T>,
     ) -> Answer<T> {
         let (vectors, device) = (self.cloud.vectors(access.control())?, access.device.clone());
-        let weights = self.frames.iter().map(|frame| weight(frame, vectors.collection.dim));
-        let is_short =
-            self.bytes() <= SHORT_CHUNK_BYTES && weights.sum::<usize>() <= SHORT_CHUNK_BYTES;
+        let is_short = self.weight <= SHORT_CHUNK_BYTES;
         let frames = self.frames.clone();
         let check = move || {
             let (collection, space) = (&vectors.collection, &vectors.space);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
+use cellsync_protocol::v2::Frame;
 use cellsync_protocol::{MAX_UPLOAD_BYTES, WireError, sealed_len, unseal};
 use cellsync_region::open_frame;
 use cellsync_server::discard;
@@ -24,12 +25,14 @@ const USUAL_EXPANSION: usize = 4;
 /// About what a write takes in memory besides its vector and its text.
 const WRITE_BYTES: usize = 64;
 
-/// What an envelope counts as. That is its length, unless it unpacks to far more.
-pub(super) fn weight(sealed: &[u8], dim: usize) -> usize {
-    let writes = open_frame(sealed).map(|frame| frame.writes).unwrap_or_default();
+/// What an envelope counts as, if it is sound. That is its length, unless it unpacks to far more.
+fn weight(sealed: &[u8], dim: usize) -> Result<usize, WireError> {
+    let Ok(Frame { writes, .. }) = open_frame(sealed) else {
+        return unseal(sealed).map(|_| sealed.len());
+    };
     let adds = writes.iter().filter(|write| write.payload.is_some()).count();
     let unpacked = adds.saturating_mul(dim * size_of::<f32>()) + writes.len() * WRITE_BYTES;
-    sealed.len().max(unpacked / USUAL_EXPANSION)
+    Ok(sealed.len().max(unpacked / USUAL_EXPANSION))
 }
 
 /// Cuts a body into whole envelopes.
@@ -51,8 +54,8 @@ impl Envelopes {
         let (body, started) = (body.into_data_stream(), Instant::now());
         Envelopes {
             body,
+            unsplit: BytesMut::with_capacity(reservation.reserved_bytes()),
             reservation,
-            unsplit: BytesMut::new(),
             received: 0,
             dim,
             weight: 0,
@@ -62,8 +65,8 @@ impl Envelopes {
         }
     }
 
-    /// The envelopes that arrive until they are due to be logged. There are none only at the end.
-    pub async fn next_chunk(&mut self, cloud: &Cloud) -> Vec<Bytes> {
+    /// The envelopes that arrive until they are due to be logged, and their weight. There are none only at the end.
+    pub async fn next_chunk(&mut self, cloud: &Cloud) -> (Vec<Bytes>, usize) {
         let tuning = &cloud.context.tuning;
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         let due = Instant::now() + tuning.upload_chunk_delay;
@@ -91,7 +94,7 @@ impl Envelopes {
             }
         }
         self.reservation.hold(bytes + self.unsplit.len());
-        chunk
+        (chunk, bytes)
     }
 
     /// The next whole envelope, with its weight.
@@ -100,12 +103,11 @@ impl Envelopes {
             if self.received + len > MAX_UPLOAD_BYTES || self.weight >= MAX_WEIGHT {
                 return Err(WireError::Malformed("it is longer than an upload may be"));
             }
-            unseal(self.unsplit.get(..len).ok_or(WireError::Cut)?).map(|_| len)
+            Ok((len, weight(self.unsplit.get(..len).ok_or(WireError::Cut)?, self.dim)?))
         });
         match checked {
-            Ok(len) => {
+            Ok((len, weight)) => {
                 let envelope = self.unsplit.split_to(len).freeze();
-                let weight = weight(&envelope, self.dim);
                 (self.received, self.weight) = (self.received + len, self.weight + weight);
                 return Some((envelope, weight));
             }

@@ -25,6 +25,11 @@ use crate::urls::is_recent;
 pub const PROBE_TIME: Duration = Duration::from_millis(800);
 /// The longest between two probes.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// This many probes may follow a punctual reply at any pace. More show that everything is slow, which
+/// their handshakes would make worse. So the gaps between those double, up to [`LONGEST_GAP`].
+const FREE_PROBES: u32 = 5;
+const FIRST_GAP: Duration = Duration::from_secs(4);
+const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// How long a probe goes on once nobody waits for it.
 const AFTERLIFE: Duration = Duration::from_secs(3);
 /// How long the cloud counts as busy once a node has said so. It outlasts the longest `Retry-After`.
@@ -68,6 +73,8 @@ pub struct Prober {
     /// Until when the cloud counts as busy.
     busy_until: Arc<Mutex<Option<Instant>>>,
     became_busy: Arc<Notify>,
+    /// The probes since the last punctual reply, and when the last of them set off.
+    fruitless: Arc<Mutex<Option<(u32, Instant)>>>,
 }
 
 impl Prober {
@@ -77,6 +84,7 @@ impl Prober {
             answers: Arc::default(),
             busy_until: Arc::default(),
             became_busy: Arc::default(),
+            fruitless: Arc::default(),
         }
     }
 
@@ -147,12 +155,13 @@ impl Prober {
         }
     }
 
-    /// Sends a probe at once. It outlasts its future by a moment, as ending it would close its connection,
+    /// Sends a probe in its turn. It outlasts its future by a moment, as ending it would close its connection,
     /// and the next would need a handshake.
     pub fn is_healthy(&self, url: &str) -> impl Future<Output = bool> + use<> {
         let (prober, url, (mut sender, answer)) =
             (self.clone(), url.to_owned(), oneshot::channel());
         tokio::spawn(async move {
+            tokio::select! { biased; () = prober.turn() => {} () = sender.closed() => return }
             let mut probe = pin!(prober.probe(&url));
             tokio::select! {
                 biased;
@@ -161,6 +170,28 @@ impl Prober {
             }
         });
         async { answer.await == Ok(true) }
+    }
+
+    pub fn note_punctual_reply(&self) {
+        *self.fruitless.lock() = None;
+    }
+
+    /// Waits until another probe may be sent, and counts it.
+    async fn turn(&self) {
+        loop {
+            let due = {
+                let (mut fruitless, now) = (self.fruitless.lock(), Instant::now());
+                let (count, last) = fruitless.unwrap_or((0, now));
+                let doubled = |times: u32| LONGEST_GAP.min(FIRST_GAP * (1 << times.min(8)));
+                let due = last + count.checked_sub(FREE_PROBES).map_or(Duration::ZERO, doubled);
+                if due <= now {
+                    *fruitless = Some((count + 1, now));
+                    return;
+                }
+                due
+            };
+            sleep_until(due).await;
+        }
     }
 
     async fn probe(&self, url: &str) -> bool {

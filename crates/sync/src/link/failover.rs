@@ -137,6 +137,9 @@ impl Link {
             };
             let reply = reply?;
             self.prober.note_load(reply.headers());
+            if due.elapsed() < LEAST_ALLOWANCE - PROBE_TIME {
+                self.prober.note_punctual_reply();
+            }
             let reply = Reply::new(reply, patience, None);
             // The due time allows for the cloud's own. If that is deferred, a delay counts only once
             // a live node has been sent a copy, or each handshake would put off the next failover.
@@ -263,12 +266,11 @@ impl Link {
         (urls.swap_remove(healthy), took)
     }
 
-    /// Learns from a heartbeat that came `gap` after its node's last message.
-    pub(super) fn note_heartbeat(&self, heartbeat: &Heartbeat, gap: Duration) {
-        self.heartbeat_allowance.answered(gap.saturating_sub(Heartbeat::INTERVAL));
-        if heartbeat.is_busy {
-            self.prober.note_busy();
-        }
+    /// Learns from a stream that was silent for this long, whether or not it went on. So a device
+    /// that keeps leaving nodes which are only slow gives each more time than the last.
+    pub(super) fn note_silence(&self, silence: Duration) {
+        self.heartbeat_allowance
+            .answered(silence.saturating_sub(Heartbeat::INTERVAL).min(self.stall_timeout));
     }
 
     /// How long a stream's node may be silent before other nodes are probed.
@@ -370,6 +372,20 @@ mod tests {
         (*cloud.delay.lock(), *cloud.requests.lock()) = (Duration::from_secs(delay_s), 0);
         link.download(Request::default(), |_| Ok(())).await.unwrap();
         *cloud.requests.lock()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_device_probes_ever_less_while_no_reply_is_punctual() {
+        let cloud = Arc::new(Cloud::default());
+        let link = link_to(&cloud);
+        *cloud.delay.lock() = Duration::from_secs(3600);
+        let keep_trying = async {
+            loop {
+                link.download(Request::default(), |_| Ok(())).await.unwrap_err();
+            }
+        };
+        _ = timeout(Duration::from_secs(600), keep_trying).await;
+        assert!(*cloud.requests.lock() < 70, "{cloud:?}");
     }
 
     #[tokio::test(start_paused = true)]

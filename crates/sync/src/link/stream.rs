@@ -28,6 +28,8 @@ use crate::{Body, UploadPiece};
 
 /// How much longer than a heartbeat a reply may take to begin, as it may need a connection.
 const OPENING_TIME: Duration = Duration::from_millis(700);
+/// A stream is punctual while it needs to be allowed no longer a silence.
+const PUNCTUAL_SILENCE: Duration = Duration::from_millis(3500);
 /// How long a stream that is over is given to end in good order, so that its connection serves again.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
@@ -221,7 +223,10 @@ impl Driver {
             (&self.link, std::mem::replace(&mut self.heard, Instant::now()).elapsed());
         if Kind::Heartbeat.is_kind_of(message) {
             let heartbeat: Heartbeat = v2::open(message)?;
-            link.note_heartbeat(&heartbeat, gap);
+            link.note_silence(gap);
+            if heartbeat.is_busy {
+                link.prober.note_busy();
+            }
             self.window.note_heartbeat(&heartbeat);
             self.is_sent_away |= heartbeat.is_closing;
             self.takes_uploads &= !heartbeat.is_closing;
@@ -234,6 +239,9 @@ impl Driver {
         answer.check(None).await?;
         *link.logging_time.lock() = answer.logging_time();
         self.window.note_answer();
+        if link.allowed_silence() < PUNCTUAL_SILENCE {
+            link.prober.note_punctual_reply();
+        }
         Ok(Some(answer.next().await?.unwrap_or_default()))
     }
 
@@ -262,7 +270,9 @@ impl Driver {
 /// Resolves once a node that was last `heard` then has been silent for too long.
 async fn until_silent(link: &Link, visit: &Visit, heard: Instant, had_replied: bool) -> Event {
     sleep_until(heard + link.allowed_silence()).await;
-    match timeout(link.patience(), Box::pin(link.leave_silent_node(visit))).await {
+    let left = timeout(link.patience(), Box::pin(link.leave_silent_node(visit))).await;
+    link.note_silence(heard.elapsed());
+    match left {
         Ok(()) => Event::NodeLost { had_replied },
         Err(_) => Failure::Stalled.into(),
     }

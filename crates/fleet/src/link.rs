@@ -32,6 +32,8 @@ const IN_FLIGHT: usize = 256;
 /// The start of a TLS record of application data.
 const TLS_DATA: &[u8] = &[0x17, 0x03, 0x03];
 const SHORTEST_REPLY_BYTES: usize = 100;
+/// How the answer to an upload of a stream begins.
+const ANSWER: &[u8] = &[b'C', b'S', b'Y', b'N', 1, cellsync_protocol::Kind::Deferred as u8];
 
 /// How good a link is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -298,6 +300,7 @@ impl Shared {
                 let answers = awaits_reply.swap(direction == Direction::Up, Relaxed);
                 // Under TLS, a reply shows only as the first data after a request. A heartbeat is shorter.
                 let starts_reply = packet.starts_with(b"HTTP/1.")
+                    || (answers && packet.windows(ANSWER.len()).any(|bytes| bytes == ANSWER))
                     || (answers
                         && packet.starts_with(TLS_DATA)
                         && packet.len() >= SHORTEST_REPLY_BYTES);

@@ -99,6 +99,9 @@ class Replay:
                 contexts.append(contexts[-1]._replace(caller=caller))
             elif following and following.first == returns[-1]:
                 del returns[-1], contexts[-1]
+            elif following and program.instructions[stretch.last].startswith("b\t"):
+                # A tail call enters a function too.
+                is_entry = origins[following.first][-1] != origins[stretch.last][-1]
 
     def costs(self, cores: Cores) -> dict[str, Cost]:
         """The wall time by function. Jobs are timed in turn, and then dealt to the cores."""

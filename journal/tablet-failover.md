@@ -1,5 +1,7 @@
 # Leaving a lost node within 5 s, behind one URL too
 
+[One stream](upload-stream.md) has since replaced the overlapping requests that this entry describes.
+
 ## Problem
 
 0.1.0 took up to 9.2 s to leave a silent node if it had another URL, and 26 s behind a balancer. An upload took 8 s to send, and

@@ -1,5 +1,7 @@
 # How large an upload should be
 
+[One stream](upload-stream.md) has since replaced the overlapping requests that this entry describes.
+
 15,000 captures must drain over 200 kbps within their raw time, 921 s, with ids, payloads and cuts. Packing the
 floats leaves 20.9 MB, or 836 s. So round trips and cuts may cost 10% together.
 

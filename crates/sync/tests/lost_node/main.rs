@@ -36,13 +36,17 @@ fn start(network: &Arc<Network>, urls: &[String], seed: u64) -> (Syncer<Backlogg
     (Syncer::new(host, Arc::new(tablet), network.clone(), &token, &settings).unwrap(), drain)
 }
 
+async fn play(urls: &[String], seed: u64) -> Arc<Drain> {
+    let (syncer, drain) = start(&Arc::new(Network::new(seed)), urls, seed);
+    timeout(RUN, syncer.upload_forever()).await.unwrap_err();
+    drain
+}
+
 /// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
 async fn drain_through_a_loss(urls: &[String], first_seed: u64) {
     let (mut stalls, mut used) = (Vec::new(), 0.0);
     for seed in first_seed..first_seed + TABLETS {
-        let network = Arc::new(Network::new(seed));
-        let (syncer, drain) = start(&network, urls, seed);
-        timeout(RUN, syncer.upload_forever()).await.unwrap_err();
+        let drain = play(urls, seed).await;
         stalls.push(drain.longest_stall());
         used += drain.share_of_link() / TABLETS as f64;
     }
@@ -75,4 +79,12 @@ async fn no_tablet_behind_a_balancer_stalls_for_over_five_seconds() {
 #[tokio::test(start_paused = true)]
 async fn no_tablet_behind_a_balancer_that_resets_connections_stalls_for_over_five_seconds() {
     drain_through_a_loss(&["https://resetting-balancer".into()], 0).await;
+}
+
+/// A known bug. This is the worst of 10,000 seeds that nothing was chosen on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stalled")]
+async fn the_unluckiest_tablet_of_ten_thousand_stalls_for_at_most_five_seconds() {
+    let stall = play(&every_url(), 119_785).await.longest_stall();
+    assert!(stall <= Duration::from_secs(5), "it stalled for {stall:?}");
 }

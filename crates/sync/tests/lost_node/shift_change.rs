@@ -44,3 +44,11 @@ async fn a_tablet_whose_link_is_down_for_over_a_minute_drains_within_the_limit()
         assert!(time.as_secs() < 300, "{seed} misses the limit: {time:?}");
     }
 }
+
+/// A known bug. This link is down for 68 s, and each of its 24 faults costs about 1.8 s besides.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it misses the limit")]
+async fn a_tablet_with_two_dozen_faults_drains_within_the_limit() {
+    let (time, _) = drain(22_553).await;
+    assert!(time.as_secs() < 300, "it misses the limit: {time:?}");
+}

@@ -26,6 +26,8 @@ from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
+# A page's captures as JSON, and the cursor after them.
+_RawPage = tuple[list[dict[str, Any]], str]
 
 
 class Original(NamedTuple):
@@ -242,7 +244,8 @@ class Cloud:
         next page meanwhile, so give each `promote` its cursor.
         """
         pages = self._pages(region, after, limit)
-        for opened in _one_ahead(pages) if read_ahead else pages:
+        for captures, end in _one_ahead(pages) if read_ahead else pages:
+            opened = Page([_capture(capture) for capture in captures], end)
             loop, open_pages = (self, region, object()), _this_thread.open_pages
             open_pages[loop] = opened
             try:
@@ -250,7 +253,7 @@ class Cloud:
             finally:
                 del open_pages[loop]
 
-    def _pages(self, region: str, after: str | None, limit: int) -> Iterator[Page]:
+    def _pages(self, region: str, after: str | None, limit: int) -> Iterator[_RawPage]:
         while True:
             cursor = {} if after is None else {"after": after}
             query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
@@ -258,7 +261,7 @@ class Cloud:
             if not page["captures"]:
                 return
             after = str(page["next"])
-            yield Page([_capture(capture) for capture in page.pop("captures")], after)
+            yield page["captures"], after
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -452,7 +455,7 @@ def _path(*segments: str) -> str:
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
 
 
-def _one_ahead(pages: Iterator[Page]) -> Iterator[Page]:
+def _one_ahead(pages: Iterator[_RawPage]) -> Iterator[_RawPage]:
     with ThreadPoolExecutor(max_workers=1) as reader:
         coming = reader.submit(next, pages, None)
         while (page := coming.result()) is not None:

@@ -145,6 +145,11 @@ impl Publisher {
         })
     }
 
+    /// The cache that all regions share.
+    pub fn cache(&self) -> Arc<Cache> {
+        self.shared.cache.clone()
+    }
+
     /// The regions that have anything published or staged.
     pub async fn stored_regions(&self) -> Result<Vec<String>> {
         self.shared.context.store.list_folders(&FOLDER.into()).await

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::split_capture_id;
+use cellsync_store::context::Era;
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
 use futures::future::BoxFuture;
@@ -111,7 +112,7 @@ impl Replay {
         if span.len == 1 {
             return Ok(vec![span.last]);
         }
-        let Segment::Ids(ids) = self.segment(span, floor).await? else {
+        let Some(ids) = self.cached_ids(span, floor).await? else {
             return Box::pin(self.slots_in_spans(span.parts(floor).collect(), floor, wanted)).await;
         };
         let wanted = Vec::from_iter(wanted.iter().map(|id| u32::from_be_bytes(id.0)));
@@ -125,6 +126,26 @@ impl Replay {
             slots
         };
         Ok(self.region.context.host.offload(search).await)
+    }
+
+    /// The ids of a span's segment, unless that is split. A span's slots change only if the store
+    /// goes back, so the cache needs no digest.
+    async fn cached_ids(
+        &self,
+        span: Span,
+        floor: u64,
+    ) -> Result<Option<Arc<[(Fingerprint, u16)]>>> {
+        let Era { restored, rewinds } = self.region.context.sightings.era();
+        let name = (self.region.folder.as_ref(), restored, rewinds, span.last, span.len);
+        if let Some(ids) = self.cache.get(&name) {
+            return Ok(ids);
+        }
+        let ids: Option<Arc<[_]>> = match self.segment(span, floor).await? {
+            Segment::Ids(ids) => Some(ids.into()),
+            Segment::Split => None,
+        };
+        self.cache.insert(&name, ids.clone(), ids.as_deref().map_or(0, size_of_val));
+        Ok(ids)
     }
 
     async fn slots_in_spans(

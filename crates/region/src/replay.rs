@@ -32,6 +32,8 @@ const CHANGE_BYTES: u64 = 128;
 pub struct Replay {
     pub region: Arc<Region>,
     pub collection: Collection,
+    /// It keeps the segments of the index of ids that promotions have read.
+    pub cache: Arc<cellsync_store::Cache>,
 }
 
 #[async_trait::async_trait]

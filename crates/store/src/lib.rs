@@ -6,16 +6,19 @@
 //! | [`backend`] | the real stores: an S3 bucket, and a folder |
 //! | [`log`] | a hash-chained log on the store, which any node may append to |
 //! | [`context`] | what all parts of a node share: the store, its clock, tuning and metrics |
+//! | [`Cache`] | a node's memory of immutable objects |
 //! | [`limits`] | the limits on rates, and on jobs at once |
 
 #![allow(missing_docs, reason = "only a node's own crates call this one")]
 
 pub mod backend;
+mod cache;
 pub mod context;
 mod error;
 pub mod limits;
 pub mod log;
 mod store;
 
+pub use cache::Cache;
 pub use error::{Error, Result, overtaken};
 pub use store::*;

@@ -39,7 +39,11 @@ impl Served {
         name: &str,
         region: Arc<Region>,
     ) -> Served {
-        let replay = Replay { region, collection: vectors.collection.clone() };
+        let replay = Replay {
+            region,
+            collection: vectors.collection.clone(),
+            cache: vectors.publisher.cache(),
+        };
         Served {
             backlog: Backlog::new(context.tuning.publish.backlog_records),
             context,

@@ -5,7 +5,6 @@
 //! runs of all its trees into one blob, so its cost follows the change and not the region.
 
 mod blobs;
-mod cache;
 mod damage;
 mod run;
 mod scan;
@@ -14,11 +13,11 @@ mod tree;
 mod writer;
 
 use bytes::Bytes;
+pub(super) use cellsync_store::Cache;
 use cellsync_store::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::blobs::{BlobId, Blobs, Extent};
-pub(super) use self::cache::Cache;
 pub(super) use self::damage::{Unreadable, unless_damaged};
 pub(super) use self::run::{RunWriter, SortedRun};
 pub(super) use self::scan::Scan;

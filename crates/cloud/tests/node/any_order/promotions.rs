@@ -136,6 +136,24 @@ async fn promoting_an_old_add_finds_the_index_built_within_seconds_of_its_slots(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_promotion_uses_no_index_that_its_node_read_before_the_store_went_back() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let device = Device::enroll(&node, "north").await;
+    let snapshot = cluster.backup();
+    for (stream, first) in [(1, 1), (2, 101)] {
+        for seq in first..first + 40 {
+            device.upload(&node, &[numbered(stream, seq..=seq)]).await;
+        }
+        let id = format!("t/{first}");
+        assert_eq!(node.promote_newest([&id]).await["promoted"], json!([id]));
+        cluster.put_back(&snapshot).await;
+        node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_add_is_not_promoted_over_a_delete_or_a_deletion_of_its_region() {
     let node = Cluster::lone().await;
     let device = Device::enroll(&node, "north").await;

@@ -5,9 +5,10 @@ use std::hash::{BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
-use cellsync_store::Result;
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::Serialize;
+
+use crate::Result;
 
 /// About what the cache itself spends on an entry.
 const ENTRY_BYTES: usize = 192;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_store::{Hidden, Store, leading_number, with_retries};
+use cellsync_store::{Hidden, Store, leading_number};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
+use super::objects::{last_number, list};
 use super::{PARALLEL_REGIONS, editions_of, log_of};
 use crate::Result;
 
@@ -29,10 +30,10 @@ impl LogEnds {
         let mut logs = Vec::from(["audit", "control", "epochs"].map(String::from));
         logs.extend(regions.into_iter().flat_map(|name| [log_of(name), editions_of(name)]));
         let end = |log: String| async move {
-            let (slots, floors) = (format!("{log}/slots").into(), format!("{log}/floors").into());
-            let (slot, floors) =
-                tokio::try_join!(biased; last_number(store, &slots), last_number(store, &floors))?;
-            Result::Ok((log, LogEnd { slot, floors }))
+            let (slots, floors) = (format!("{log}/slots"), format!("{log}/floors"));
+            let (slots, floors) =
+                tokio::try_join!(biased; list(store, &slots), list(store, &floors))?;
+            Result::Ok((log, LogEnd { slot: last_number(&slots), floors: last_number(&floors) }))
         };
         let ends = stream::iter(logs).map(end).buffer_unordered(PARALLEL_REGIONS);
         ends.try_collect().await.map(LogEnds)
@@ -72,8 +73,4 @@ impl Hidden for LogEnds {
             _ => false,
         }
     }
-}
-
-async fn last_number(store: &Store, folder: &Path) -> Result<u64> {
-    Ok(with_retries(|| store.list_numbers(folder)).await?.pop().unwrap_or(0))
 }

@@ -5,7 +5,7 @@ use cellsync_store::{leading_number, numbered, stored, with_retries};
 use futures::future::try_join_all;
 use object_store::path::Path;
 
-use super::objects::{Content, Listing, Listings, list};
+use super::objects::{Content, Listings, last_number, list};
 use super::{ATTEMPTS, Copier, other_store};
 use crate::{Error, Result};
 
@@ -99,9 +99,4 @@ impl Copier<'_> {
         let (Some(original), Some(copy)) = self.get_both(path).await? else { return Ok(false) };
         Ok(original == copy || stored::digest(path, &original)? == stored::digest(path, &copy)?)
     }
-}
-
-fn last_number(listing: &Listing) -> u64 {
-    let is_numbered = |path: &&Path| path.filename().is_some_and(|name| name.len() == 16);
-    listing.keys().rev().filter(is_numbered).find_map(leading_number).unwrap_or(0)
 }

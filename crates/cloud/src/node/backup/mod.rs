@@ -22,7 +22,8 @@ use std::time::Duration;
 use cellsync_store::context::Context;
 use cellsync_store::log::Log;
 use cellsync_store::{AUTHORITY, Store, numbered, with_retries};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::RemoteHandle;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use log_ends::LogEnds;
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -131,10 +132,11 @@ async fn verify_news(copy: &Cloud, control: &Control, last_backup: &LogEnds) -> 
         with_retries(|| publisher.verify_epochs_from(first("epochs"))).await?;
     }
     let verify = |name: String| async move {
-        copy.region(&name).verify_from(first(&log_of(&name))).await?;
+        let (region, slot) = (copy.region(&name), first(&log_of(&name)));
+        on_any_core(async move { region.verify_from(slot).await }).await?;
         if control.collection().is_some() {
-            let publication = &copy.served(control, &name)?.publication;
-            publication.verify_from(first(&editions_of(&name))).await?;
+            let (served, edition) = (copy.served(control, &name)?, first(&editions_of(&name)));
+            on_any_core(async move { served.publication.verify_from(edition).await }).await?;
         }
         copy.check_publishable(control, &name).await
     };
@@ -164,6 +166,16 @@ fn other_store() -> Error {
          empty folder or prefix"
             .into(),
     )
+}
+
+/// Runs `work` as a task, which ends if the result is dropped. Signing, hashing and parsing a day's
+/// objects would take one core for over an hour.
+fn on_any_core<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> RemoteHandle<T> {
+    let (task, outcome) = work.remote_handle();
+    tokio::spawn(task);
+    outcome
 }
 
 /// Does `work` for several items at a time.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellsync_protocol::{sealed_len, unseal};
-use cellsync_store::{Store, stored, with_retries};
+use cellsync_store::{Store, leading_number, stored, with_retries};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
-use super::{ATTEMPTS, Copier, Run};
+use super::{ATTEMPTS, Copier, Run, on_any_core};
 use crate::Result;
 
 /// The objects that are under way take this much memory, unless one alone is longer.
@@ -64,9 +64,18 @@ impl Listings {
 }
 
 pub(super) async fn list(store: &Store, folder: &str) -> Result<Listing> {
-    let folder = Path::from(folder);
-    let objects = with_retries(|| store.list(&folder)).await?;
-    Ok(objects.into_iter().map(|object| (object.location, object.size)).collect())
+    let (store, folder) = (store.clone(), Path::from(folder));
+    on_any_core(async move {
+        let objects = with_retries(|| store.list(&folder)).await?;
+        Ok(objects.into_iter().map(|object| (object.location, object.size)).collect())
+    })
+    .await
+}
+
+/// The highest number that names an object, or 0.
+pub(super) fn last_number(listing: &Listing) -> u64 {
+    let is_numbered = |path: &&Path| path.filename().is_some_and(|name| name.len() == 16);
+    listing.keys().rev().filter(is_numbered).find_map(leading_number).unwrap_or(0)
 }
 
 impl Copier<'_> {
@@ -120,12 +129,16 @@ impl Copier<'_> {
             let _room = self.room.acquire_many(room as u32).await;
             // The room is the only limit, since a wait in a store's queue counts towards its timeout.
             let (from, to) = (self.from.with_own_queue(), self.to.with_own_queue());
-            let Some(bytes) = with_retries(|| from.get(&path)).await? else {
+            let (source, target) = (path.clone(), path.clone());
+            let get = async move { with_retries(|| from.get(&source)).await };
+            let Some(bytes) = on_any_core(get).await? else {
                 return Ok(Some((path, size)));
             };
             if self.admits(&path, &bytes, content).await? {
-                with_retries(|| to.put(&path, bytes.clone())).await?;
-                (self.progress)(bytes.len() as u64);
+                let size = bytes.len() as u64;
+                on_any_core(async move { with_retries(|| to.put(&target, bytes.clone())).await })
+                    .await?;
+                (self.progress)(size);
             }
             Ok(None)
         };

@@ -690,6 +690,8 @@ paths:
     get:
       summary: This node's metrics, for Prometheus
       security: [{key: [read_only]}]
+      parameters:
+        - {name: fleet, in: query, description: Also work out the metrics of tablets and of unacknowledged captures., schema: {type: boolean, default: false}}
       responses:
         "200": {description: OpenMetrics text., content: {application/openmetrics-text: {}}}
         default: {$ref: "#/components/responses/Error"}

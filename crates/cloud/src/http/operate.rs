@@ -108,8 +108,21 @@ pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
     Ok(Json(cloud.verify().await?))
 }
 
+#[derive(Deserialize)]
+pub(super) struct Scrape {
+    // Off by default, as it reads the store for each region, which costs a large cloud more than all
+    // its idle upkeep. It adds the metrics of tablets and of unacknowledged captures. Turn it on to
+    // alert on those. See journal/the-promotion-job.md.
+    #[serde(default)]
+    fleet: bool,
+}
+
 /// Alerts need the metrics most while the store fails. A key is then judged by what the node last read.
-pub(super) async fn metrics(State(cloud): Shared, headers: HeaderMap) -> Answer<impl IntoResponse> {
+pub(super) async fn metrics(
+    State(cloud): Shared,
+    Query(scrape): Query<Scrape>,
+    headers: HeaderMap,
+) -> Answer<impl IntoResponse> {
     let need = Need::Role(Role::ReadOnly);
     match Access::fresh(&cloud, need, &headers).await {
         Err(error) if error.status.is_server_error() => {
@@ -117,7 +130,10 @@ pub(super) async fn metrics(State(cloud): Shared, headers: HeaderMap) -> Answer<
         }
         checked => checked?,
     };
-    cloud.update_fleet_metrics().await;
+    match scrape.fleet {
+        true => cloud.update_fleet_metrics().await,
+        false => cloud.expire_fleet_metrics(),
+    }
     let metrics = &cloud.context.metrics;
     metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
     metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);

@@ -1,7 +1,7 @@
 //! The metrics of tablets, and of captures that are not acknowledged.
 //!
 //! One node reports the tablets and each writer its own regions' captures, so sums over all nodes
-//! are right. A node works them out only when it is scraped, and the less often the longer that takes.
+//! are right. A node works them out only for a scrape that asks, and the less often the longer that takes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,14 @@ impl Cloud {
             *due = Some(Instant::now() + LONGEST_KEPT.min(began.elapsed() * KEPT_FACTOR));
         });
         _ = timeout(PATIENCE, update).await;
+    }
+
+    /// Removes figures that no scrape has renewed for a long time.
+    pub fn expire_fleet_metrics(&self) {
+        let Ok(due) = self.fleet_metrics_due.try_lock() else { return };
+        if due.is_some_and(|due| due.elapsed() > LONGEST_KEPT) {
+            self.context.metrics.clear_fleet();
+        }
     }
 
     async fn set_fleet_metrics(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use crate::rig::*;
 async fn scraped(nodes: &[Member], series: &str) -> Vec<u64> {
     let (mut values, start) = (Vec::new(), format!("cellsync_{series} "));
     for node in nodes {
-        let page = node.send_bytes("GET /metrics", ()).await.into_body();
+        let page = node.send_bytes("GET /metrics?fleet=true", ()).await.into_body();
         let lines = std::str::from_utf8(&page).unwrap().lines();
         values.extend(lines.filter_map(|line| line.strip_prefix(&start)?.parse::<u64>().ok()));
     }

@@ -13,7 +13,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
     vec![
         ("/healthz", get(operate::health)),
         ("/fleet", fleet.route_layer(from_fn(page::take_password))),
-        ("/metrics", get(operate::metrics)),
+        ("/metrics?fleet", get(operate::metrics)),
         ("/v1/status", serve.large("status", serve.here(READ, get(operate::status)))),
         ("/v1/audit?after&limit", serve.large("audit", serve.here(ADMIN, get(operate::audit)))),
         ("/v1/collection", serve.here(READ, get(operate::collection))),

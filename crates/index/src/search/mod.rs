@@ -13,6 +13,7 @@ mod hits;
 mod lookahead;
 mod own;
 mod rerank;
+mod rivals;
 mod scan;
 mod scope;
 mod score;

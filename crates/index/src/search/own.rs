@@ -7,6 +7,7 @@ use cellsync_codec::Metric;
 use cellsync_kernels::groups::Optimism;
 
 use super::frontier::Frontier;
+use super::rivals;
 use super::scope::Scope;
 use super::unopened::Unopened;
 use super::workers::Workers;
@@ -29,6 +30,8 @@ pub(super) struct OwnLeaves {
     pub positions: Vec<LeafPosition>,
     /// Any other leaf whose squared distance turns out to be within this is one too.
     pub distance: f32,
+    /// [`rivals::count`].
+    pub rivals: f32,
 }
 
 /// Finds the query's own leaves, and takes them out of the `unopened`. No residual list is a row's own.
@@ -49,8 +52,9 @@ pub(super) fn find(scope: &Scope<'_>, unopened: &mut Unopened, workers: &mut Wor
     nearest.sort_unstable_by(f32::total_cmp);
     let nth = |n: usize| nearest.iter().take(n).next_back().copied().unwrap_or(0.0);
     let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
+    let rivals = rivals::count(scope, &probes);
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
     probes.iter().for_each(|probe| unopened.remove(probe));
-    OwnLeaves { positions: probes.iter().map(|probe| probe.position).collect(), distance }
+    OwnLeaves { positions: probes.iter().map(|probe| probe.position).collect(), distance, rivals }
 }

@@ -95,6 +95,8 @@ pub(super) struct Scan<'a> {
     quantiles: Option<[f32; 2]>,
     /// [`own::OwnLeaves::distance`].
     own_distance: f32,
+    /// [`own::OwnLeaves::rivals`].
+    rivals: f32,
     /// The loose leaves, until it has scanned them. They count against no budget.
     loose: Vec<LeafPosition>,
     /// The codes that were chosen, and how many of those passed the filter.
@@ -132,6 +134,7 @@ impl<'a> Scan<'a> {
             edge: None,
             quantiles,
             own_distance: 0.0,
+            rivals: 0.0,
             loose,
             chosen: 0,
             matched: 0,
@@ -152,7 +155,7 @@ impl<'a> Scan<'a> {
 
     fn open_own_leaves(&mut self, workers: &mut Workers, harvest: &mut Harvest) {
         let own = own::find(&self.scope, &mut self.unopened, workers);
-        self.own_distance = own.distance;
+        (self.own_distance, self.rivals) = (own.distance, own.rivals);
         self.shards[0].open(&self.scope, &own.positions, own.distance);
         self.shards[0].scan(&self.scope, FIRST_BLOCKS, &[], f32::INFINITY);
         self.gather(harvest);
@@ -221,6 +224,8 @@ impl<'a> Scan<'a> {
             scanned,
             late: witnesses.late(self.scope.number, scanned, k),
             guidance: self.guidance(),
+            has_late_hit: witnesses.has_any_after(self.scope.number, FLOOR, k),
+            in_rivals: self.rivals * part.codes_per_leaf,
             depth,
             rows: part.rows as f32,
             share: self.scope.share,

@@ -47,6 +47,18 @@ const LEAST_GUIDANCE: f32 = 0.1;
 /// Until this many codes every search has late witnesses, however well the leaves lead to its hits.
 const GUIDANCE_CODES: f32 = 10_000.0;
 
+/// Hits can be too rare for any witness to show, as rows with a weak trait are among leaves about
+/// subjects. So a doubtful query scans this many codes if the rows are few enough for that to find them.
+/// The slack is whole up to the first number of rows, and gone at the second.
+const SLACK: f32 = 200_000.0;
+const SLACK_ROWS: [f32; 2] = [600_000.0, 1_500_000.0];
+
+/// A query is doubtful if it has had a hit past the floor with less [`Progress::guidance`] than this.
+const SURE_GUIDANCE: f32 = 0.15;
+
+/// A query is also doubtful until this many times [`Progress::in_rivals`], since an outlier's block ranks low in its leaf.
+const RIVALS_BUDGET: f32 = 4.0;
+
 /// How many codes within reach by chance alone may be left unscanned, for each ten hits. Most rows
 /// have two codes and only one need be scanned, but real data has luckier directions than chance.
 const LEFT_TO_CHANCE: f32 = 0.15;
@@ -69,6 +81,10 @@ pub(super) struct Progress {
     pub late: f32,
     /// How much nearer than usual the good leaves are, as a share of how much nearer the hits are.
     pub guidance: f32,
+    /// Whether any of the hits turned up past the floor.
+    pub has_late_hit: bool,
+    /// The codes in the leaves that are about as near to the query as its nearest.
+    pub in_rivals: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
     /// This index's rows, and their share of all that the search covers.
@@ -107,11 +123,20 @@ impl StopRule {
         // Several indexes share the ceiling by their sizes, or by where the witnesses lie.
         let unguided = now.weighted_late() / UNGUIDED_WITNESSES;
         let ceiling = ceiling * now.share.max(unguided).max(unguided * unguided);
-        needed.min(ceiling).max(now.chance_budget()).max(FLOOR)
+        needed.min(ceiling).max(now.slack(depth)).max(now.chance_budget()).max(FLOOR)
     }
 }
 
 impl Progress {
+    /// The codes to scan whatever the witnesses say, if ceilings are `depth` times as high.
+    fn slack(&self, depth: f32) -> f32 {
+        let [few, many] = SLACK_ROWS;
+        let smallness = ((many - self.rows / self.share) / (many - few)).clamp(0.0, 1.0);
+        let most = SLACK * depth * smallness * self.share;
+        let is_unguided = self.has_late_hit && self.guidance < SURE_GUIDANCE;
+        if is_unguided { most } else { most.min(RIVALS_BUDGET * self.in_rivals) }
+    }
+
     /// The late witnesses. Each stands for many more if no leaf led to it, since they won't get rarer.
     fn weighted_late(&self) -> f32 {
         let is_unguided = self.scanned > GUIDANCE_CODES && self.guidance < LEAST_GUIDANCE;
@@ -135,6 +160,8 @@ mod tests {
         scanned: 20_000.0,
         late: 0.0,
         guidance: 0.3,
+        has_late_hit: false,
+        in_rivals: 0.0,
         depth: 1.0,
         rows: FULL_ROWS,
         share: 1.0,

@@ -27,6 +27,11 @@ impl Witnesses {
         self.met = nearest.iter().map(date).collect();
     }
 
+    /// Whether a `part` met any of the best `k` after so many `codes`.
+    pub fn has_any_after(&self, part: u32, codes: f32, k: usize) -> bool {
+        self.met.iter().take(k).any(|&(one, met_at)| one.part == part && met_at > codes)
+    }
+
     /// How many witnesses came late in a `part`'s scan, as if `k` were ten. Each counts for the square of
     /// the share of the `scanned` codes that came before it, and the nearest count most.
     pub fn late(&self, part: u32, scanned: f32, k: usize) -> f32 {

@@ -130,6 +130,24 @@ fn topics_too_small_for_a_leaf_are_found_after_a_rebuild() {
     }
 }
 
+/// The rows that share a trait lie in narrow leaves about any subject.
+#[test]
+fn a_query_for_a_weak_trait_finds_it_under_every_subject() {
+    for (metric, strength) in [(Metric::Cosine, 0.35), (Metric::Dot, 0.6)] {
+        let mut source = Source::new();
+        let [subjects, traits] = [130, 1000].map(|count| source.blob(count, 256));
+        let mut mix = |main: &Vectors, minor: &Vectors, weight: f32, count, noise| -> Vectors {
+            let mains = source.around(main, count, noise).into_iter();
+            let sum = |(a, b): (Vec<f32>, Vec<f32>)| {
+                a.iter().zip(b).map(|(a, b)| a + weight * b).collect()
+            };
+            mains.zip(source.around(minor, count, 0.0)).map(sum).collect()
+        };
+        let mut model = Model::of(metric, &mix(&subjects, &traits, strength, 40_000, 0.3));
+        model.assert_recall(&mix(&traits, &subjects, 0.3, 60, 0.0));
+    }
+}
+
 #[test]
 fn the_length_of_a_query_changes_only_the_scores_under_dot() {
     let mut source = Source::new();

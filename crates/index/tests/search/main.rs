@@ -356,14 +356,14 @@ fn deleting_half_keeps_recall_and_gives_back_the_work() {
     for doomed in [|id| id % 2 == 0, |id| id < 10_000] as [fn(usize) -> bool; 2] {
         let mut model = Model::of(Metric::Cosine, &vectors);
         model.settle();
+        let before = model.measure(&queries, 10).1;
         model.remove(doomed);
         let at_once = model.measure(&queries, 10).1;
         let aged = model.assert_recall(&queries);
         let left: Vectors = model.points.keys().map(|&id| vectors[id].clone()).collect();
         let fresh = Model::of(Metric::Cosine, &left).assert_recall(&queries);
         assert!(2 * aged <= 3 * fresh, "{aged} against {fresh}");
-        // Every other code is still dead. Topics of ten rows are harder than those of twenty were.
-        assert!(at_once <= 3 * fresh && at_once < left.len(), "{at_once} against {fresh}");
+        assert!(2 * at_once <= 3 * before, "{at_once} at once, and {before} before");
     }
 }
 

@@ -1,0 +1,61 @@
+//! Counting the leaves that a query's neighbours may have found nearest.
+//!
+//! A rebuild gives each row to its nearest leaf, however badly it fits there. So a topic that is too
+//! small for a centroid lies scattered over all the leaves that are about as near, whatever their
+//! spreads say, and calibration has too few trials on it to notice.
+
+use cellsync_codec::Metric;
+
+use super::scope::Scope;
+use crate::leaves::{Leaf, Probe};
+
+/// From a query to a neighbour, the gap between two leaves' squared distances changes by about twice
+/// the nearest's, over the root of the dimension. This is two such deviations.
+const SLIP: f32 = 4.0;
+
+/// Wide vectors vary in fewer directions than they have values, so no more than this many count.
+const MOST_DIMENSIONS: usize = 128;
+
+/// A leaf holds only copies of one point if its variance is within this share of its squared length.
+const ROUNDING: f32 = 1e-12;
+
+/// A query is unlike a leaf's members if its squared distance is this many times theirs.
+const UNLIKE: f32 = 2.0;
+
+/// How many of the best leaves, which have these `probes`, are about as near as the nearest. If most
+/// are, then so may be any number of others, and it is infinite. It also is for a query that is unlike the
+/// members of them all, whose neighbours may be near it for a reason that no leaf was made for.
+pub(super) fn count(scope: &Scope<'_>, probes: &[Probe]) -> f32 {
+    let distances = squared_distances(scope, probes);
+    let dim = scope.part.records.anchors().space().dim().min(MOST_DIMENSIONS) as f32;
+    let nearest = distances.iter().copied().fold(f32::INFINITY, f32::min);
+    let reach = nearest * (1.0 + SLIP / dim.sqrt());
+    let is_rival = |&(probe, &distance): &(&Probe, &f32)| {
+        let shape = scope.leaf(probe.position).centroid.shape;
+        distance < reach && shape.variance > ROUNDING * shape.square
+    };
+    let count = probes.iter().zip(&distances).filter(is_rival).count();
+    let is_unlike = |(probe, &distance): (&Probe, &f32)| {
+        let shape = scope.leaf(probe.position).centroid.shape;
+        distance > UNLIKE * shape.variance + 1e-5 * shape.square
+    };
+    if 2 * count > distances.len() || probes.iter().zip(&distances).all(is_unlike) {
+        f32::INFINITY
+    } else {
+        count as f32
+    }
+}
+
+/// Under dot a query's length means nothing, so it is taken to be that of the best leaf's members.
+fn squared_distances(scope: &Scope<'_>, probes: &[Probe]) -> Vec<f32> {
+    let (query, best) =
+        (scope.query, probes.iter().min_by(|a, b| a.distance.total_cmp(&b.distance)));
+    let Some(best) = best.filter(|_| query.metric() == Metric::Dot) else {
+        return probes.iter().map(|probe| probe.distance).collect();
+    };
+    let square = |probe: &Probe| scope.leaf(probe.position).centroid.shape.square;
+    let spread = scope.leaf(best.position).list(Leaf::BASE, query.width()).dot_spread();
+    let members = square(best) + spread;
+    let scale = (members / query.squared_length()).sqrt();
+    probes.iter().map(|probe| members + square(probe) + 2.0 * scale * probe.distance).collect()
+}

@@ -52,6 +52,7 @@ fn a_distrusted_index_checks_a_leaf_each_time() {
 #[test]
 #[allow(clippy::disallowed_methods, reason = "only a real mapping has unreadable pages")]
 fn an_unreadable_page_has_the_leaves_checked_again() {
+    let _alone = crate::UNREADABLE_PAGES.lock();
     let (model, folder) = (settled(), tempfile::tempdir().unwrap());
     let mut index = Index::open(Host::real().disk, folder.path(), model.space.clone()).unwrap();
     let original = |(id, point): (&usize, &Vec<f32>)| Original {

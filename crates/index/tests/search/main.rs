@@ -17,6 +17,9 @@ use rand_distr::StandardNormal;
 
 const DIM: usize = 128;
 
+/// An unreadable page makes every search under way in the process score all its rows instead.
+static UNREADABLE_PAGES: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 type Vectors = Vec<Vec<f32>>;
 
 /// Seeded vectors.
@@ -261,6 +264,7 @@ fn recall_holds_for_queries_about_several_topics_at_once() {
 #[test]
 #[allow(clippy::disallowed_methods, reason = "searches must contend for the helper threads")]
 fn an_answer_depends_on_neither_earlier_queries_nor_a_restart_nor_threads() {
+    let _none = UNREADABLE_PAGES.lock();
     let mut source = Source::new();
     let mut model = Model::of(Metric::Cosine, &source.blob(40_000, DIM));
     model.settle();

@@ -16,8 +16,14 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [blocks](blocks.md) | A code for each block's centroid lets a search skip most of a leaf. |
 | [own-vector](own-vector.md) | Every leaf is estimated, so that a record is found by its own vector. |
 | [stop-rule](stop-rule.md), [flattered-bursts](flattered-bursts.md) | Release 0.1.0's ways to end a search, since replaced. |
-| [search-budget](search-budget.md) | One budget, calibrated on residuals, serves every kind of query. |
-| [links](links.md) | Links between rows were built, and lost to their costs. |
+| [search-budget](search-budget.md) | Release 0.2.0's one budget for every hard query, since replaced. |
+| [witnesses](witnesses.md) | A search stops by how late its nearest rows turned up. |
+| [residual-lists](residual-lists.md), [whitening](whitening.md) | A record's second copies are grouped by what sets it apart from its leaf. |
+| [rerank-risk](rerank-risk.md) | Candidates are reranked as far as the risk of a miss repays. |
+| [scan-pipeline](scan-pipeline.md) | What each byte that a search reads costs. |
+| [sparse-filters](sparse-filters.md) | The matches of a filter that passes one record in a hundred are scored directly. |
+| [tablet-overhead](tablet-overhead.md) | What a tablet pays beyond its index. |
+| [links](links.md), [walks](walks.md) | Links between rows were built twice, and lost to their costs. |
 | [search-threads](search-threads.md) | Long scans are cut into shards that stay on their cores, and the caller never waits for a helper to wake. |
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
 | [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
@@ -52,6 +58,8 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [steps](steps.md) | A tablet takes a few merged packs, which others share. |
 | [epochs](epochs.md) | A retrain sends only who moves where. |
 | [upload-pacing](upload-pacing.md) | An upload's size follows the link. |
+| [upload-stream](upload-stream.md) | A backlog goes as one stream, with heartbeats. |
+| [upload-rounds](upload-rounds.md) | Online tablets upload in rounds, which share an object. |
 | [held-polls](held-polls.md) | An idle tablet keeps one poll open. |
 | [tablet-failover](tablet-failover.md) | How a tablet leaves a lost node within five seconds. |
 | [cacheable-downloads](cacheable-downloads.md) | A proxy can cache first downloads, while the cloud checks tokens. |
@@ -82,6 +90,8 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [whole-region-jobs](whole-region-jobs.md) | Who waits for work on a whole region. |
 | [rollback](rollback.md) | A rollback is a new version that sends only what differs. |
 | [backups](backups.md) | How a restored store's versions get above a lost history's. |
+| [updating-a-backup](updating-a-backup.md) | A backup is brought up to date in place. |
+| [the-promotion-job](the-promotion-job.md) | How the job that reads and promotes captures became 70 times as quick. |
 | [audit](audit.md) | Where each admin write is recorded, so that none is missed. |
 | [long-commands](long-commands.md) | A long command takes effect once behind a balancer. |
 | [cloud-crates](cloud-crates.md) | The cloud's layers are crates. |

@@ -36,6 +36,10 @@ A probe on a new connection takes three round trips. Sending the uploads in its 
 In the model of the run with faults, two of the three seeds that missed the limit of 300 s now take 290 and 295 s. Seed 22553 still takes 310 s: its link is down for 68 s and has 24 faults.
 A fault costs about 1.8 s, in half a frame, a pause, a handshake and a question. The run itself, with 1,500 clients, has not been repeated.
 
+Real processes did worse than the model when a slow node and a lost one came together. With 30 light clients, one node was stopped for 400 ms in every 500, and another frozen after 8 s.
+The longest stall was 7.3 s on six nodes. On three it was 22 and 23 s, where the build before the stream had 10 s. Every promise held. We suspect that the slow node is late to give up the lost writer, while
+its heartbeats keep its tablets from leaving, but that has not been traced. With only a frozen node, behind HAProxy, the longest stall was 3.4 s.
+
 ## A storm of probes
 
 With 20,000 clients whose timers ran seconds late, 1% was confirmed. Each late reply cost a new connection every two seconds, for as long as everything was slow.

@@ -5,3 +5,59 @@
 One idle machine of 32 cores is full at 15,000 light clients, with their six nodes and a stand-in for the store. It can't say whether
 six nodes of 8 cores carry 40,000 TLS clients through the loss of one, whether three do with none lost, or whether a real store takes
 0.9 GB/s from them. The smallest cluster that can has the six nodes, a gateway for each, eight disks for 130 GB, and eight drivers.
+
+**The cluster didn't answer it.** Its network gave out first.
+
+## On one machine
+
+Both runs had 300 regions, six nodes and the stand-in for S3, on an idle EPYC VM.
+
+| Clients | Uploads | What happened |
+| --- | --- | --- |
+| 15,000 | short requests | There was a probe for each upload, and about 55% was confirmed. The nodes used 12 cores, and the drivers the rest. |
+| 20,000 | streams | 1% was confirmed in the first 50 s, with 11,000 new connections a second. The drivers used 19 cores, and the kernel had half of the machine. |
+
+We blame the search for a free port, since all clients had one address, but took no profile. Each connection on loopback now has an address of its own. Neither run has been repeated.
+The second also showed that tablets never backed off, which [is fixed](upload-stream.md#a-storm-of-probes). In it, 17,157 clients were undrained at the limit, and the check of confirmed writes held.
+
+## On thirty machines
+
+There were six nodes of 8 cores, six gateways and eight disks of 4 cores, and ten drivers of 6. The store was Debian's Ceph with **one copy** of each object. It all took about 70 core-hours.
+Each machine's traffic passes through a tunnel with one thread, which turned out to carry about 95,000 packets a second. We had sized the run by bytes, and a client causes about 30 packets a second.
+
+**40,000 clients.** Within five seconds a node's tunnel was full, and dropped 10,000 packets a second. The nodes used 2 to 3 of their 8 cores, the drivers and gateways half of theirs, and the disks a fifth.
+The node that we sampled stored 0 to 47 MB a second, where its share was 155. One node was cut off after 48 s. After seven minutes under half was stored, and we ended the run with no read-back, so the checker gave no verdict.
+
+The trigger was the test's network, but what followed is the product's own, and is not fixed:
+
+- **A node doesn't see a full link as overload.** It had processor time, so it refused next to nothing at first, and told no tablet to stop probing. It answered 700 probes a second.
+- **Nodes took each other for stuck,** 10 to 15 times each, and stood aside eight times in all. Each time their tablets moved to other full links. Then several wrote one region, and a node lost 30 races a second.
+- **The nodes ran out of open files,** whose limit of 20,000 could not be raised. The 1,024 that a node keeps didn't suffice: one failed to reach its peers and to read its certificate.
+
+Three nodes were not tried, as each would have needed four times the packets and more files than it could have.
+
+**15,000 clients,** in 60 regions, were meant to fit. One node failed to start, as the last run's process still had its port, so five took them, and four after the loss.
+[The benchmarks](../docs/benchmarks.md#many-clients) have the figures. The tunnels were 95% busy before the loss, and dropped up to 10,000 packets a second after it.
+
+The next run needs a real network, or at least sixteen small nodes and sixteen drivers.
+
+## The status
+
+A node read each region's log up to its end, which for a region that it doesn't write is up to 128 slots. It now asks each writer for its regions, and does the work itself only if there is no answer.
+With eight regions of 40 slots, that took the status from 214 GETs to 53. A cache was the other option, but an operator who has just written expects to see it.
+
+## The light clients
+
+| For 1,000 clients at the peak, one run each on a busy Xeon | Cores | In the kernel |
+| --- | ---: | ---: |
+| Before | 1.03 | 0.21 |
+| With mimalloc, and a runtime of one thread | 0.77 | 0.18 |
+
+The two were not measured apart. Nor were two later savings: a second encoding of each frame, and a read that found nothing.
+**The aim of several times cheaper is missed.** The profile is flat. The kernel, the ciphers and the handshakes come to about a third, and can't shrink without easing a node's traffic. Most of the rest is a tablet's own sync, and the libraries under it.
+
+## Bulk loads
+
+1.5M upserts read 61 GB, which was blamed on each publish reading its cells' codes. By arithmetic that is only a third. The recall check reads all the originals whenever a sixteenth is new, which comes to 16 times 2.3 GB.
+Larger publishes would delay reads, and rarer checks would weaken recall's guard. So a node keeps the region's blobs on its own disk while a bulk load lasts.
+In a small test it then reads under a tenth of what it writes. The log's 2.4 GB should be most of what remains, but **the full load has not been measured.** One try, beside other work, had not ended after 150 s, where the old code alone took 105.

@@ -22,7 +22,7 @@ The second also showed that tablets never backed off, which [is fixed](upload-st
 
 ## On thirty machines
 
-There were six nodes of 8 cores, six gateways and eight disks of 4 cores, and ten drivers of 6. The store was Debian's Ceph with **one copy** of each object. It all took about 70 core-hours.
+There were six nodes of 8 cores, six gateways and eight disks of 4 cores, and ten drivers of 6. The store was Debian's Ceph with **one copy** of each object. It all took 65 core-hours.
 Each machine's traffic passes through a tunnel with one thread, which turned out to carry about 95,000 packets a second. We had sized the run by bytes, and a client causes about 30 packets a second.
 
 **40,000 clients.** Within five seconds a node's tunnel was full, and dropped 10,000 packets a second. The nodes used 2 to 3 of their 8 cores, the drivers and gateways half of theirs, and the disks a fifth.
@@ -38,13 +38,14 @@ Three nodes were not tried, as each would have needed four times the packets and
 
 **15,000 clients,** in 60 regions, were meant to fit. One node failed to start, as the last run's process still had its port, so five took them, and four after the loss.
 [The benchmarks](../docs/benchmarks.md#many-clients) have the figures. The tunnels were 95% busy before the loss, and dropped up to 10,000 packets a second after it.
+Every promise held. One part took 170 s longer than the others to end its shift change, though its clients had all drained. We didn't find out why.
 
 The next run needs a real network, or at least sixteen small nodes and sixteen drivers.
 
 ## The status
 
 A node read each region's log up to its end, which for a region that it doesn't write is up to 128 slots. It now asks each writer for its regions, and does the work itself only if there is no answer.
-With eight regions of 40 slots, that took the status from 214 GETs to 53. A cache was the other option, but an operator who has just written expects to see it.
+With eight regions of 40 slots, that took the status from 214 GETs to 53. Its aim of 1 s is missed: the median was 1.3 s in both the overloaded run of 20,000 and that of 15,000. A cache was the other option, but an operator who has just written expects to see it.
 
 ## The light clients
 

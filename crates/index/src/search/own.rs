@@ -32,6 +32,8 @@ pub(super) struct OwnLeaves {
     pub distance: f32,
     /// [`rivals::count`].
     pub rivals: f32,
+    /// [`rivals::is_foreign`].
+    pub is_foreign: bool,
 }
 
 /// Finds the query's own leaves, and takes them out of the `unopened`. No residual list is a row's own.
@@ -52,9 +54,14 @@ pub(super) fn find(scope: &Scope<'_>, unopened: &mut Unopened, workers: &mut Wor
     nearest.sort_unstable_by(f32::total_cmp);
     let nth = |n: usize| nearest.iter().take(n).next_back().copied().unwrap_or(0.0);
     let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
-    let rivals = rivals::count(scope, &probes);
+    let (rivals, is_foreign) = (rivals::count(scope, &probes), rivals::is_foreign(scope, &probes));
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
     probes.iter().for_each(|probe| unopened.remove(probe));
-    OwnLeaves { positions: probes.iter().map(|probe| probe.position).collect(), distance, rivals }
+    OwnLeaves {
+        positions: probes.iter().map(|probe| probe.position).collect(),
+        distance,
+        rivals,
+        is_foreign,
+    }
 }

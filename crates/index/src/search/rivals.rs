@@ -23,8 +23,7 @@ const ROUNDING: f32 = 1e-12;
 const UNLIKE: f32 = 2.0;
 
 /// How many of the best leaves, which have these `probes`, are about as near as the nearest. If most
-/// are, then so may be any number of others, and it is infinite. It also is for a query that is unlike the
-/// members of them all, whose neighbours may be near it for a reason that no leaf was made for.
+/// are, then so may be any number of others, and it is infinite.
 pub(super) fn count(scope: &Scope<'_>, probes: &[Probe]) -> f32 {
     let distances = squared_distances(scope, probes);
     let dim = scope.part.records.anchors().space().dim().min(MOST_DIMENSIONS) as f32;
@@ -35,15 +34,16 @@ pub(super) fn count(scope: &Scope<'_>, probes: &[Probe]) -> f32 {
         distance < reach && shape.variance > ROUNDING * shape.square
     };
     let count = probes.iter().zip(&distances).filter(is_rival).count();
-    let is_unlike = |(probe, &distance): (&Probe, &f32)| {
+    if 2 * count > distances.len() { f32::INFINITY } else { count as f32 }
+}
+
+/// Whether the query is unlike the members of all the best leaves. Its neighbours may then be near it
+/// for a reason that no leaf was made for.
+pub(super) fn is_foreign(scope: &Scope<'_>, probes: &[Probe]) -> bool {
+    probes.iter().zip(squared_distances(scope, probes)).all(|(probe, distance)| {
         let shape = scope.leaf(probe.position).centroid.shape;
         distance > UNLIKE * shape.variance + 1e-5 * shape.square
-    };
-    if 2 * count > distances.len() || probes.iter().zip(&distances).all(is_unlike) {
-        f32::INFINITY
-    } else {
-        count as f32
-    }
+    })
 }
 
 /// Under dot a query's length means nothing, so it is taken to be that of the best leaf's members.

@@ -97,6 +97,8 @@ pub(super) struct Scan<'a> {
     own_distance: f32,
     /// [`own::OwnLeaves::rivals`].
     rivals: f32,
+    /// [`own::OwnLeaves::is_foreign`].
+    is_foreign: bool,
     /// The loose leaves, until it has scanned them. They count against no budget.
     loose: Vec<LeafPosition>,
     /// The codes that were chosen, and how many of those passed the filter.
@@ -135,6 +137,7 @@ impl<'a> Scan<'a> {
             quantiles,
             own_distance: 0.0,
             rivals: 0.0,
+            is_foreign: false,
             loose,
             chosen: 0,
             matched: 0,
@@ -156,6 +159,7 @@ impl<'a> Scan<'a> {
     fn open_own_leaves(&mut self, workers: &mut Workers, harvest: &mut Harvest) {
         let own = own::find(&self.scope, &mut self.unopened, workers);
         (self.own_distance, self.rivals) = (own.distance, own.rivals);
+        self.is_foreign = own.is_foreign;
         self.shards[0].open(&self.scope, &own.positions, own.distance);
         self.shards[0].scan(&self.scope, FIRST_BLOCKS, &[], f32::INFINITY);
         self.gather(harvest);
@@ -225,6 +229,7 @@ impl<'a> Scan<'a> {
             late: witnesses.late(self.scope.number, scanned, k),
             guidance: self.guidance(),
             has_late_hit: witnesses.has_any_after(self.scope.number, FLOOR, k),
+            is_foreign: self.is_foreign,
             in_rivals: self.rivals * part.codes_per_leaf,
             depth,
             rows: part.rows as f32,

@@ -50,11 +50,18 @@ const GUIDANCE_CODES: f32 = 10_000.0;
 /// Hits can be too rare for any witness to show, as rows with a weak trait are among leaves about
 /// subjects. So a doubtful query scans this many codes if the rows are few enough for that to find them.
 /// The slack is whole up to the first number of rows, and gone at the second.
-const SLACK: f32 = 200_000.0;
-const SLACK_ROWS: [f32; 2] = [600_000.0, 1_500_000.0];
+const SLACK: f32 = 240_000.0;
+const SLACK_ROWS: [f32; 2] = [1_200_000.0, 1_800_000.0];
+
+/// Among no more rows, the slack is one pass over them all, which takes little longer.
+const WHOLE_ROWS: f32 = 600_000.0;
 
 /// A query is doubtful if it has had a hit past the floor with less [`Progress::guidance`] than this.
 const SURE_GUIDANCE: f32 = 0.15;
+
+/// A foreign query is doubtful. With less guidance than this, it has all the slack among any number of
+/// rows. A photo of a new thing can be foreign, but has more.
+const FOREIGN_GUIDANCE: f32 = 0.4;
 
 /// A query is also doubtful until this many times [`Progress::in_rivals`], since an outlier's block ranks low in its leaf.
 const RIVALS_BUDGET: f32 = 4.0;
@@ -83,6 +90,8 @@ pub(super) struct Progress {
     pub guidance: f32,
     /// Whether any of the hits turned up past the floor.
     pub has_late_hit: bool,
+    /// [`rivals::is_foreign`](super::rivals::is_foreign).
+    pub is_foreign: bool,
     /// The codes in the leaves that are about as near to the query as its nearest.
     pub in_rivals: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
@@ -130,11 +139,17 @@ impl StopRule {
 impl Progress {
     /// The codes to scan whatever the witnesses say, if ceilings are `depth` times as high.
     fn slack(&self, depth: f32) -> f32 {
-        let [few, many] = SLACK_ROWS;
-        let smallness = ((many - self.rows / self.share) / (many - few)).clamp(0.0, 1.0);
-        let most = SLACK * depth * smallness * self.share;
+        let ([few, many], all_rows) = (SLACK_ROWS, self.rows / self.share);
+        let codes = if all_rows <= WHOLE_ROWS {
+            SLACK.max(all_rows)
+        } else if self.is_foreign && self.guidance < FOREIGN_GUIDANCE {
+            SLACK
+        } else {
+            SLACK * ((many - all_rows) / (many - few)).clamp(0.0, 1.0)
+        };
+        let most = codes * depth * self.share;
         let is_unguided = self.has_late_hit && self.guidance < SURE_GUIDANCE;
-        if is_unguided { most } else { most.min(RIVALS_BUDGET * self.in_rivals) }
+        if is_unguided || self.is_foreign { most } else { most.min(RIVALS_BUDGET * self.in_rivals) }
     }
 
     /// The late witnesses. Each stands for many more if no leaf led to it, since they won't get rarer.
@@ -161,6 +176,7 @@ mod tests {
         late: 0.0,
         guidance: 0.3,
         has_late_hit: false,
+        is_foreign: false,
         in_rivals: 0.0,
         depth: 1.0,
         rows: FULL_ROWS,

@@ -56,5 +56,5 @@ The photos' index had the earlier lists in the last column too. Noisy text queri
 **That one ceiling suits all data.** At 70,000 codes, MiniLM's word starts among 2M met 0.980, and e5's among 500,000 met 0.964. Stored rows differ about as much, so they now set it:
 87,000 for the text, 226,000 for e5, and the least for generated vectors. There was no e5 set of 2M to check. The 960 trials with residuals are gone.
 
-**That the rivals could go.** They came back as [slack for small indexes](bugs/weak-traits.md). So hard queries among up to 600,000 rows do about the work that they did, which is more than a full tablet's do.
+**That the rivals could go.** They came back as [slack](bugs/weak-traits.md). So hard queries among up to 1.2M rows do at least the work that they did, which is more than a full tablet's do.
 Without the slack, fault notes among 100,000 texts scanned 42,000 codes at the median, and with it 106,000.

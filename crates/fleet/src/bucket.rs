@@ -22,11 +22,10 @@ use chrono::{DateTime, Utc};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The most entries in a page of a listing.
 const LIST_PAGE: usize = 1000;
-/// The S3 library needs one, but a node never compares them.
-const ETAG: (header::HeaderName, &str) = (header::ETAG, "\"0\"");
 
 /// Arguments of `cellsync fleet bucket`.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +53,8 @@ struct Buckets {
 struct Object {
     bytes: Bytes,
     written: DateTime<Utc>,
+    /// Nodes see each other's heartbeats by the change of this tag in a listing.
+    e_tag: String,
 }
 
 /// Serves until the process is ended.
@@ -93,10 +94,10 @@ async fn read(
     headers: HeaderMap,
 ) -> Response {
     let find = || buckets.objects.read().get(&format!("{bucket}/{key}")).cloned();
-    let Some(Object { bytes, written }) = within(buckets.read_time, find).await else {
+    let Some(Object { bytes, written, e_tag }) = within(buckets.read_time, find).await else {
         return refusal(StatusCode::NOT_FOUND, "NoSuchKey");
     };
-    let about = ([ETAG], [(header::LAST_MODIFIED, written.to_rfc2822())]);
+    let about = [(header::ETAG, e_tag), (header::LAST_MODIFIED, written.to_rfc2822())];
     let Some((first, last)) = byte_range(&headers) else { return (about, bytes).into_response() };
     if first >= bytes.len() || last < first {
         return refusal(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange");
@@ -119,6 +120,7 @@ async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
+    let e_tag = format!("\"{:016x}\"", xxh3_64(&body));
     // A copy, since a short body would keep its connection's whole buffer alive.
     let (name, bytes) = (format!("{bucket}/{key}"), Vec::from(body).into_boxed_slice().into());
     let store = || {
@@ -126,8 +128,9 @@ async fn write(
         if headers.contains_key(header::IF_NONE_MATCH) && objects.contains_key(&name) {
             return refusal(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
         }
-        objects.insert(name, Object { bytes, written: SystemTime::now().into() });
-        [ETAG].into_response()
+        let written = SystemTime::now().into();
+        objects.insert(name, Object { bytes, written, e_tag: e_tag.clone() });
+        [(header::ETAG, e_tag)].into_response()
     };
     within(buckets.write_time, store).await
 }
@@ -191,6 +194,7 @@ struct Listed {
     key: String,
     size: usize,
     last_modified: DateTime<Utc>,
+    e_tag: String,
 }
 
 #[derive(Serialize)]
@@ -234,6 +238,7 @@ impl Buckets {
                     key,
                     size: object.bytes.len(),
                     last_modified: object.written,
+                    e_tag: object.e_tag.clone(),
                 });
             }
         }
@@ -252,21 +257,38 @@ fn refusal(status: StatusCode, code: &str) -> Response {
 #[cfg(test)]
 mod tests {
     use futures::{StreamExt, TryStreamExt, stream};
-    use object_store::aws::AmazonS3Builder;
+    use object_store::aws::{AmazonS3, AmazonS3Builder};
     use object_store::path::Path;
     use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
     use super::{Plan, router};
 
-    #[tokio::test]
-    async fn the_s3_library_creates_reads_lists_and_deletes_through_the_stand_in() {
+    async fn start_stand_in() -> AmazonS3 {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let plan = Plan { listen: listener.local_addr().unwrap(), get_ms: 0, put_ms: 0 };
         tokio::spawn(axum::serve(listener, router(&plan)).into_future());
         let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", plan.listen));
         let builder = builder.with_allow_http(true).with_skip_signature(true);
-        let bucket = &builder.with_bucket_name("b").build().unwrap();
+        builder.with_bucket_name("b").build().unwrap()
+    }
 
+    /// Otherwise each node takes all the others for dead, and writes every region itself.
+    #[tokio::test]
+    async fn a_listing_shows_that_a_heartbeat_was_rewritten() {
+        let (bucket, path) = (start_stand_in().await, Path::from("nodes/a"));
+        let listed_tag = async |heartbeat: &'static str| {
+            let written = bucket.put(&path, heartbeat.into()).await.unwrap().e_tag;
+            let listed = bucket.list(None).next().await.unwrap().unwrap().e_tag;
+            assert_eq!(listed, written);
+            assert_eq!(listed, bucket.head(&path).await.unwrap().e_tag);
+            listed
+        };
+        assert_ne!(listed_tag("one").await, listed_tag("two").await);
+    }
+
+    #[tokio::test]
+    async fn the_s3_library_creates_reads_lists_and_deletes_through_the_stand_in() {
+        let bucket = &start_stand_in().await;
         let paths =
             Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
         let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());

@@ -145,7 +145,9 @@ async fn losing_every_tenth_reply_slows_a_drain_little() {
         if is_lost { Delivery::ReplyCut(0) } else { Delivery::Passes }
     });
     let started = Instant::now();
-    tablet.sync().await;
+    let sent = tablet.sync().await.sent_bytes;
+    // A lost reply resets the stream, so the frame that was crossing the link goes again.
+    assert!(sent < 3000 * 1370, "{sent} bytes were sent");
     let used = 3000.0 * 1330.0 / 25_000.0 / started.elapsed().as_secs_f64();
     assert!(used > 0.96, "the captures used {used} of the link");
     assert_eq!(site.feed("r").await, Vec::from_iter(100..3100));

@@ -353,8 +353,9 @@ async fn drain_on_a_link_that_changes_speed(more_urls: &[&str]) {
             Delivery::Passes
         }
     });
-    tablet.sync().await;
-    let sent = tablet.link.uplink_bytes.load(Relaxed);
+    let sent = tablet.sync().await.sent_bytes;
+    let carried = tablet.link.uplink_bytes.load(Relaxed);
+    assert!((carried..carried * 105 / 100).contains(&sent), "{sent} reported, {carried} carried");
     assert_eq!(site.feed("r").await, Vec::from_iter(0..CAPTURES));
 
     let mut site = site;

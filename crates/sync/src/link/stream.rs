@@ -177,6 +177,9 @@ impl Driver {
         let (body, pieces) = unbounded();
         self.body = Some(body);
         self.feed()?;
+        // A piece that is still waiting for the transport when the stream breaks was never sent.
+        let link = self.link.clone();
+        let pieces = pieces.inspect(move |it| link.count(&link.sent_bytes, it.wire_bytes() as u64));
         let (link, visit) = (&self.link, &self.visit);
         let head = link.request_head(Method::POST, &visit.url, path);
         let request = head.header(header::CONTENT_TYPE, CONTENT_TYPE).body(pieces.boxed());
@@ -202,7 +205,6 @@ impl Driver {
         let Some(body) = &self.body else { return Ok(()) };
         while let Some(piece) = self.window.pop() {
             self.budget.spend(piece.wire_bytes() as u64)?;
-            self.link.count(&self.link.sent_bytes, piece.wire_bytes() as u64);
             // The reply tells why a transport takes no more.
             _ = body.unbounded_send(piece);
         }

@@ -36,9 +36,25 @@ A probe on a new connection takes three round trips. Sending the uploads in its 
 In the model of the run with faults, two of the three seeds that missed the limit of 300 s now take 290 and 295 s. Seed 22553 still takes 310 s: its link is down for 68 s and has 24 faults.
 A fault costs about 1.8 s, in half a frame, a pause, a handshake and a question. The run itself, with 1,500 clients, has not been repeated.
 
-Real processes did worse than the model when a slow node and a lost one came together. With 30 light clients, one node was stopped for 400 ms in every 500, and another frozen after 8 s.
-The longest stall was 7.3 s on six nodes. On three it was 22 and 23 s, where the build before the stream had 10 s. Every promise held. We suspect that the slow node is late to give up the lost writer, while
-its heartbeats keep its tablets from leaving, but that has not been traced. With only a frozen node, behind HAProxy, the longest stall was 3.4 s.
+## A stall of 22 s that the test's store caused
+
+With 30 light clients and real nodes, one node was stopped for 400 ms in every 500, and another frozen after 8 s. Clients stalled far longer than in the model.
+We guessed that the slow node was late to give up the lost writer, while its heartbeats kept its tablets. But it never stood aside, and both running nodes' metrics showed one node up and nothing forwarded.
+
+Nodes see each other beat by the change of an ETag in a listing, and `cellsync fleet bucket` listed none. So nodes that started one after another took each other for dead.
+Each wrote every region, and the slow one lost 55 races for its 34 commits, with nobody to leave its tablets to. The stand-in now lists ETags, as S3 and a folder do, and
+`a_listing_shows_that_a_heartbeat_was_rewritten` checks that. Nodes and tablets are unchanged.
+
+| A client's longest stall, in each run | Without ETags | With them |
+| --- | --- | --- |
+| Three nodes, before the stream | 10 s | 5.1, 4.6 s |
+| Three nodes | 22, 23, 13 s | 5.1, 4.2, 4.0 s |
+| Six nodes | 7.3 s | 4.6 s |
+| Three nodes on a folder | | 3.4 s |
+
+The stream's runs without ETags had an earlier build. Every promise held with the stream. Before it, both runs with ETags failed the check of the feed, which found captures out of place.
+A stream does stay with a node that beats and confirms slowly. It relies on that node to stand aside, which a node that knows of no other never does.
+With only a frozen node, behind HAProxy and without ETags, the longest stall was 3.4 s.
 
 ## A storm of probes
 
@@ -49,6 +65,8 @@ Now the gaps between probes double once five have gone with no punctual reply, a
 
 The target was a third of 0.2.0's. Two nodes shared 8 cores of an idle 32-core EPYC VM, with `cellsync fleet bucket` as their store. 2,400 light clients in 12 regions uploaded over TLS, with next to no downloads.
 The figures cover 20 s of the peak, in three runs of each release in turn. The new clients send TLS records of 4 KB as tablets do, and 0.2.0's send 16 KB.
+
+**All of this section's runs had the stand-in without ETags,** so the two nodes probably raced as writers instead of forwarding. Its figures need taking again.
 
 | | 0.2.0 | The stream |
 | --- | --- | --- |

@@ -74,6 +74,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Commands took a login page for the cloud's answer](login-page-taken-for-success.md)
 - [A filter on a 20-digit number matched its neighbours](long-integers-in-filters.md)
 - [What `match` found depended on a payload's case](match-depended-on-case.md)
+- [A search in the cloud was like a record that its version lacked](like-across-versions.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
 - [One misplaced string took 25 times its length](long-string-quoted-in-an-error.md)
 - [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)

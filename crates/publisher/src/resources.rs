@@ -291,12 +291,13 @@ impl Publication {
 
     /// A record as it was given, if the snapshot in memory has it.
     pub async fn record(&self, id: &str) -> Result<Option<RawRecord>> {
-        self.reading(0, |snapshot| async move {
-            let found = snapshot.originals_of(&self.blobs, &[IdHash::of(id).0]).await?;
-            let original = found.into_values().next();
-            original.map(|original| Ok(decode::<Original>(&original)?.into())).transpose()
-        })
-        .await
+        self.reading(0, |snapshot| async move { self.record_in(&snapshot, id).await }).await
+    }
+
+    pub(super) async fn record_in(&self, snapshot: &Latest, id: &str) -> Result<Option<RawRecord>> {
+        let found = snapshot.originals_of(&self.blobs, &[IdHash::of(id).0]).await?;
+        let original = found.into_values().next();
+        original.map(|original| Ok(decode::<Original>(&original)?.into())).transpose()
     }
 
     /// Every record of the newest version as it was given, oldest first, a few megabytes at a time.

@@ -3,7 +3,7 @@
 //! A [search replica](super::search_replica) answers in under a millisecond, but a large one takes a while
 //! to make. Until it is there, a search scores every code, straight from the store.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use cellsync_codec::Anchors;
@@ -26,9 +26,25 @@ impl Publication {
         self: &Arc<Self>,
         request: SearchRequest<'static>,
     ) -> Result<(u64, HitPage)> {
-        let region = Arc::from(self.name.as_str());
-        let plan = Arc::new(self.plan(request, &region).await?);
-        let (shared, snapshot) = (&self.shared, self.covering(0).await?);
+        let mut least_version = 0;
+        loop {
+            let search = |snapshot| self.search_from(snapshot, request.clone());
+            match self.reading(least_version, search).await? {
+                ControlFlow::Break(answer) => return Ok(answer),
+                ControlFlow::Continue(version) => least_version = version,
+            }
+        }
+    }
+
+    /// Searches `snapshot`, or a replica that has got further. The record that `like` names must be of
+    /// the same version as the hits, so that search continues at the replica's version instead.
+    async fn search_from(
+        self: &Arc<Self>,
+        snapshot: Latest,
+        request: SearchRequest<'static>,
+    ) -> Result<ControlFlow<(u64, HitPage), u64>> {
+        let (shared, region) = (&self.shared, Arc::<str>::from(self.name.as_str()));
+        let mut plan = Plan::new(request, &shared.space, None).map_err(Error::invalid)?;
         let (replica, version) =
             (self.search_replica(snapshot.record_bytes), snapshot.manifest.version);
         self.advance_replica(&replica, version).await;
@@ -37,33 +53,35 @@ impl Publication {
             Some(_) => None,
             None => shared.context.jobs.scans.acquire().await.ok(),
         };
-        if let Some((version, records)) = replica.at(version) {
+        let replicated = replica.at(version);
+        if let Some(like) = plan.like() {
+            if let Some((reached, _)) = replicated
+                && reached > version
+            {
+                return Ok(ControlFlow::Continue(reached));
+            }
+            let point = self.liked_point(&snapshot, &like.id).await?;
+            plan.resolve_like(point, vec![region.clone()]);
+        }
+        let plan = Arc::new(plan);
+        if let Some((version, records)) = replicated {
             let _turn = shared.context.jobs.searches.acquire().await;
             let (plan, region) = (plan.clone(), region.clone());
             let search = move || search_replica(&plan, &region, records);
             if let Some(page) = shared.offload(search).await {
-                return Ok((version, page));
+                return Ok(ControlFlow::Break((version, page)));
             }
         }
-        self.reading(version, |snapshot| self.scan(snapshot, &plan, &region)).await
+        self.scan(snapshot, &plan, &region).await.map(ControlFlow::Break)
     }
 
-    /// Checks a request, and looks up the original vector of any `like`.
-    async fn plan(
-        &self,
-        request: SearchRequest<'static>,
-        region: &Arc<str>,
-    ) -> Result<Plan<'static>> {
-        let space = &self.shared.space;
-        let mut plan = Plan::new(request, space, None).map_err(Error::invalid)?;
-        if let Some(like) = plan.like() {
-            let absent = || Error::NotFound(format!("like: there is no record {:?}", like.id));
-            let record = self.record(&like.id).await?.ok_or_else(absent)?;
-            let mut point = vec![0.0; space.width()];
-            space.project(&record.vector, &mut point).map_err(Error::invalid)?;
-            plan.resolve_like(point, vec![region.clone()]);
-        }
-        Ok(plan)
+    /// The projection of a record's original vector.
+    async fn liked_point(&self, snapshot: &Latest, id: &str) -> Result<Vec<f32>> {
+        let absent = || Error::NotFound(format!("like: there is no record {id:?}"));
+        let record = self.record_in(snapshot, id).await?.ok_or_else(absent)?;
+        let mut point = vec![0.0; self.shared.space.width()];
+        self.shared.space.project(&record.vector, &mut point).map_err(Error::invalid)?;
+        Ok(point)
     }
 
     async fn scan(

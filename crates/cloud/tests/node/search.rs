@@ -1,6 +1,7 @@
 //! `POST /v1/search`: one search of many regions, on several nodes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cellsync_cloud::Tuning;
 use object_store::ObjectStoreExt;
@@ -268,4 +269,28 @@ async fn a_bad_search_of_all_regions_is_refused_with_its_cause() {
         let names_cause = answer["error"]["message"].as_str().is_some_and(|it| it.contains(cause));
         assert!(status == expected && names_cause, "{request}: {status} {answer}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_like_a_record_that_is_deleted_meanwhile_names_a_version_that_has_it() {
+    let mut answers = 0;
+    for delay_ms in (50..2000).step_by(100) {
+        let cluster = Cluster::new(Tuning::default());
+        let writer = cluster.start_idle().await;
+        let version = writer.upsert("north", &["a", "b"]).await;
+        writer.region("north").await;
+        let node = cluster.start_idle().await;
+        *node.link.read_delay.lock() = Duration::from_millis(100);
+        let search = node.ask("POST /v1/regions/north/search", json!({"like": {"id": "a"}}));
+        let ((status, found), ()) = tokio::join!(search, async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            *node.link.read_delay.lock() = Duration::ZERO;
+            writer.ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+            writer.region("north").await;
+            node.region("north").await;
+        });
+        assert!(status == 404 || found["versions"]["north"] == version, "{delay_ms} ms: {found}");
+        answers += usize::from(status == 200);
+    }
+    assert!(answers > 0);
 }

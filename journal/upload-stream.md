@@ -47,12 +47,12 @@ Each wrote every region, and the slow one lost 55 races for its 34 commits, with
 
 | A client's longest stall, in each run | Without ETags | With them |
 | --- | --- | --- |
-| Three nodes, before the stream | 10 s | 5.1, 4.6 s |
+| Three nodes, before the stream | 10 s | 5.1, 4.6, 4.5 s |
 | Three nodes | 22, 23, 13 s | 5.1, 4.2, 4.0 s |
 | Six nodes | 7.3 s | 4.6 s |
 | Three nodes on a folder | | 3.4 s |
 
-The stream's runs without ETags had an earlier build. Every promise held with the stream. Before it, both runs with ETags failed the check of the feed, which found captures out of place.
+The stream's runs without ETags had an earlier build. Every promise held with the stream. Before it, the three runs with ETags failed the check of the feed, which found captures out of place.
 A stream does stay with a node that beats and confirms slowly. It relies on that node to stand aside, which a node that knows of no other never does.
 With only a frozen node, behind HAProxy and without ETags, the longest stall was 3.4 s.
 

@@ -465,3 +465,25 @@ async fn a_region_that_no_node_can_write_leaves_a_healthy_node_for_the_others() 
         _ = join_all(nodes.iter().map(fail)) => {}
     }
 }
+
+/// A known bug. Relayed uploads share a connection, which lost packets hold up, while pings go apart.
+/// So on a network that is full for all, each node takes the others for stuck, and all race as writers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "regions moved after 6 s")]
+async fn a_network_that_holds_up_relays_for_all_moves_no_region() {
+    for held_s in [2, 6] {
+        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+        let hold = |is_held| {
+            nodes.iter().for_each(|node| _ = node.takes_only_pings.send_replace(is_held));
+        };
+        let write = async |n: usize| nodes[n % 3].upsert(&format!("r{}", n / 3), &["a"]).await;
+        join_all((0..24).map(write)).await;
+        hold(true);
+        tokio::join!(join_all((0..24).map(write)), async {
+            wait(held_s).await;
+            hold(false);
+        });
+        let failovers = metrics(&nodes, "cellsync_failovers_total").await;
+        assert_eq!(failovers, [0.0; 3], "regions moved after {held_s} s");
+    }
+}

@@ -196,6 +196,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 ## Recall and codes
 
 - [A coarse code ranked behind its finer near-duplicates](coarse-code-ranked-last.md)
+- [Queries for a weak trait stopped too soon](weak-traits.md)
 - [Codes were too coarse for short l2 queries, and under dot with huge dimensions](codes-too-coarse-for-some-queries.md)
 - [Thousands of copies of a vector stalled the encoder, and got coarse codes](copies-stalled-the-encoder.md)
 - [Damaged leaves hid records from complete answers](damaged-leaves-hid-records.md)

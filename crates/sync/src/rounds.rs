@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::ROUND_INTERVAL;
 use tokio::time::Instant;
 
@@ -31,6 +32,8 @@ pub struct Rounds {
     known: BTreeMap<Arc<str>, Instant>,
     /// Since when adds have waited for a round.
     waiting_since: Option<Instant>,
+    /// The last write of each stream of deletes, when the streams were last judged.
+    last_deletes: Option<BTreeMap<StreamId, u64>>,
 }
 
 impl Rounds {
@@ -41,8 +44,12 @@ impl Rounds {
         false
     }
 
-    /// Judges the streams that have unsent writes.
-    pub fn timing(&mut self, unsent: &[Stream]) -> Timing {
+    /// Judges those of `all` the streams that have `unsent` writes.
+    pub fn timing(&mut self, all: &[Stream], unsent: &[Stream]) -> Timing {
+        // A delete may have joined an upload that was under way, and left the adds before it behind.
+        let deletes = all.iter().filter(|it| it.home.is_none()).map(|it| (it.id, it.last));
+        let earlier_deletes = self.last_deletes.replace(deletes.collect());
+        let has_new_delete = earlier_deletes.is_some() && earlier_deletes != self.last_deletes;
         if unsent.is_empty() {
             self.waiting_since = None;
             return Timing::Idle;
@@ -51,7 +58,7 @@ impl Rounds {
         let round = |it: &Stream| Some(round_after(since, *self.known.get(it.home.as_ref()?)?));
         let is_backlog = unsent.iter().map(|it| count(&it.unsent)).sum::<u64>() > BACKLOG_WRITES;
         match unsent.iter().map(round).min().flatten() {
-            Some(earliest) if !is_backlog => Timing::Round(earliest),
+            Some(earliest) if !is_backlog && !has_new_delete => Timing::Round(earliest),
             _ => Timing::Urgent,
         }
     }
@@ -67,4 +74,39 @@ fn round_after(time: Instant, round: Instant) -> Instant {
     let since_round = (time - round).as_nanos() as i128 - (round - time).as_nanos() as i128;
     let into_interval = since_round.rem_euclid(ROUND_INTERVAL.as_nanos() as i128);
     time + ROUND_INTERVAL - Duration::from_nanos(into_interval as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_protocol::v2::SeqSet;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delete_that_was_sent_before_it_was_judged_takes_earlier_adds_along() {
+        let (mut rounds, region) = (Rounds::default(), Arc::from("north"));
+        rounds.learn(&region, Some(ROUND_INTERVAL / 2));
+        let adds = [Stream {
+            id: StreamId([1; 12]),
+            home: Some(region),
+            last: 1,
+            last_final: 1,
+            unsent: SeqSet::from_iter(std::iter::once(1..2)),
+            has_unconfirmed: true,
+        }];
+        let mut timing_after_deletes = |last| {
+            let deletes = Stream {
+                id: StreamId([2; 12]),
+                home: None,
+                last,
+                last_final: last,
+                unsent: SeqSet::default(),
+                has_unconfirmed: false,
+            };
+            rounds.timing(&[adds[0].clone(), deletes], &adds)
+        };
+        assert!(matches!(timing_after_deletes(1), Timing::Round(_)));
+        assert_eq!(timing_after_deletes(2), Timing::Urgent);
+        assert!(matches!(timing_after_deletes(2), Timing::Round(_)));
+    }
 }

@@ -215,8 +215,9 @@ impl<T: Tablet> Syncer<T> {
         // The writes whose time has come, and those of them that must not wait in the cloud either.
         let (mut due, mut urgent) = (Goal::of(&[]), Goal::of(&[]));
         loop {
-            let unsent = self.sendable(self.tablet.streams(), &Goal::default());
-            let timing = self.rounds.lock().timing(&unsent);
+            let streams = self.tablet.streams();
+            let unsent = self.sendable(streams.clone(), &Goal::default());
+            let timing = self.rounds.lock().timing(&streams, &unsent);
             let mut wake_at = Instant::now() + LONGEST_WAIT;
             match timing {
                 Timing::Idle => {}

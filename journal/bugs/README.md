@@ -139,6 +139,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
 - [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
 - [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
+- [A copy lifted an add above the original's delete](lifted-by-a-copy.md)
 - [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
 - [A cut file of the journal and one bad sector revived deleted captures](journal-copies.md)
 - [Four faults of the table of writes](table-of-writes-faults.md)

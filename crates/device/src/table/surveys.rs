@@ -140,10 +140,17 @@ impl Table {
         self.confirm(statuses, retention);
         self.date_confirmations(retention);
         self.homes.values_mut().for_each(Home::review_held);
-        self.take_announcements(statuses);
+        self.finalize_through(statuses.iter().map(|(id, it)| (*id, it.announced)).collect());
         self.homes.values_mut().for_each(Home::sink_overtaken);
         upgrade::take_survey(self, statuses);
-        self.lift(standing);
+        self.finalize_overtaken();
+        if self.needs_lift(standing) {
+            self.finalize_surveyed_opens(statuses);
+            self.finalize_overtaken();
+        }
+        if self.needs_lift(standing) {
+            self.lift(standing);
+        }
     }
 
     fn take_history(&mut self, Standing { history, time_floor, .. }: &Standing) {
@@ -171,9 +178,9 @@ impl Table {
         adds.chain([(&mut self.deletes, 1)])
     }
 
-    /// The final writes are always the earliest, so an announcement speaks for all before it.
-    fn take_announcements(&mut self, statuses: &Statuses) {
-        let last = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, it.announced)));
+    /// Makes final each stream's writes through its `last`, and all before them, as the final writes
+    /// are always the earliest.
+    fn finalize_through(&mut self, last: BTreeMap<StreamId, u64>) {
         for writes in self.logs_mut() {
             writes.announced(&last).into_iter().for_each(|numbers| writes.make_final(numbers));
         }
@@ -209,17 +216,39 @@ impl Table {
         }
     }
 
+    /// Makes final the whole of each earlier open's stream that the cloud has seen announced. That open
+    /// had made a survey, so its times are above all that it knew of. It may also still run, in the folder
+    /// that this one was copied from, and send later writes with no new survey. A lift would undo those.
+    fn finalize_surveyed_opens(&mut self, statuses: &Statuses) {
+        let announced = statuses.iter().filter(|(_, it)| it.announced > 0);
+        let announced = BTreeSet::from_iter(announced.map(|(id, _)| *id));
+        let mut last = BTreeMap::new();
+        for (writes, first) in self.current_logs() {
+            for slot in writes.within(first..writes.last_at_open + 1) {
+                let write = writes.write_id(slot);
+                if announced.contains(&write.stream) {
+                    last.insert(write.stream, write.seq);
+                }
+            }
+        }
+        self.finalize_through(last);
+    }
+
+    /// Whether the time of any provisional write isn't above all that the cloud has of the device's.
+    fn needs_lift(&self, standing: &Standing) -> bool {
+        let too_low = 1..=standing.highest_time;
+        self.logs().any(|(_, log)| {
+            log.provisional_positions().any(|at| too_low.contains(&log.slots[at].time))
+        })
+    }
+
     /// Raises the provisional writes, in their order, above all that the cloud has of the device's.
     fn lift(&mut self, standing: &Standing) {
-        self.finalize_overtaken();
         let mut logs = Vec::from_iter(self.logs_mut());
         let mut provisional = Vec::new();
         for (log, writes) in logs.iter().enumerate() {
             let timed = writes.provisional_positions().map(|at| (writes.slots[at].time, log, at));
             provisional.extend(timed.filter(|(time, ..)| *time > 0));
-        }
-        if provisional.iter().all(|(time, ..)| *time > standing.highest_time) {
-            return;
         }
         provisional.sort_unstable();
         let mut previous = standing.highest_time.max(standing.time_floor);

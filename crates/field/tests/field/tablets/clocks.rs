@@ -280,3 +280,37 @@ async fn a_delete_that_loses_in_a_region_that_was_left_counts_as_overruled() {
     assert_eq!(status.pending, 0);
     assert_eq!(status.overruled_writes, u64::from(has_lost), "the lost delete isn't counted");
 }
+
+/// A tablet makes a `first_write` and syncs. It then adds a capture, which a copy of its folder sends
+/// to a cloud that has later times, and deletes that capture.
+async fn delete_an_add_that_a_copy_has_sent(first_write: impl FnOnce(&Tablet)) {
+    let site = Site::new("share").await;
+    let (tablet, _) = start_on(site.tablet().await, TODAY);
+    let (ahead, _) = start_on(tablet.copy(1), TODAY + 1);
+    first_write(&tablet);
+    tablet.sync().await;
+    ahead.add([99]);
+    ahead.sync().await;
+
+    tablet.add([100]);
+    let copy = tablet.copy(2);
+    copy.sync().await;
+    assert!(site.feed("r").await.contains(&100));
+    tablet.engine.delete(&["t/100"]).unwrap();
+    for tablet in [tablet, copy] {
+        let status = tablet.sync().await;
+        assert!(!tablet.found().contains(&100), "the deleted capture is back");
+        assert_eq!(status.overruled_writes, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_does_not_lift_an_add_over_the_originals_delete() {
+    delete_an_add_that_a_copy_has_sent(|tablet| tablet.add([98])).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete() {
+    delete_an_add_that_a_copy_has_sent(|tablet| tablet.engine.delete(&["t/98"]).unwrap()).await;
+}

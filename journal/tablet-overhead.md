@@ -93,3 +93,8 @@ My guess is that those leaves get evicted: a download runs no warming, so they n
 ## Under 512 MB
 With the new stop rule, no kind or filter reads over 690 pages at p99. An idle disk [served 900](page-cache.md#under-512-mb-for-020) in 15 ms. This busy one took 65 to 150 µs a page, and p99 was 41 and 74 ms in two runs.
 A profile shows the helpers waiting, and no cost of reclaiming that would explain it.
+
+## On an idle machine
+
+With all of the changes to search, the main job's p50 fell from 2.8 to 0.8 ms, and its p99 from 6.3 to 3.1. But the quickest kinds now have the longest tail: held-out queries and filters of 0.01% both have a p99 of 3.7 ms,
+where the latter had under 2.5. That is their median and about one time slice of the scheduler, so we suspect the helpers' new placement. It has not been traced.

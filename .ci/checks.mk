@@ -23,6 +23,7 @@ finish() {
     printf '%-15s %s in %4d s\n' $@ $$outcome $$SECONDS | tee -a "$$CI_SUMMARY"
 }
 trap 'finish $$?' EXIT
+trap 'exit 1' HUP INT TERM
 endef
 
 # Steps that only compute run under `nice`, so that they don't starve the tests that have timeouts.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only the check of a whole region knew of [probes](../docs/codes.md#probes). It ran once a sixteenth of the region was new, and its sample of 2,048 missed a kind that was under a 64th.
+Only the check of a whole region knew of [probes](#the-probes). It ran once a sixteenth of the region was new, and its sample of 2,048 missed a kind that was under a 64th.
 When it did see one, every record got more bits, and every tablet downloaded the region again. In tests, 110 new records that eight directions dominate got a recall of 0.78, 990 that came
 in writes of 30 got 0.62, and a shell of 1,000 in an import of 67,000 got 0.94.
 
@@ -48,3 +48,16 @@ eighth of each batch looked at first, for about 6. A full region's import was no
 ## Since then
 
 Records that came a few at a time showed in no batch, and got a recall of 0.79. [The encoder now finds them](odd-records-in-the-encoder.md), and this check runs only under l2.
+
+## The probes
+
+Some queries see far smaller gaps between scores than a record does when it is the query. So the recall check looks at a sample of 2,048 originals,
+and adds 128 made-up queries, or *probes*, for each weakness that the sample shows. Real text under cosine gets none.
+
+| The sample shows | The probes are | Their loss's weight |
+| --- | --- | ---: |
+| A *shell*: records that are all about as far from one centre, as unit vectors are after a shift | its records, drawn 16 times nearer to that centre | 2 |
+| Records that are shifted from the origin, or have no common direction | means of 16 records | 0.8 |
+| Negated records whose best hits crowd together, as among sparse vectors | those negated records | 1 |
+| Dimensions whose highest or lowest values crowd together | one to three of those dimensions | 1 |
+| Under dot, a few directions that make up nine tenths of most records | records without those directions | 2 |

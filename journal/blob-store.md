@@ -80,3 +80,15 @@ under damage, and had taken the listing for advice.
 | a damaged key run merged | `writes_never_turn_damage_into_wrong_records` |
 | the readable prefix used when both mirrors are damaged | its own test |
 | no sync at open; a fresh checksum in compaction; an append to an unchecked block | nothing at first; each has a test now |
+
+## How to measure it
+
+These commands time the index alone. `SOURCE` is an index that the `search_bench` example has built.
+
+```sh
+cargo run --release -p cellsync-index --example search_bench -- TEXT_DIR SOURCE
+cargo bench -p cellsync-index --bench storage -- DIR fill SOURCE --payloads
+cargo bench -p cellsync-index --bench storage -- DIR search --queries TEXT_DIR/queries.npy
+```
+
+In place of `search`, `start` times an open, `remove COUNT` a mass removal, `change` each kind of commit, and `filter` filtered searches.

@@ -87,3 +87,16 @@ bit for narrow points now reaches to 256.
 
 The same step serves the other way for a tablet's own captures. Far queries on 20,000 captured text
 vectors had 0.945 straight after the last add. A fifth less error gives 0.954, and 0.965 once settled.
+
+## Where the encoder departs from the rule
+
+| Where | The encoder | Because |
+| --- | --- | --- |
+| Points form a cluster | adds an anchor there | It saves more bytes than it costs. |
+| New neighbours leave an old code with 1.6 times its allowed error | encodes it again from its original | It has become too coarse. |
+| Vectors have 256 dimensions or fewer | adds a bit | Bits are cheap there. |
+| A region has its first 256 records | adds up to four bits | Bits are cheap there. |
+| A region has over 2^29 values, or 1.4M records of 384 | allows 8% more error | That saves 7%, and keeps a full tablet within its memory. |
+| A tablet encodes the records that it has added | adds four bits | Those codes cross no link, and no recall check covers them. |
+| Some dimensions vary far more than others | adds up to eight bits | A query that is zero in the large dimensions ranks by the small ones. |
+| The metric is l2, or under cosine a point is within 0.35 of its anchor | nudges a few values to keep the point's length and its distance from the anchor | A query that is a mean of many records ranks mostly by those. |

@@ -22,3 +22,12 @@ differ twice, which costs more than lists. So across epochs the sketch leaves ce
 because the cloud knows the old cells. To lose that term, a replica would have to prove a version without knowing its records' cells.
 
 **What it gave up.** A cut list served a later version if its cell hadn't changed, and a cut sketch serves none. Weekly retrains left few such cells.
+
+## What a comparison fetches
+
+| It fetches | Which is | When | Cost |
+| --- | --- | --- | --- |
+| the table | each cell's state, and each anchor's hash | always | about 14 bytes a cell and 12 an anchor |
+| a *sketch* | the first symbols of a rateless invertible Bloom lookup table of those cells' records. The device subtracts its own records, and asks for more symbols until the difference decodes. | unless it would be longer than the member lists | 30 to 70 bytes for each record that was added or removed |
+| a cell list | each record's cell, in key order | with a sketch, if the epoch has changed | 11 bits a record with 2,048 cells |
+| member lists | each record's digest | if too much differs for a sketch. Tablets of 0.2.0 always use these. | 8 bytes a record |

@@ -59,3 +59,28 @@ That wins back about half. The largest parts of what is left are building the ta
 
 The promises say that nothing can tell whether such a segment had adds that the journal never heard of. That holds for one sync an add. Syncing the journal before each add returned would tell, for two more syncs.
 It would bring none of those adds back, and only spare some answers their `complete: false`.
+
+## Installing, expiring and wiping
+
+A search must see a version and its receipts together, also after a crash.
+
+1. The journal saves the receipts as *staged*, with the version that the replica holds.
+2. The replica commits the new version.
+3. The device applies the receipts, and shows both changes to searches at once.
+
+An open that finds staged receipts applies them, unless the replica still holds the old version. If the replica and the journal still disagree, one of them was put back from an older copy.
+The device then names no version until it has synced.
+
+One wrong calendar must not expire a write early, so the week must pass by two clocks. One is the cloud's, as its last reply gave it.
+The other counts the time for which the device has been open, and at most a day of each gap between opens, and must reach 8 days.
+On a full disk, a deleted capture expires as soon as it is confirmed.
+
+A wipe has four steps.
+
+1. The state is saved as *wiping*. An open that finds this state finishes the wipe before it answers.
+2. Each replica is removed.
+3. Every confirmed write expires, and the journal, `own/` and the segments are written anew without those writes.
+4. The state is saved as *wiped*.
+
+Each commit of `own/` names the last add that it has taken in, and the count and sum of its keys. If those don't match the journal at an open, the device hides the extra captures
+and reads the missing ones from the log. An index that is ahead of the log, or that belongs to another copy of the folder, is built again.

@@ -51,3 +51,13 @@ cells hold neighbours together, so the canary's test is its records' distance to
 My first test used the canary alone, and the mean. Writing a case for it showed that it would refuse
 the very retrain that matters: when new regions arrive, the largest must give up centroids to them,
 and would have vetoed that for ever. It now takes the median, and the whole sample must be worse too.
+
+## When an epoch is trained
+
+| An epoch is trained | If |
+| --- | --- |
+| by `cellsync retrain`, and weekly | the cloud has 100 records |
+| before an import | the import has over 8,000 records, and over twice what the last epoch was trained for |
+| when a region outgrows its cells | its one cell passes 8,000 records; later, a cell doubles and passes 32,000 |
+
+A new epoch is tried on the largest region first. It is dropped if the median squared distance to a centroid grows by 15%, both for that region and for the whole sample.

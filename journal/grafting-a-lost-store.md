@@ -113,3 +113,21 @@ forgotten both may add the same key and content anew. The last two designs were 
 tablets refuse clearly, nothing is lost, and such a backup has no records. It is among the [steps of an upgrade](../docs/operations.md#upgrade).
 
 **A region that such a release named and never wrote to** does leave the same bytes as one whose log was lost before anything was published. Reporting it is all that can be done.
+
+## Each case of a restore
+
+A graft ends at a slot that is damaged in both stores. No graft is possible if the copy has taken writes of its own, or is older than the lost log's retention.
+The restore then *salvages* what it can read, as new entries:
+
+| In the lost log | Becomes |
+| --- | --- |
+| A tablet's write | The same write, with its id, timestamp and mode |
+| A delete, or a write of a 0.2.0 tablet | The same write, unless the restored store has written that id since. An add then only joins the feed. |
+| Settings, assignments, tokens and keys | The newest readable ones, except where an operator has chosen others in the restored store. What either store has revoked stays revoked. |
+| A rollback, or a deletion of the region | The same change, which spares the ids that the restored store has written |
+
+Salvaged writes count as earlier than the restored store's own. But if a snapshot is older than the control log's retention, assignments and settings that were made on it give way to the lost store's.
+
+Last, a new history begins, and every region jumps to a version above any that was issued: about 1,024 times the Unix time in milliseconds.
+If writes may have been lost, all later timestamps start above that number too, so a capture that is sent again undoes no later write.
+That doesn't cover a 0.2.0 tablet's.

@@ -25,3 +25,12 @@ A rollback that keeps deletes was designed for restores, and dropped: a restore 
 Payloads may differ between the two, since a patch goes to whichever record has arrived.
 Its seed 150 found that an entry must be stored even if a snapshot's writes leave it as it was. After a region's deletion, an upsert and a delete with the
 deletion's own timestamp made no entry, so a rollback to between them brought the record back with no receipt.
+
+## Each write's timestamp
+
+| Write | Its timestamp |
+| --- | --- |
+| A tablet's add or delete | is the one that the tablet gave it. |
+| An upsert, a delete or an import by the back office | beats all that the cloud has logged from that tablet. |
+| A promotion, which publishes a capture that the cloud was holding | is that of the capture, so a delete that arrives later still ends the record. |
+| A patch of a payload | is that of its record. |

@@ -89,3 +89,16 @@ one ceiling is 0.001 to 0.002 higher.
 
 The test that each record is found by its own vector then failed, and I blamed the change. Over 24 other seeds the old rebuild missed 3.7 rows of 28,000 and the new 1.9. The
 cause was older: a row chose among 52 measured leaves, and a search of a small index measured 48. With 96, no seed misses any.
+
+## A hint's layout
+
+| Part, in postcard | Content |
+| --- | --- |
+| changed | how many rows had come or gone since the maker's rebuild |
+| fingerprints | 8 bytes a record, rising: the top half of its key and the bottom half of its digest |
+| branches | each leaf's centroid, and the primary and second copies of its base and delta as 4-byte positions among the fingerprints. A branch with no primary copy is one of residual lists |
+| formats, calibration | the versions of the maker's leaves and calibration, that calibration, and a byte that says that the maker keeps strays apart |
+
+An xxh3-64 with seed 2 follows. Release 0.2.0 uses seed 1, so it ignores a newer hint. Its own hints are still followed.
+
+A tablet ignores a hint that is damaged, lacks a sixteenth or more of the records, or puts records in leaves where a search wouldn't find them.

@@ -7,7 +7,7 @@ Five kinds of query got a recall under 0.95: [crowded dimensions](bugs/crowded-d
 
 ## How bad they are
 
-The *shortfall* is how far the true score of the worst of the ten hits lies behind that of the true tenth. [The manual](../docs/codes.md#limits) has it for each kind. Its mean is 0.0015 at most, and the worst
+The *shortfall* is how far the true score of the worst of the ten hits lies behind that of the true tenth. [The last section](#each-kind-of-query) has it for each kind. Its mean is 0.0015 at most, and the worst
 single query's is 0.0037. Ordinary typed notes, with a recall of 0.99, have a worst of 0.0018.
 
 That is no accident. A hit displaces a better record only if their two errors outweigh the gap, so the shortfall is at most twice the largest error among the rivals, whatever the query. A code's error `e` is
@@ -38,7 +38,7 @@ takes about 13 more bits a value: 970 bytes, or 1.9 GB for a full tablet that ha
 ## What the argument doesn't rule out
 
 - **A code that is made for one kind of query.** One that stores a category exactly, or spends its bits on a few bounded dimensions or weak directions, mends that case. It can't when all 384 dimensions are bounded, as in
-  the test, and no such code mends the first row. The encoder [does this](../docs/codes.md#how-many-bits) for small dimensions, and a payload filter does it for a category. A basis trained on the weak directions would have to be
+  the test, and no such code mends the first row. The encoder [does this](code-widths.md#where-the-encoder-departs-from-the-rule) for small dimensions, and a payload filter does it for a category. A basis trained on the weak directions would have to be
   sent again when the data drifts, and every code with it. Real text is less rich than the Gaussian: a trained basis might save it a bit or so, of the 13.
 - **Originals on the tablet's disk,** to score doubtful hits again. They take 3 GB where 1.3 are allowed, and 1,536 bytes an insert on the link where 350 are.
 - **Asking the cloud.** A search never waits on the network.
@@ -83,3 +83,36 @@ limits that were chosen for their cost. The exception to the promise must also n
 A full tablet's codes match the larger error or a little more. No single query of the model passed 0.0035.
 
 **Odd records that trickle in are no near-tie,** since [finer codes for them alone](odd-records-in-the-encoder.md) restore their recall.
+
+## Each kind of query
+
+These are the known kinds of query, with every code scored.
+
+| Query | Recall | Mean shortfall | Worst query's | What to do |
+| --- | ---: | ---: | ---: | --- |
+| An ordinary typed note, for comparison | 0.99 | 0.00008 | 0.0018 | |
+| A filter hides its 100 best hits, or they are deleted | 0.91 | 0.0003 | 0.0027 | To show more hits, raise `k`. |
+| The same with 1,000 hidden, in the leaner codes of a full tablet | 0.44 | 0.0014 | 0.0031 | |
+| The same with half of the region hidden | 0.17 | 0.0015 | 0.0037 | |
+| It is made of the ten directions in which the texts vary least | 0.91 | 0.0004 | 0.0021 | |
+| It gives a weight of 20 to a category that is joined to the vector | 0.87 | 0.0003 | 0.0018 | Filter on a payload. |
+| Under l2, a mean of 5,000 centred unit vectors | 0.89 | 0.00006 | 0.0003 | |
+| Under l2, a note that is scaled to a hundredth | 0.92 | 0.00005 | 0.0003 | |
+| One dimension of uniform vectors | 0.92 | 0.000008 | 0.00004 | |
+| One dimension of saturated tanh outputs | 0.04 | 0.000009 | 0.00004 | |
+| A negated sparse mixture of topics | 0.10 | 0.00002 | 0.00005 | |
+| A thing with one near-duplicate in each of 16 regions, at a cosine of 0.9996 | 0.87 | 0.000008 | 0.00003 | Keep such records in one region. |
+| The same at 0.999996 | 0.67 | 0.0000004 | 0.000001 | |
+
+The first eight rows are of 20,000 real texts, and the next three of 20,000 generated vectors with five more bits, each with 384 dimensions and 200 or 300 queries. The last two
+are from `crates/codec/tests/codec/near_ties.rs`, which asserts the bound on generated data of each kind.
+
+The next table is of a tablet's search on default settings, in 2,020,000 real texts under cosine. A `$not` filter hides each query's true best hits.
+There are 100 queries each of fault notes, questions, single words and random directions, and five of each in the last row.
+
+| Hidden hits | Recall | Mean shortfall | Worst query's |
+| --- | ---: | ---: | ---: |
+| None, for comparison | 0.98 | 0.0002 | 0.019 |
+| 100 | 0.85 | 0.0006 | 0.0052 |
+| 1,000 | 0.42 | 0.0009 | 0.0029 |
+| Half of the region | 0.005 | 0.0006 | 0.0011 |

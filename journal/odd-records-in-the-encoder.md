@@ -7,7 +7,7 @@ them again took their finer codes away too, for 0.78 and 0.76, as it saw them in
 
 ## What was built
 
-Records of one kind gather in space, whenever they arrive, and the encoder has already decoded their cell. So [it finds them itself](../docs/codes.md#odd-records), and every path that encodes gets that.
+Records of one kind gather in space, whenever they arrive, and the encoder has already decoded their cell. So [it finds them itself](#the-two-kinds), and every path that encodes gets that.
 
 - **Under dot,** it takes the directions of the group's 32 longest records out of a sample of the others. No code may have more error than suits neighbours that are 2.8 times the usual rest apart.
   So a record that a few huge directions dominate gets up to eight more bits, even if it is the first of its kind.
@@ -62,3 +62,10 @@ Bounding a code's error by the gaps among its own nearest neighbours was not tri
 
 The last row has under 32 members in any window, and `a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall` is expected to fail. A longer window, which was not tried, would only move that limit.
 [Rules that need no detection](scattered-shells.md) were tried later.
+
+## The two kinds
+
+The sample misses a kind of record that makes up under a 64th of its region. So the encoder looks for two such kinds in each group, and gives finer codes to them alone.
+
+- Under dot, a record that a few huge directions dominate gets up to eight more bits.
+- Under cosine and l2, a member of a shell of 32 or more keeps its distance from the shell's centre, and gets up to three more bits.

@@ -54,3 +54,26 @@ the cap took 40 s, and searches beside it had a p99 of 6.8 ms, about what they h
 
 One trap: if the first commit in the new format were torn, 0.1.0 would open the folder, not see the new kinds of file, and use their
 numbers again. So the first open commits an empty frame of format 2 before it creates any.
+
+## Each blob, and what its damage costs
+
+Each record gets the next *row* number, which never changes. A *stripe* is 1,024 rows. A full stripe is stored as one *page*, and the last stripe as a few shorter pages.
+A page is three blobs: its codes, its texts and its offsets. Removing a record only clears its row's liveness bit.
+
+| Blob | One for | Content | If it is damaged |
+| --- | --- | --- | --- |
+| codes | a page | the live rows' codes, back to back | the records whose bytes changed are dropped |
+| texts | a page | ids and payloads, as below | the records whose bytes changed are dropped |
+| offsets | a page | where each row's code and text start, as below | the page's records are dropped |
+| dictionary | many pages | a zstd dictionary of up to 16 KiB, stored in two files | it is written again from the other copy |
+| anchors | 32 ids | ids and codes, in postcard | the records that need them are dropped |
+| cells | a stripe | each row's cell, in 2 bytes | the stripe's records are dropped |
+| liveness | 8,192 rows | a bit a row | those rows are dropped |
+| keys | 4,096 entries of a sorted run | an id's hash, its record's digest and its row: 20 bytes | it is made again |
+| sums | 128 cells | each cell's count and hash | it is made again |
+| shard | up to 65,536 rows | a part of the field index | it is made again |
+| words | a shard | its word index | it is made again, with the shard |
+| dead rows, owners | the index | the dead rows in each page; a bit for each id prefix | they are made again |
+
+In a full page, each text is compressed alone with the page's dictionary, where that makes it shorter. It is then a zstd frame without its first three
+bytes, so it starts with `0xFD`, which no id's length is.

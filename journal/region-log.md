@@ -131,3 +131,14 @@ The bookmark is a cursor, so its slot's digest shows when it is from another his
 dashboard's look at the feed is no sign that anyone has kept it.
 
 Reading no longer moves anything: see [promotion](promotion.md#acknowledging).
+
+## How a repeated request takes effect once
+
+A client may send several copies of an admin write, with one `Idempotency-Key`, to different nodes. Only one takes effect:
+
+1. The first copy stores a *claim*, which names the log's last slot at that moment. Later copies find the claim.
+2. The request's outcome, even a refusal, is logged in a later slot as its *verdict*.
+3. A copy commits only if no slot since the claim has its verdict. It reads up to 16,384 slots to find out.
+4. An answer that the log can't give again is added to the claim.
+
+A claim is kept for 8 to 16 days. It may hold records' ids, but no secret.

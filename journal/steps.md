@@ -66,3 +66,14 @@ or five steps, and the last one led to the head *of that moment*. So it carried 
 | **The poll names the head that the tablet first heard of, and steps end there** | 87 s at p99, and 1.9 MB. Tablets still share all but their last small step. |
 
 What is shared before a tablet's first poll still counts as its backlog. A restart forgets the goal.
+
+## The sizes that were kept
+
+| The tablet | Its step |
+| --- | --- |
+| is behind | One pack of about 4 MB at most, merged from those in between. A pack that crosses epochs may have 32 MB. |
+| has nothing, or needs packs that are gone or too large | It compares its cells with the newest version's. |
+| is damaged | It compares its cells with those of its own version, if that is still kept. |
+| holds a version that the cloud doesn't know | None, until an operator runs `cellsync restore`. |
+
+Steps end at the versions where the total size of the region's packs passes a multiple of 256 KB. So a tablet's first pack is small and its own, and it shares the large ones with other tablets.

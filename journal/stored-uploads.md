@@ -126,3 +126,13 @@ The second run also had fewer regions and the fix of relayed replies that were d
 
 Only a node uses mimalloc. The same binary measures a tablet's heap, which must stay that of the library in an app. The price is memory: after
 an import of 300,000 vectors a node kept 720 MB instead of 190, and peaked at 970 instead of 690.
+
+## The steps of an erasure
+
+One region may need its part of an object long after another's is due to be erased, and a paused node may refer to an object at any later time. So objects are grouped by the hour in which they were stored.
+When an hour has passed its retention, one node:
+
+1. Lists the hour's objects, and then reads which regions exist.
+2. Appends a *fence* to each region's log, after which that log refuses references to the hour.
+3. Copies the bytes that each remaining slot refers to into an *attachment* of that slot. Readers use it once the object is gone.
+4. Deletes the objects that it listed.

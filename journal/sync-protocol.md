@@ -55,3 +55,15 @@ device stream them against its key table with no sort.
 The starting design had a sync state machine with no IO. A step is a line of dependent requests
 (table, anchors, member lists, records, receipts), which reads far better as `async` code over a
 `Source` trait. A paused tokio runtime gives the simulator the same control over time and order.
+
+## A bundle's head
+
+The head lets a device check offline that it may take the bundle's version.
+
+| It lists | So that a device |
+| --- | --- |
+| the devices that have receipts up to that version, 8 bytes each | claims the version only if it has no writes, or the cloud had logged none of its writes. Its own disk can't vouch for that. |
+| the version of the last restore | refuses the bundle if it has had an earlier version. The restore may have been a drill on a copy. |
+| the start of each manifest's digest among the last 65,536 version numbers | refuses the bundle if its own manifest should be among them, and is not |
+
+A bundle from before 0.2.0 lacks these lists. With one, a device that has any writes claims a version only after its next sync.

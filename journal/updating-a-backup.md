@@ -46,3 +46,10 @@ Single runs on a busy shared machine, against `cellsync fleet bucket` with 20 ms
 A day of the fleet has about 1.9 million slots of captures, up to 3.6 million objects for changes, and 300 GB. At the rates above, 3,100 objects and 410 MB a second, that is 30 and 12 minutes.
 This is extrapolated. It leaves out reading the slots back as bulk, and listing 30 days of objects, which an update does three times. Listing only past each log's end would save most of that, but an update
 would then no longer replace what the backup has lost.
+
+## The steps of an update
+
+1. It stores `unfinished-update`, which says where each log of the last finished backup ends. Readers ignore all that is newer.
+2. It checks that the store continues each log, and copies the objects that the backup lacks. It replaces no slot, blob or upload.
+3. It reads back the new slots and what is new in each region's newest version, and removes the marker. If it finds damage, it removes the new objects instead.
+4. It deletes what the backup's own floors, snapshots and fences show to be erased. That the store lacks an object is not enough, as it may have lost it.

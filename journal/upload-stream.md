@@ -99,3 +99,34 @@ On the virtual clock, 15,000 captures drain in 839 s, and in 854 s with a cut ev
 
 One drain had taken 905 s before the stream, against 0.2.0's 884 s, with as many bytes and faults. Run side by side with three tablets each, those two builds took 877 and 880 s. So the link had idled, and not because of the build.
 A request was read from disk only when it was due, so probably the busy machine delayed each. A stream reads a second ahead. It took 866 s beside those two, but its link lost 9 replies where theirs lost about 60, which is worth some 20 s.
+
+## The timings that were kept
+
+Writes that fit in one upload go in a request of their own. More go as a stream of uploads, on one connection.
+An upload takes about 1.3 s to send, or as long as a confirmation takes, up to 3 s. It takes 3 s while the cloud is busy, which costs a node less. The node's heartbeats say how much has arrived. The device keeps a round trip and one
+second of bytes on their way, so the link stays full and little queues ahead of a poll.
+
+The device ends the stream with the backlog, for a delete, when a reply names another node, when the node asks, or when a sync's budget has under 16 KB to spare.
+
+If an upload that came alone isn't confirmed 0.5 s after its last byte, the node begins its reply anyway, with status 200 and the header
+`cellsync-deferred`. It sends a zero byte then and every 0.5 s, and at last a sealed message with the real status, headers and body.
+The zeros confirm nothing. They tell the device that its node is alive, so a slow store or a lost writer makes it send nothing twice.
+A node that has had no answer from the store for 2 s stops sending them.
+
+| When | The device |
+| --- | --- |
+| A stream's heartbeat is 0.35 s late | sends `GET /healthz` to its next URL, 0.6 s later to the one after, and so on. After a probe that fails it goes on at once, and for a minute it asks last a URL that has said it is unhealthy. |
+| A URL answers before the stream does | drops the stream, and sends its unconfirmed writes to that URL, on the probe's connection |
+| Any other reply is 1.2 s late, or a download falls silent for that long | probes likewise, a second apart |
+| It is 0.8 s later still, and a URL has answered | sends a copy there, and takes the first reply. If that is the copy's, it stays there. A download resumes at the same byte. |
+| The node of an upload that went alone answers such a probe too | sends no copy for 5 s, as the link is slow |
+| A reply or a heartbeat has said in the last 90 s that the cloud is busy | lets a heartbeat be 2.5 s late. For other requests it sends no probe or copy until they stall, after 10 s, as each would cost the cloud a handshake. |
+| A connection is cut | tries the same URL again, and another at every third try |
+| A URL has failed for more than a cut | ignores hints to it for a minute |
+| The first request to a hinted URL is cut | does the same, but probes it at the next three hints, and follows them again if it is healthy. A second such cut in a row gets no probes. |
+
+The times grow for a while after replies have been late, but not for a request whose node alone fails its probe. A paused node answers late too. So a reply from a node that has been left
+doesn't count, nor does one to an upload unless its node answered a probe meanwhile.
+After five probes with no punctual reply, the gaps between probes double from 4 s to a minute.
+A probe that is no longer needed gets 3 s to end, so that its connection stays open. Behind a single URL each probe opens a new connection, and a stream's second probe follows after 0.1 s.
+Capacity says how to set a balancer up for that.

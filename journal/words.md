@@ -70,3 +70,12 @@ Under a cap of 1 GB a search by words read 40 to 230 KB from the disk. Plain sea
 | Read from the disk | 321 MB | 388 MB | don't overlap |
 
 That job asks for no text, so the further reads are a cost to plain searches under the memory cap. Their cause was not traced.
+
+## A term's first byte
+
+| A term that starts with | Is |
+| --- | --- |
+| UTF-8 | folded text of up to 24 bytes. If it has anything but ASCII's letters, a first letter from `a` to `z` is a capital. An asset's or a part's code from inside a longer word ends with the byte 1 |
+| `0xFD` | the xxh3-64 of longer text |
+| `0xFE` | the xxh3-64 of a path. Its postings give the field's number in this shard, and the rows with several strings there |
+| `0xFF` | one of the four bits that say how short a record is |

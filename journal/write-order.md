@@ -59,3 +59,23 @@ The model's tablet was also run as 0.2.0, and converted at a random step.
 
 The first rule let an earlier add show between the uploads of two later writes. An old write counts as final only once the cloud shows it, since a restore may have lost what the old ledger
 calls confirmed. Most of the failures that remain are 0.2.0's own resending after a lossy restore.
+
+## The rules for lifting, and the limits
+
+A write id is a random name, which the source calls a *stream*, and a number in that stream.
+
+A re-imaged or restored device whose calendar is in the past gives new writes lower times than its earlier ones. Nobody has seen the new times yet, so the device can still raise them:
+
+1. It makes a *survey*, which is an upload with no frames. The reply has the highest time of its logged writes.
+2. If its unsent writes don't start above that time, it *lifts* them above it, in order.
+3. Each upload *announces* the last write of each stream, which makes the times up to that write *final*. The cloud logs that, so an older copy of the folder can't lift an add above the delete that followed it.
+4. If the cloud has an announcement for the stream of an earlier open, that whole stream is final. That open had made its survey, and may still be writing in another copy of the folder.
+
+| Limit | Past it |
+| --- | --- |
+| An upload's head has 256 questions, announcements and witnesses, and its frames have 256 streams | 400 |
+| A time is at most 2⁶², or 2⁴⁰ above the device's highest | The write is refused, so a stolen tablet leaves its successor room. |
+| A stream's logged writes form at most 16,384 separate ranges in a region | A write that would make another range is refused. |
+| A device has 2²⁰ streams and ranges in a region for each token that it has had. Past 2¹⁶ it may start one every 5 s. | 429 |
+
+A refused write is never logged, so a lost reply can't make it look confirmed.

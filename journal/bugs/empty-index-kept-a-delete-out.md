@@ -11,6 +11,6 @@ It takes a margin below the index's reserve, as the simulator's 16 KB is. The de
 
 **What failed.** 32 staged forms, and later 48 more, all filled the disk to its last byte, and so all passed. A debugger's trace of the reserves' sizes in the failing seed showed the 18 KB.
 
-**Test.** `so_does_one_if_the_disk_has_room_for_that_record_but_not_for_its_indexs_reserve`.
+**Test.** `a_delete_reaches_a_disk_with_room_for_a_regions_first_record_but_not_its_reserve`.
 
 **Cost.** A tablet with an empty region refuses new records 64 KB sooner.

@@ -9,6 +9,6 @@
 Any JSON object passed at first, and any 202 meant that a command was still running. A second tester showed both with a gateway's page, so a 202 is now checked too.
 A third showed that a page with an OAuth `state` still passed, and that Python's `retrain` took any object. Now `state` counts only in a 202, and only as `running`, and each answer that Python passes on must have a field of its own.
 
-**Tests.** `a_login_page_is_no_success_and_replaces_no_file`, `nor_is_one_in_json`, and those in `test_streams.py`.
+**Tests.** `a_login_page_is_no_success_and_replaces_no_file`, `a_login_page_in_json_is_no_success`, and those in `test_streams.py`.
 
 **Cost.** None.

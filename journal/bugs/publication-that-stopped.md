@@ -1,6 +1,6 @@
 # A node once stopped publishing an import
 
-**How it showed.** A second reader of the tests ran `it_does_not_once_that_import_has_been_undone` again and again, at a load of 100 to 145 on 32 cores. One run hung for 100 s. The killed import was logged, two of its three blobs
+**How it showed.** A second reader of the tests ran `an_unanswered_import_that_was_undone_is_not_taken_for_done` again and again, at a load of 100 to 145 on 32 cores. One run hung for 100 s. The killed import was logged, two of its three blobs
 were stored, and its edition was never made. The region's deletion was answered, and the next import waited.
 
 **Cause.** Not found. There is no backtrace.

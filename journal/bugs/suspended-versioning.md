@@ -23,7 +23,7 @@ The node must refuse the first and accept the second.
 **Under a running node.** Versioning that is turned on later went unnoticed until a restart. Each collection now looks at one object that is written often, and fails if that has a version, which the log and `cellsync_upkeep_failures_total` show.
 The node serves on, as stopping would erase nothing. The test is `collection_fails_once_versioning_is_turned_on_under_a_node`.
 
-**Tests.** In `storage::absence`, `a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, `so_is_one_that_had_versioning_on_for_a_while_late_in_its_life` and
-`so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once` each failed before its step. `a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted` is expected to fail. They use a mock: no real bucket was tried.
+**Tests.** In `storage::absence`, `a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, `a_bucket_that_had_versioning_on_for_a_while_late_in_its_life_is_refused` and
+`a_bucket_with_one_versioned_object_beyond_the_first_page_of_a_listing_is_refused` each failed before its step. `a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted` is expected to fail. They use a mock: no real bucket was tried.
 
 **Cost.** In a suspended bucket only, a start lists the store, and makes one request for each object that is newer than the last start, 128 at a time. At 20 ms a request and 100 ms a page, a million objects would take over four minutes. That is worked out, and not timed.

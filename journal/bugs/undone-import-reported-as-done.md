@@ -6,6 +6,6 @@
 
 **Fix.** It takes the old answer only if a preview shows that the region still has every row. Otherwise the refusal stands.
 
-**Test.** `it_does_not_once_that_import_has_been_undone`.
+**Test.** `an_unanswered_import_that_was_undone_is_not_taken_for_done`.
 
 **Cost.** One preview, for an import that is run again after a kill.

@@ -9,7 +9,7 @@ every open failed. Under a running tablet, every sync did. It was found by readi
 a new folder beside it works and the old one still fails, so an error that passes, or a disk that fails everywhere, costs no records. A folder that can't be
 removed is renamed, and the status doesn't say `wiped` until it is gone. If only the listing gives a read error, the blob store opens its files by the numbers in its journal.
 
-**Test.** `no_folder_of_an_index_that_cannot_be_used_keeps_a_tablet_from_opening`, `nor_does_one_keep_a_running_tablet_from_syncing`,
+**Test.** `no_folder_of_an_index_that_cannot_be_used_keeps_a_tablet_from_opening`, `no_unusable_folder_of_an_index_keeps_a_running_tablet_from_syncing`,
 `a_wipe_erases_a_folder_that_was_given_up` and `an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more`.
 
 **What failed.** At first a running tablet still stalled now and then: a segment file is opened again by its name, and only "not found" counted as its loss.

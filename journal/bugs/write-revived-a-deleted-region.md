@@ -9,6 +9,6 @@
 **Uploads.** The same tester then showed that a moved tablet's late upload needs no race, if it reaches a node that has taken over and not yet read the deletion. The commit now logs the collection's mode ahead of such an upload, in the same slot.
 Reading the log's end before each upload would have cost a call of the store, and still left the race.
 
-**Tests.** `a_delete_of_ids_that_is_under_way_makes_no_deleted_region_exist_again`, `a_write_that_is_under_way_makes_a_deleted_region_in_the_collections_mode` and `so_does_a_late_upload_to_a_node_that_has_not_heard_of_the_deletion` failed with the fix taken out.
+**Tests.** `a_delete_of_ids_that_is_under_way_makes_no_deleted_region_exist_again`, `a_write_that_is_under_way_makes_a_deleted_region_in_the_collections_mode` and `a_late_upload_to_an_unaware_node_makes_a_deleted_region_in_the_collections_mode` failed with the fix taken out.
 
 **Cost.** None for a change that meets no deletion.

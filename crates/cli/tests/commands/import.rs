@@ -182,7 +182,7 @@ fn an_import_that_never_saw_its_answer_succeeds_when_run_again() {
 }
 
 #[test]
-fn it_does_not_once_that_import_has_been_undone() {
+fn an_unanswered_import_that_was_undone_is_not_taken_for_done() {
     let site = Site::with_cloud();
     site.write("rows.npy", npy(&vectors(30_000, 1)));
     site.write("other.npy", npy(&vectors(1, 2)));

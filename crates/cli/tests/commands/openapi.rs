@@ -27,7 +27,7 @@ fn names(object: &Value) -> BTreeSet<&str> {
 }
 
 #[test]
-fn it_has_the_routers_paths() {
+fn the_openapi_document_has_the_routers_paths() {
     // A router can't list its routes, so they are read from its table.
     let table = include_str!("../../../local/src/routes.rs").replace("{*", "{");
     let routed: BTreeSet<_> =

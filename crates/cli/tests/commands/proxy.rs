@@ -87,7 +87,7 @@ fn a_login_page_is_no_success_and_replaces_no_file() {
 }
 
 #[test]
-fn nor_is_one_in_json() {
+fn a_login_page_in_json_is_no_success() {
     let site = Site::with_cloud();
     let portal = editing_proxy(&site, 0, |request, reply| {
         let status = if request.contains("/keys/") { 202 } else { 200 };

@@ -211,7 +211,7 @@ fn no_folder_of_an_index_that_cannot_be_used_keeps_a_tablet_from_opening() {
 }
 
 #[test]
-fn nor_does_one_keep_a_running_tablet_from_syncing() {
+fn no_unusable_folder_of_an_index_keeps_a_running_tablet_from_syncing() {
     obstruct_each_folder(true);
 }
 

@@ -28,7 +28,7 @@ fn check(document: &Value, described: &Value, content_type: &str, body: &[u8], l
 }
 
 #[test]
-fn it_has_the_routers_paths() {
+fn the_openapi_document_has_the_routers_paths() {
     // A router can't list its routes, so they are read from its tables.
     let tables = [
         include_str!("../../src/http/routes/admin.rs"),

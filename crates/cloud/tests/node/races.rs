@@ -101,7 +101,7 @@ async fn a_write_that_is_under_way_makes_a_deleted_region_in_the_collections_mod
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_a_late_upload_to_a_node_that_has_not_heard_of_the_deletion() {
+async fn a_late_upload_to_an_unaware_node_makes_a_deleted_region_in_the_collections_mode() {
     // The second stores its frames apart from the log.
     for shared_upload_bytes in [usize::MAX, 1] {
         let cluster = Cluster::new(Tuning { shared_upload_bytes, ..Tuning::default() });

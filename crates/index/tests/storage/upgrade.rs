@@ -62,7 +62,7 @@ fn holds(disk: &MemoryDisk, bytes: &[u8]) -> bool {
 }
 
 #[test]
-fn it_answers_at_once_and_after_each_step_of_its_conversion() {
+fn an_index_of_format_1_answers_at_once_and_after_each_step_of_its_conversion() {
     let (disk, model) = old_disk();
     let mut index = open(&disk);
     let first = index.snapshot();
@@ -82,12 +82,12 @@ fn it_answers_at_once_and_after_each_step_of_its_conversion() {
 }
 
 #[test]
-fn its_conversion_survives_a_fault_at_each_write() {
+fn the_conversion_from_format_1_survives_a_fault_at_each_write() {
     sweep(&old_disk(), |index, _| settle(index));
 }
 
 #[test]
-fn it_takes_changes_at_any_point_of_its_conversion() {
+fn an_index_of_format_1_takes_changes_at_any_point_of_its_conversion() {
     let (base, before) = old_disk();
     for seed in 0..8 {
         let (disk, mut model, rng) = (base.copy(seed), before.clone(), &mut rng(seed));

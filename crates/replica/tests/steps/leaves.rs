@@ -132,7 +132,7 @@ fn troubled(origin: &Origin, trouble: impl FnOnce(&MemoryDisk)) -> Replica {
 }
 
 #[test]
-fn it_waits_for_them_neither_after_a_restart_nor_after_a_failure() {
+fn a_replica_waits_for_its_final_leaves_neither_after_a_restart_nor_after_a_failure() {
     let (origin, disk) = (Origin::new(0..RECORDS), MemoryDisk::new(1));
     take_the_records(&mut open(&disk), &origin);
     disk.lose_power();

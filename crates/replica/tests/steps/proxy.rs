@@ -99,7 +99,7 @@ fn a_damaged_copy_of_a_pack_or_of_records_is_fetched_past_the_cache() {
 }
 
 #[test]
-fn so_is_one_that_gives_nothing_in_syncs_which_end_before_it_has_stalled() {
+fn a_copy_that_gives_nothing_in_short_syncs_is_fetched_past_the_cache() {
     let mut origin = Origin::new(0..60);
     let (_, mut replica) = in_step_with(&origin);
     let step = origin.publish(0..10, 0..0, false);

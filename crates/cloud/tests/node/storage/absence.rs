@@ -81,7 +81,7 @@ async fn a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_su
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_that_had_versioning_on_for_a_while_late_in_its_life() {
+async fn a_bucket_that_had_versioning_on_for_a_while_late_in_its_life_is_refused() {
     let cluster = Cluster::new(Tuning::default());
     let node = cluster.start_idle().await;
     for _ in 0..500 {
@@ -99,7 +99,7 @@ fn suspended(cluster: &Cluster, versioned: Option<&'static str>) -> Link {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once() {
+async fn a_bucket_with_one_versioned_object_beyond_the_first_page_of_a_listing_is_refused() {
     let cluster = Cluster::new(Tuning::default());
     cluster.start_idle().await;
     for number in 0..12_000 {

@@ -94,7 +94,7 @@ async fn a_delete_reaches_a_full_disk_behind_the_first_record_of_an_empty_region
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_if_the_disk_has_room_for_that_record_but_not_for_its_indexs_reserve() {
+async fn a_delete_reaches_a_disk_with_room_for_a_regions_first_record_but_not_its_reserve() {
     for free_bytes in (16 << 10..32 << 10).step_by(2 << 10) {
         let site = Site::new("hold").await;
         site.call("PUT", "regions/e", json!({"captures": "hold"})).await;

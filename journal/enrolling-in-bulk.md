@@ -18,3 +18,20 @@ allowed only while the pending file shows that such a run is unfinished.
 
 In three runs of a release build, 40,000 devices in 300 regions took 0.5 to 0.7 s by the command, and 0.5 to 0.6 s from Python. One run
 with a `first` filter took 1.6 s. The cloud was one local node with its store in memory, on 32 cores with a load of about 200.
+
+## The finer rules
+
+| Column | Holds |
+| --- | --- |
+| `name`, `device` or `tablet` | The device's name. `Device name` and `Tablet ID` are such headings too. |
+| `region` or `regions`; or `region 1`, `region 2` and so on | Its regions, with commas, semicolons or bars between. It writes to the first. `--region` serves the rows that have none. |
+| `first`, if wanted | A filter for the records to download before the rest. `--first` serves the rows that have none. |
+
+Delimiters, quotes and encodings are those of an import. A title above the header and other columns are passed over.
+
+Every row is checked before any device is enrolled, and `--dry-run` stops there. A name that comes twice is refused, and so is one that
+is enrolled already, unless `--replace` is given. A region that doesn't exist yet gets a note, or is refused if only its case differs from an existing one's.
+
+In Python, `cloud.enroll_many({"tablet-1": "north", ...}, request_key="spring rollout")` returns the tokens by name, and also takes `replace`
+and `first`. Within seven days, the same call with the same admin key returns the same tokens or the same refusal, so repeat it if its answer is lost.
+After a refusal that says some devices are enrolled, keep those and the `request_key`, and correct the device that it names.

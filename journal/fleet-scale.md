@@ -140,3 +140,9 @@ fault test.
 The feed can now give vectors as base64, and 48M captures are read back and checked in about 100 s. One more run of a
 lost node, with 8,000 clients on 3 nodes and Ceph, gave no result: two thirds of its readers fell back on the same
 survivor, and its machines were given up before they had finished. Its logs show the takeover after 3.6 s.
+
+## What the corpus benchmark does
+
+`cellsync fleet corpus` imports regions of 2M vectors, as many at a time as there are nodes. At each number of regions it rests, makes 30,000 changes
+an hour as single writes, and retrains. It reports the time, the nodes' heap and the store's requests and bytes for each of those.
+`--upserts` adds a bulk load through the JSON API into one region, and times the reads that wait beside it.

@@ -71,3 +71,25 @@ The CSV library takes a quote that is never closed as the rest of the file, so a
 
 **Behind a proxy** the parts start at 8 MiB and shrink on a 413. Always sending under 1 MiB would be simpler, but makes nine
 times as many objects in the store for everyone.
+
+## The finer rules
+
+Any file may be gzipped, and Parquet may use Snappy, Zstandard, gzip, LZ4 or Brotli. Text is UTF-8, or UTF-16 with a byte order mark. The command knows the format by the file's first bytes, or else by `--format` or the file's name.
+An `.ivecs` file usually lists neighbours and not vectors, so it needs `--format ivecs`. Delta Lake and Hudi tables are refused, because their files hold deleted rows.
+For HDF5, Excel and other common formats, the error says how to convert them.
+
+An id is a string or a whole number. `101.0` is the id `101`, but a float that may have lost digits, such as `1.23E+11`, is refused.
+
+| In the file | In the payload |
+| --- | --- |
+| A decimal; a float32 | A number with all of its digits; its shortest decimal, such as `0.1` |
+| NaN or an infinity | `null` |
+| A timestamp | RFC 3339 in UTC, such as `"2024-03-05T14:07:09Z"`. All in a column get as many decimals, so that they sort as text. One with no zone is taken as UTC. |
+| A date; a time | `"2024-03-05"`; `"14:07:09"` |
+| A duration | A number of seconds |
+| A UUID, or bytes that are UTF-8 | Text |
+| A JSON column, a list, a struct or a map | JSON, with these rules inside it |
+
+Other bytes, intervals, periods and variants are refused. Convert them, or leave them out with `--payload-fields`.
+
+The file is sent in parts of 8 MiB. If a proxy refuses those with 413, it is sent in smaller ones, down to 30 KiB.

@@ -57,3 +57,13 @@ and every search must read cell 0, where records go meanwhile.
 
 A time limit on each region would leave out cold regions that are only slow. So a search goes by what the publisher has seen: a publish that was stuck, or that the store has failed.
 The first search may therefore wait until that is seen. A stall at first ended by a timer, which failed: repeats of a hung call keep waking a publish, so it is not found stuck again.
+
+## The fields of such a search
+
+| Field | Across regions |
+| --- | --- |
+| `regions` | An empty list, or a region that doesn't exist, gets 400 |
+| `like` | It needs its record's `region`, unless only one region is searched. That record is read before the regions are searched |
+| `group_by` | A value gets one hit in all. If a region is written between the search's rounds, `versions` has the earliest version searched |
+| `after` | `regions` must stay the same between pages |
+| `text` | It gets 400, since each region weighs words by its own records. A filter's `match` finds words and codes in all regions |

@@ -254,3 +254,60 @@ the command now names a seed that doesn't end.
 **Speed.** A seed takes about 0.3 core-seconds on a busy machine, so a core plays about 11,000 in an hour. The profile is flat:
 the allocator has 13%, and all of a tablet's checks 12%. Writing each hit's payload again to compare it was 5%, and is now done once.
 Neither a release build with assertions on nor mimalloc gained more than the noise, which was a fifth.
+
+## What a run does, and what it excuses
+
+1. **Clients work under the faults below.** Tablets add, delete, sync and search. An operator writes records, rolls back, retrains, and moves, revokes and wipes tablets.
+   Each answer is checked against the model.
+2. **The faults heal,** and every sync must succeed.
+3. **Most runs play one scenario.**
+4. **Everything must have converged.** Each tablet holds exactly the cloud's version, and the cloud has each tablet's adds once, bit for bit.
+   Recall is 0.95 or more, and `verify` finds no fault.
+5. **Some runs restore the cloud from a backup,** and tablets must send their lost writes again. Others let every retention time pass, and no replaced record may be left in the store.
+6. **A quarter of the seeds then mix an operator's commands** on a few ids, with late copies of earlier requests. After each step the records must be exactly what the steps add up to.
+7. **Another quarter race writers** on three ids, including copies of one tablet with wrong calendars. Each write must beat every write that its writer knew of.
+
+The model knows only what clients sent and were told. It keeps bounds on the version that each write made, and each answer narrows them.
+A seed fails on an answer that no version within the bounds explains, or on a cosine score that is off by more than 0.02. It also fails on a panic,
+a failed search, a refusal of a good request, and a request that a node works on for 130 s.
+
+The model excuses a failure only where the promises do, and only if the run had the fault that causes it. For example, an add may fail to reach the cloud
+only if damage lay in that add's own bytes, and the tablet reports it. In two places the model is more lenient than the promises. It counts retention from when an add was first sent,
+since the confirmation can't be seen from outside. And destroyed bytes in a tablet's log excuse the neighbouring adds from local search.
+
+The simulator never loses both files of a tablet's journal, or the log file that a running tablet is writing. It races writers only in regions that share their captures, and with no other fault. It pauses a process only where that sends or receives.
+
+## Fixed counts
+
+Past each of these counts the code forgets something or splits its work, so each has a test that goes past it.
+
+| Count | Of | Words in the test's name |
+| --- | --- | --- |
+| 256 | streams that an upload names | `adds_before_a_kill`, `more_forgotten_streams`, `past_two_requests_of_streams` |
+| 128 | streams that an upload announces | `in_doubt_in_more_streams` |
+| 16,384 | ranges of a stream that a region keeps | `too_many_ranges` |
+| 64, 256, 16 | writes in a frame, writes in a read of the log, reports of damage | `more_unreadable_writes` |
+| 256 | replaced views that wait for upkeep | `more_unreadable_writes` |
+| 32 | memtables in one commit of an index | `a_lost_index_of_many_captures` |
+| 16 | failed reads before an upload goes on without an add | `an_upload_could_not_read`, and the simulator's `reads-fail` |
+| 64 | pending writes that make a backlog | `three_days_of_captures` |
+| 512 | spans that a download names | `as_few_requests_as_can_name_them` |
+| 8 | epochs that are kept, and that a tablet can jump from | `away_for_ninety_days` |
+| 16 | rollbacks that a region remembers | `more_rollbacks_than` |
+| 1,024, 16,384 | requests in a region's state, slots that are searched for a verdict | `after_more_slots_than` |
+| 256 | forgotten slots that a commit reads for its writes' verdicts | `more_slots_overtake` |
+| 1,024, 32,768 | commits in a read of the log, slots in a segment of the id index | `after_more_slots_than` |
+| 1,024 | verdicts of the control log in memory | `more_calls_than_a_node_keeps` |
+| 1,024 | long commands that a node keeps | `more_long_commands` |
+| 4,096 | writes that the audit copies at once, and notes that it remembers | `more_writes_than_the_audit`, `more_acknowledgements` |
+| 4,096 | writes that a restore carries in one commit | `more_captures_and_deletes` |
+| 256 | slots in one search for held captures | `an_older_releases_held_captures` |
+| 1,000 | objects in a page of a listing | `more_than_a_listing_gives` |
+| 65,536 | streams that a device may start at any pace | `invents_streams` |
+| 8, 4 | wiped tokens and sessions of one name that the status remembers | `more_tokens_of_one_name`, `a_new_installation_are_one_tablet` |
+
+The simulator shrinks the counts in a node's `Tuning`, so its runs cross those.
+
+No test crosses these: the 67 million numbers that a tablet leaves free after an end of its log that it can't read, the million versions
+that a restore leaves free, a million ids in a segment of the id index, 65,536 slots in a round of the audit, 4,096 uploads in one commit,
+and 524,288 members in one reply. Limits past which a request is refused are in operations.

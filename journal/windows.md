@@ -57,3 +57,11 @@ Wine may also keep a killed process's socket open, and the first test of kills w
 Off Linux the count of disk reads was always zero, so searches never prefetched. Neither Windows nor iOS counts one thread's reads of mapped files.
 Counting only hard faults would switch prefetching off as soon as it worked, since a fetched page takes a soft one. So all of the process's faults count.
 They don't count towards the planner of the page cache, which would answer them by unmapping tables, and so cause more. Nothing of this was timed.
+
+## The escaped names
+
+A region with a capital letter, a final dot or a reserved name is escaped, on Apple's systems too. Each dot becomes `+`. Then come `@` and a hexadecimal number with one bit for each capital, the lowest for the first character.
+
+| Region | `north` | `North` | `north.` | `con` |
+| --- | --- | --- | --- | --- |
+| Folder | `north` | `North@1` | `north+@0` | `con@0` |

@@ -79,3 +79,26 @@ That job asks for no text, so the further reads are a cost to plain searches und
 | `0xFD` | the xxh3-64 of longer text |
 | `0xFE` | the xxh3-64 of a path. Its postings give the field's number in this shard, and the rows with several strings there |
 | `0xFF` | one of the four bits that say how short a record is |
+
+## The finer rules of splitting and ranking
+
+- Case, accents, full-width forms and the punctuation inside a word are ignored. The digits of all scripts are the same, so `7699` finds `٧٦٩٩`.
+- A decimal point or comma is kept, so `1,5` finds `1.5` and `15` doesn't. The pieces `1` and `5` find it too. A point or comma before exactly three digits may only group thousands,
+  and is ignored. So are several points in one number, as in `15.03.25`.
+- In a payload, a word of up to six bytes and a number are one code even across a space, unless the word is one of 24 English stop words. So `arr 7613` is a code, and `in 1987` is two words.
+  `AT 1000` is two words too: `AT-1000` finds it, but doesn't rank it as that code.
+- Chinese, Japanese, Korean, Thai and their neighbours are indexed by each character and each pair of characters.
+- Words are not stemmed, so `leak` doesn't find `leaking`. Give a vector too for that. Text has no operators, quotes or wildcards.
+
+**Words.** A record needs only one of the words. Each weighs its inverse document frequency, as in BM25, counted among the live records of all
+the regions searched and the tablet's own captures. A filter doesn't change the weights. A word counts once however often a record has it, and of two
+records with the same words the shorter comes first. Of a long text, the 12 rarest words count, and up to 100 rare codes.
+
+**With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Having all the words is worth about 1.1 if one of them is unique,
+and falls to 0.6 if all are common. The two are added. So common words lift the near records that have them, but don't push the nearest out.
+
+Such a search weighs each index's 256 best matches and the 11 nearest records, or `k` of each if that is more. If those matches tie, it weighs the 40 nearest.
+So when thousands of records tie on their words, one that is only fairly near may be missed. To get the nearest records that have some words, filter by `match`.
+
+A word with a digit also matches wherever its runs of letters and of digits stand side by side, in order. So `AB12-CD34` matches `AB-12-CD-34-EF-56`, and `ARR-7621` matches `ARR - 7621`.
+To tell that, a filter reads the payloads that have all the runs in that field but not the word itself.

@@ -1,7 +1,7 @@
 # The journal
 
 Each file here records one design decision: the problem, the options with their figures, and the choice. The files are history, so they keep
-the words and figures of their day. The [manual](../README.md#manual) describes the product as it is. [Bugs](bugs/README.md) have a folder of their own.
+the words and figures of their day. The [manual](../docs/README.md) describes the product as it is. [Bugs](bugs/README.md) have a folder of their own.
 
 ## Codes and search
 

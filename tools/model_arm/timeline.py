@@ -19,7 +19,7 @@ HANDOVER_NS = 3_000
 
 # Once the search has called the first, each call of the second shares its calls of the third.
 WAKES_HELPERS, RUNS_JOBS, RUNS_ONE_JOB = (
-    Function("index/search/workers", name) for name in ("wake_helpers", "run", "run_job")
+    Function("index/search/workers", name) for name in ("stand_by", "run", "run_job")
 )
 # These are thin wrappers of instructions, so their time counts as their callers'.
 WRAPPERS = ("kernels/simd", "kernels/cache")

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
 pub use memory::{Counters, Fault, MemoryDisk, unix_path};
-pub use paging::{Paging, fetch, fetch_all, paged_bytes};
+pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
 pub use real::{RealDisk, WholeFile, lower_priority, release, return_freed_memory, trim_heap};

@@ -24,21 +24,37 @@ pub fn fetch(bytes: &[u8]) {
     read_ahead(addresses_of(bytes));
 }
 
-/// [`fetch`] for many pieces. Those that lie within `gap_bytes` of each other share one request.
-/// Returns how many bytes it has asked for.
+/// Starts a [`Fetch`] of many pieces, and returns how many bytes it has asked for.
 pub fn fetch_all<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, gap_bytes: usize) -> usize {
-    let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
-    let mut ranges: Vec<_> = pieces.map(addresses_of).collect();
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, merged| {
-        let is_near = next.start.saturating_sub(merged.end) <= gap_bytes;
-        if is_near {
-            merged.end = merged.end.max(next.end);
-        }
-        is_near
-    });
-    ranges.iter().cloned().for_each(read_ahead);
-    ranges.iter().map(Range::len).sum()
+    let fetch = Fetch::new(pieces, gap_bytes);
+    fetch.start();
+    fetch.0.iter().map(Range::len).sum()
+}
+
+/// A [`fetch`] of many pieces. It does no harm once they are unmapped, so any thread may start it later.
+#[derive(Debug)]
+pub struct Fetch(Vec<Range<usize>>);
+
+impl Fetch {
+    /// Pieces that lie within `gap_bytes` of each other share one request.
+    pub fn new<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, gap_bytes: usize) -> Fetch {
+        let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
+        let mut ranges: Vec<_> = pieces.map(addresses_of).collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, merged| {
+            let is_near = next.start.saturating_sub(merged.end) <= gap_bytes;
+            if is_near {
+                merged.end = merged.end.max(next.end);
+            }
+            is_near
+        });
+        Fetch(ranges)
+    }
+
+    /// Asks the disk for the pieces.
+    pub fn start(&self) {
+        self.0.iter().cloned().for_each(read_ahead);
+    }
 }
 
 fn addresses_of(bytes: &[u8]) -> Range<usize> {

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
 
 pub fn read_sparingly(_: &File) {}
 
@@ -33,10 +32,6 @@ pub struct SystemThread;
 impl SystemThread {
     pub fn current() -> SystemThread {
         SystemThread
-    }
-
-    pub fn processor_time(&self) -> Duration {
-        Duration::ZERO
     }
 
     pub fn keep_to_cores(&self, _: &[usize]) {}

@@ -4,8 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_codec::Record;
-use cellsync_host::{Paging, fetch_all};
+use cellsync_host::{Fetch, Paging, fetch_all};
 use cellsync_kernels::prefetch;
+use parking_lot::Mutex;
 
 use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
 
@@ -13,18 +14,33 @@ const VISITED_AT_ONCE: usize = 256;
 /// Fewer codes than this are decoded in less time than it takes to count the reads.
 const WATCHED_CODES: usize = 16;
 
-thread_local! {
-    static HIT_PAGING: RefCell<Paging> = RefCell::default();
+/// It is the whole process's, since one thread may ask for the texts that another reads.
+static HIT_PAGING: Mutex<Option<Paging>> = Mutex::new(None);
+
+fn hit_paging() -> Option<Paging> {
+    HIT_PAGING.try_lock().map(|paging| paging.unwrap_or_default())
+}
+
+/// [`Paging::watch`] for the texts of so many `hits`. It waits for no lock, and holds none meanwhile.
+fn watch_hits<T>(hits: usize, work: impl FnOnce(bool) -> T) -> T {
+    let Some(mut paging) = hit_paging() else { return work(true) };
+    let outcome = paging.watch(hits, work);
+    if let Some(mut shared) = HIT_PAGING.try_lock() {
+        *shared = Some(paging);
+    }
+    outcome
+}
+
+fn texts_of<'a>(hits: &[(&'a Records, Row)]) -> impl Iterator<Item = &'a [u8]> {
+    hits.iter().filter_map(|(records, row)| records.pages.texts_around(*row))
 }
 
 /// Starts loading the ids and payloads of `hits`.
 fn load_texts(hits: &[(&Records, Row)], is_paging: bool) {
-    let texts = hits.iter().filter_map(|(records, row)| records.pages.texts_around(*row));
     if is_paging {
-        fetch_all(texts, 0);
-    } else {
-        texts.for_each(|texts| prefetch(&texts[..texts.len().min(1)]));
+        fetch_all(texts_of(hits), 0);
     }
+    texts_of(hits).for_each(|texts| prefetch(&texts[..texts.len().min(1)]));
 }
 
 impl Records {
@@ -83,18 +99,23 @@ impl Records {
             load_texts(hits, is_paging);
             hits.iter().map(|(records, row)| records.checked(*row)).collect()
         };
-        HIT_PAGING.with_borrow_mut(|paging| paging.watch(hits.len(), read))
+        watch_hits(hits.len(), read)
     }
 
-    /// Whether this thread has lately found hits' texts on the disk.
+    /// Whether hits' texts have lately been on the disk.
     pub fn are_hits_paging() -> bool {
-        HIT_PAGING.with_borrow(|paging| paging.is_likely())
+        hit_paging().is_some_and(Paging::is_likely)
     }
 
     /// Starts loading what [`Records::checked_hits`] would read, while a long search goes on.
     pub fn expect_hits(hits: &[(&Records, Row)]) {
-        HIT_PAGING
-            .with_borrow_mut(|paging| paging.watch(0, |is_paging| load_texts(hits, is_paging)));
+        watch_hits(0, |is_paging| load_texts(hits, is_paging));
+    }
+
+    /// A call that asks the disk for the texts of `hits`, which any thread may make at any time.
+    pub fn fetcher_of_hits(hits: &[(&Records, Row)]) -> impl FnOnce() + Send + use<> {
+        let fetch = Fetch::new(texts_of(hits), 0);
+        move || watch_hits(0, |_| fetch.start())
     }
 
     /// [`Records::checked`] for each of `rows`, without a copy. It asks the disk for many at once.

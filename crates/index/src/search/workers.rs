@@ -14,35 +14,43 @@ const MOST_THREADS: usize = 4;
 pub(super) const SHARES: usize = 12;
 
 /// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
-static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
+static TEAM: LazyLock<Option<Team>> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().ok()?.get().min(MOST_THREADS);
-    (threads > 1).then(|| Mutex::new(Team::new("cellsync-search", threads)))
+    (threads > 1).then(|| Team::new("cellsync-search", threads))
 });
 
-/// Wakes the helpers, unless another search has them. A thread of a pool gets none, since it is one of
-/// many that are busy.
-fn wake_helpers() -> Option<(Standby, MutexGuard<'static, Team>)> {
+/// Has the helpers ready for a search that may turn out to be long, until the result is dropped. A thread
+/// of a pool gets none, since it is one of many that are busy.
+pub(super) fn stand_by() -> Option<Standby<'static>> {
     let is_pooled = rayon::current_thread_index().is_some();
-    (!is_pooled).then(|| TEAM.as_ref()?.try_lock())?.map(|team| (team.stand_by(), team))
-}
-
-/// Has the helpers ready for a search that may turn out to be long, until the result is dropped.
-pub(super) fn stand_by() -> Option<Standby> {
-    wake_helpers().map(|(standby, _)| standby)
+    (!is_pooled).then(|| TEAM.as_ref())?.map(Team::stand_by)
 }
 
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
 pub(crate) struct Workers {
     is_shared: bool,
-    team: Option<(Standby, MutexGuard<'static, Team>)>,
+    team: Option<Standby<'static>>,
 }
 
 impl Workers {
     /// Has the rest of the search cut into [`SHARES`], and calls in the helpers for them.
     pub fn share(&mut self) {
         self.is_shared = true;
-        self.team = self.team.take().or_else(wake_helpers);
+        self.team = self.team.take().or_else(stand_by);
+    }
+
+    /// Lets the helpers sleep, since this thread is about to wait for the disk.
+    pub fn dismiss(&mut self) {
+        self.team.take().into_iter().for_each(Standby::dismiss);
+    }
+
+    /// Has an `errand` done, and waits for it only if there is no helper.
+    pub fn delegate(&self, errand: impl FnOnce() + Send + 'static) {
+        match &self.team {
+            Some(team) => team.delegate(errand),
+            None => errand(),
+        }
     }
 
     /// How many shares the work has.
@@ -56,7 +64,7 @@ impl Workers {
         items: &[Item],
         work: impl Fn(&[Item]) -> T + Sync,
     ) -> Vec<T> {
-        let threads = self.team.as_ref().map_or(1, |(_, team)| team.threads());
+        let threads = self.team.as_ref().map_or(1, Standby::threads);
         let chunks = Vec::from_iter(items.chunks(items.len().div_ceil(threads).max(1)));
         let mut results = Vec::from_iter(chunks.iter().map(|_| T::default()));
         self.run(&mut results, |at, result| *result = work(chunks[at]));
@@ -67,7 +75,7 @@ impl Workers {
     /// and then any that others have yet to. `tools/model_arm` looks for this function in a trace.
     #[inline(never)]
     pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(usize, &mut Job) + Sync) {
-        let Some((_, team)) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
+        let Some(team) = self.team.as_ref().filter(|_| jobs.len() > 1) else {
             return jobs.iter_mut().enumerate().for_each(|(at, job)| run_job(&work, at, job));
         };
         let (done, threads) = (AtomicUsize::new(0), team.threads());

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
@@ -120,35 +119,18 @@ pub fn allowed_cores() -> Vec<usize> {
 }
 
 /// A thread that lasts as long as the process, as the system knows it.
-pub struct SystemThread {
-    id: Pid,
-    clock: libc::clockid_t,
-}
+pub struct SystemThread(Pid);
 
-#[allow(unsafe_code)]
 impl SystemThread {
     pub fn current() -> SystemThread {
-        let mut clock = libc::CLOCK_MONOTONIC;
-        // SAFETY: this thread exists, and the call writes only to `clock`.
-        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
-        SystemThread { id: gettid(), clock }
-    }
-
-    /// How long it has run.
-    pub fn processor_time(&self) -> Duration {
-        // SAFETY: all zeros are a valid `timespec`, and the call writes only to it.
-        unsafe {
-            let mut time: libc::timespec = std::mem::zeroed();
-            libc::clock_gettime(self.clock, &mut time);
-            Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-        }
+        SystemThread(gettid())
     }
 
     /// Has it run only on these cores.
     pub fn keep_to_cores(&self, cores: &[usize]) {
         let mut set = CpuSet::new();
         cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
-        let _ = sched_setaffinity(Some(self.id), &set);
+        let _ = sched_setaffinity(Some(self.0), &set);
     }
 }
 

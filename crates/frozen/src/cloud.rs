@@ -61,14 +61,24 @@ impl Cloud {
     /// A copy of its store, as `cellsync backup` makes it.
     pub async fn backup(&self) -> Result<Files> {
         let copy = Arc::new(InMemory::new());
-        self.node.back_up(copy.clone()).await?;
+        self.back_up(copy.clone()).await?;
         objects_of(&copy).await
+    }
+
+    /// Makes a backup in an empty store, or updates an earlier one.
+    pub async fn back_up(&self, to: Arc<dyn ObjectStore>) -> Result<()> {
+        Ok(self.node.back_up(to).await?)
+    }
+
+    /// The node's answer as soon as it begins, while both bodies still flow.
+    pub async fn begin(&self, request: Request<Body>) -> Response<Body> {
+        let Ok(reply) = self.node.router().oneshot(request).await;
+        reply
     }
 
     /// The node's whole answer to any request.
     pub async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        let Ok(reply) = self.node.router().oneshot(request.map(Body::from)).await;
-        let (head, body) = reply.into_parts();
+        let (head, body) = self.begin(request.map(Body::from)).await.into_parts();
         Ok(Response::from_parts(head, to_bytes(body, usize::MAX).await?))
     }
 
@@ -82,13 +92,14 @@ impl Cloud {
         Ok(reply.into_body())
     }
 
-    /// The same, with JSON each way.
+    /// [`Cloud::fetch`] with JSON each way.
     pub async fn call(&self, route: &str, body: Value) -> Result<Value> {
         Ok(serde_json::from_slice(&self.fetch(route, body.to_string()).await?)?)
     }
 }
 
-async fn objects_of(store: &InMemory) -> Result<Files> {
+/// Every object of a store.
+pub async fn objects_of(store: &InMemory) -> Result<Files> {
     let mut objects = Files::new();
     for object in store.list(None).try_collect::<Vec<_>>().await? {
         let bytes = store.get(&object.location).await?.bytes().await?;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use cellsync::{Engine, Options, Transport};
 use cellsync_host::{Host, RealDisk};
 
-pub use cloud::Cloud;
+pub use cloud::{Cloud, objects_of};
 pub use files::{Files, read_files, write_files};
 pub use wire::{Exchange, Recorder};
 

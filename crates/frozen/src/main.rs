@@ -1,6 +1,7 @@
 //! Plays the stories with this build, and writes what they leave to a new folder:
 //! `cargo run -p cellsync-frozen -- DIR`.
 
+mod lent;
 mod owed;
 mod recovery;
 mod steps;
@@ -27,11 +28,9 @@ async fn main() -> Result<()> {
     write_files(&out.join("tablet"), &tablet)?;
     write_files(&out.join("store"), &store)?;
 
-    let (link, dir) = (Recorder::to(Cloud::start(store, tuning(), 2).await?), tempfile::tempdir()?);
-    let link = Arc::new(link);
-    write_files(dir.path(), &tablet)?;
-    open_tablet(dir.path(), &token, link.clone(), 100)?.sync(SyncOptions::default()).await?;
-    fs::write(out.join("sync.json"), serde_json::to_string_pretty(&link.exchanges())? + "\n")?;
+    let (tablet, link, _dir) = reopen(&tablet, &token, &Cloud::start(store, tuning(), 2).await?)?;
+    tablet.sync(SyncOptions::default()).await?;
+    write_json(&out.join("sync.json"), &link.exchanges())?;
 
     for (name, numbers) in [("paged", PAGED), ("calibrated", CALIBRATED)] {
         let (cloud, dir) =
@@ -57,6 +56,7 @@ async fn main() -> Result<()> {
         )?;
         fs::write(out.join(format!("{metric}.bundle")), bundle(&cloud).await?)?;
     }
+    lent::play(&out.join("lent")).await?;
     owed::play_outage(&out.join("outage")).await?;
     owed::play_move(&out.join("moved")).await?;
     recovery::play(&out.join("recovery")).await

@@ -22,7 +22,8 @@ const CHANGES: &str = "POST /v1/regions/north/changes";
 
 pub async fn play(out: &Path) -> Result<()> {
     fs::create_dir(out)?;
-    let tuning = || Tuning { checkpoint_slots: 8, ..Default::default() };
+    let tuning =
+        || Tuning { checkpoint_slots: 8, shared_upload_bytes: 4 << 10, ..Default::default() };
     let cloud = Cloud::start(Files::new(), tuning(), 11).await?;
     cloud.call("PUT /v1/collection", json!({"dim": DIM, "captures": "hold"})).await?;
     cloud.call("POST /v1/keys", json!({"role": "admin", "name": "desk"})).await?;

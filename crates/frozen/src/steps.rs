@@ -1,13 +1,17 @@
 //! The steps that the stories are played with.
 
+use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cellsync::{Capture, Engine};
 use cellsync_cloud::ImportPart;
 use cellsync_frozen::story::*;
-use cellsync_frozen::{Cloud, Files, read_files};
+use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, read_files, write_files};
+use serde::Serialize;
 use serde_json::json;
+use tempfile::TempDir;
 
 /// The folder that a tablet leaves, less its reserves, which are only zeros and are made again.
 pub fn crash(tablet: Engine, dir: &Path) -> Result<Files> {
@@ -15,6 +19,21 @@ pub fn crash(tablet: Engine, dir: &Path) -> Result<Files> {
     let mut folder = read_files(dir)?;
     folder.retain(|name, _| !name.ends_with("reserve"));
     Ok(folder)
+}
+
+/// A tablet on a copy of a `folder`, and its link to the `cloud`.
+pub fn reopen(
+    folder: &Files,
+    token: &str,
+    cloud: &Cloud,
+) -> Result<(Engine, Arc<Recorder>, TempDir)> {
+    let (link, dir) = (Arc::new(Recorder::to(cloud.clone())), tempfile::tempdir()?);
+    write_files(dir.path(), folder)?;
+    Ok((open_tablet(dir.path(), token, link.clone(), 100)?, link, dir))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(fs::write(path, serde_json::to_string_pretty(value)? + "\n")?)
 }
 
 pub async fn import(cloud: &Cloud) -> Result<()> {

@@ -3,6 +3,7 @@
 //! The tablet searches `north`, which holds captures, and `south`, which shares them. It was frozen
 //! while offline, with writes pending. The store was frozen later, after changes and a retrain.
 
+pub mod lent;
 pub mod owed;
 pub mod recovery;
 
@@ -50,14 +51,27 @@ pub const OTHER_COLLECTIONS: [(&str, &str, usize); 3] =
 /// The records of those.
 pub const SMALL: Range<u64> = 0..16;
 
+/// The records whose ids are under the tablet's name.
+const CAPTURES: Range<u64> = CONFIRMED.start..20_000;
+/// Records from this one on have words in their payloads.
+const FIRST_WITH_WORDS: u64 = 10_000;
+
 /// A record's id.
 pub fn id(number: u64) -> String {
-    if number >= CONFIRMED.start { format!("tablet/{number}") } else { number.to_string() }
+    if CAPTURES.contains(&number) { format!("tablet/{number}") } else { number.to_string() }
 }
 
 /// A record's payload.
 pub fn payload(number: u64) -> Value {
-    json!({"n": number})
+    match number {
+        ..FIRST_WITH_WORDS => json!({"n": number}),
+        _ => json!({"n": number, "note": format!("Pole {} in Münster", asset_code(number))}),
+    }
+}
+
+/// The word that only this record's payload has, if it has words.
+pub fn asset_code(number: u64) -> String {
+    format!("ARR-{number}")
 }
 
 /// A record's vector. They lie in clusters, so that the cloud gives them anchors.

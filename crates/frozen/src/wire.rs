@@ -1,16 +1,20 @@
 //! What crosses between a tablet and a cloud, as it is recorded.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cellsync::{Body, Transport};
-use futures::{StreamExt, stream};
+use cellsync::{Body, Transport, UploadPieces};
+use futures::channel::mpsc;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, Request, Response};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::Cloud;
@@ -35,6 +39,19 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    fn new(sent_after: Duration, request: Request<Bytes>, reply: Response<Bytes>) -> Exchange {
+        Exchange {
+            sent_after,
+            method: request.method().to_string(),
+            path: request.uri().path_and_query().map(ToString::to_string).unwrap_or_default(),
+            request_headers: texts(request.headers()),
+            request_body: request.into_body(),
+            status: reply.status().as_u16(),
+            reply_headers: texts(reply.headers()),
+            reply_body: reply.into_body(),
+        }
+    }
+
     /// The request, as the tablet sent it.
     pub fn request(&self) -> Result<Request<Bytes>> {
         let request = Request::builder().method(&*self.method).uri(&self.path);
@@ -54,13 +71,15 @@ impl Exchange {
 pub struct Recorder {
     cloud: Cloud,
     made: Instant,
-    exchanges: Mutex<Vec<Exchange>>,
+    exchanges: Arc<Mutex<Vec<Exchange>>>,
+    /// A stream of uploads has the link to itself, so that the exchanges can be replayed in turn.
+    turn: Arc<RwLock<()>>,
 }
 
 impl Recorder {
     /// One that has kept nothing yet.
     pub fn to(cloud: Cloud) -> Recorder {
-        Recorder { cloud, made: Instant::now(), exchanges: Mutex::default() }
+        Recorder { cloud, made: Instant::now(), exchanges: Arc::default(), turn: Arc::default() }
     }
 
     /// What has crossed so far, in the order of the replies.
@@ -78,21 +97,48 @@ impl fmt::Debug for Recorder {
 #[async_trait::async_trait]
 impl Transport for Recorder {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let _turn = self.turn.read().await;
         let sent_after = self.made.elapsed();
         let reply = self.cloud.send(request.clone()).await.map_err(io::Error::other)?;
-        let exchange = Exchange {
-            sent_after,
-            method: request.method().to_string(),
-            path: request.uri().path_and_query().map(ToString::to_string).unwrap_or_default(),
-            request_headers: texts(request.headers()),
-            request_body: request.into_body(),
-            status: reply.status().as_u16(),
-            reply_headers: texts(reply.headers()),
-            reply_body: reply.into_body(),
-        };
+        let exchange = Exchange::new(sent_after, request, reply);
         self.exchanges.lock().push(exchange.clone());
         exchange.reply()
     }
+
+    async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
+        let turn = self.turn.clone().write_owned().await;
+        let (sent_after, exchanges) = (self.made.elapsed(), self.exchanges.clone());
+        let (request_head, pieces) = request.into_parts();
+        let (pieces, sent) = relay(pieces.map(|piece| Ok(piece.to_wire())).boxed());
+        let body = axum::body::Body::from_stream(pieces);
+        let reply = self.cloud.begin(Request::from_parts(request_head.clone(), body)).await;
+        let (reply_head, body) = reply.into_parts();
+        let (body, received) = relay(body.into_data_stream().map_err(io::Error::other).boxed());
+        let reply = Response::from_parts(reply_head.clone(), body);
+        tokio::spawn(async move {
+            let request = Request::from_parts(request_head, sent.await?);
+            let reply = Response::from_parts(reply_head, received.await?);
+            exchanges.lock().push(Exchange::new(sent_after, request, reply));
+            drop(turn);
+            anyhow::Ok(())
+        });
+        Ok(reply)
+    }
+}
+
+/// Passes a `body` on as it comes. The task gives all its bytes once it has ended.
+fn relay(mut body: Body) -> (Body, JoinHandle<Bytes>) {
+    let (sender, relayed) = mpsc::unbounded();
+    let whole = tokio::spawn(async move {
+        let mut whole = Vec::new();
+        while let Some(piece) = body.next().await {
+            whole.extend(piece.iter().flatten());
+            // What a reader leaves unread is recorded too.
+            _ = sender.unbounded_send(piece);
+        }
+        whole.into()
+    });
+    (relayed.boxed(), whole)
 }
 
 fn texts(headers: &HeaderMap) -> BTreeMap<String, String> {

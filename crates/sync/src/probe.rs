@@ -70,8 +70,8 @@ pub struct Prober {
     transport: Arc<dyn Transport>,
     /// By URL, when it last answered, and whether it was healthy.
     answers: Arc<Mutex<BTreeMap<String, (Instant, bool)>>>,
-    /// Until when the cloud counts as busy.
-    busy_until: Arc<Mutex<Option<Instant>>>,
+    /// When a node last said that the cloud is busy.
+    said_busy: Arc<Mutex<Option<Instant>>>,
     became_busy: Arc<Notify>,
     /// The probes since the last punctual reply, and when the last of them set off.
     fruitless: Arc<Mutex<Option<(u32, Instant)>>>,
@@ -82,13 +82,13 @@ impl Prober {
         Prober {
             transport,
             answers: Arc::default(),
-            busy_until: Arc::default(),
+            said_busy: Arc::default(),
             became_busy: Arc::default(),
             fruitless: Arc::default(),
         }
     }
 
-    /// Notes whether a reply says that its node is short of processor time.
+    /// Notes whether a reply says that the cloud is busy.
     pub fn note_load(&self, reply: &HeaderMap) {
         if reply.contains_key(BUSY_HEADER) {
             self.note_busy();
@@ -96,13 +96,17 @@ impl Prober {
     }
 
     pub fn note_busy(&self) {
-        *self.busy_until.lock() = Some(Instant::now() + BUSY_SPELL);
+        *self.said_busy.lock() = Some(Instant::now());
         self.became_busy.notify_waiters();
     }
 
-    /// Whether some node has lately said that it is short of processor time.
+    /// Whether some node has lately said that the cloud is busy.
     pub fn is_busy(&self) -> bool {
-        self.busy_until.lock().is_some_and(|until| until > Instant::now())
+        self.was_busy_within(BUSY_SPELL)
+    }
+
+    pub fn was_busy_within(&self, time: Duration) -> bool {
+        self.said_busy.lock().is_some_and(|said| said.elapsed() < time)
     }
 
     pub async fn until_busy(&self) {

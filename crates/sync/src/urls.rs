@@ -135,6 +135,12 @@ impl Urls {
         }
     }
 
+    /// Notes that the whole cloud has asked not to be tried for a while.
+    pub fn rest_all(&mut self, pause: Duration) {
+        let end = Some(Instant::now() + pause);
+        self.all.iter_mut().for_each(|known| known.not_before = known.not_before.max(end));
+    }
+
     /// Goes to the next URL that isn't resting. If all are, it goes to the one whose rest ends first,
     /// and says how long that takes.
     pub fn skip_resting(&mut self) -> Duration {

@@ -1,10 +1,11 @@
-//! Refuses devices' requests while a node is short of processor time.
+//! Refuses devices' requests while a node is short of processor time, or its link is full.
 //!
 //! Past that point every step of every request waits behind all the others, until none is answered
-//! in time. The signs are that tasks run late, or that handshakes stay queued.
+//! in time. The signs are that tasks run late, that handshakes stay queued, or that pings are delayed.
 //! New work goes first, so that drains under way go on.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync_store::limits::{Rate, RateLimiter};
@@ -20,6 +21,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(420);
 const AVERAGED_OVER: Duration = Duration::from_secs(2);
 /// With fewer requests under way, they are not what holds the node up.
 const LEAST_UNDER_WAY: usize = 128;
+/// With fewer devices uploading, they are not what fills the link.
+const LEAST_UPLOADERS: usize = 32;
 /// Those who are turned away are told to come back this far apart, up to a longest wait.
 const RETURNS: Rate =
     Rate { interval: Duration::from_millis(10), burst: 0, max_wait: Duration::from_secs(60) };
@@ -45,6 +48,7 @@ impl Urgency {
 pub(crate) struct LoadShedder {
     pub handshakes: Arc<HandshakeQueue>,
     lateness: Mutex<Duration>,
+    uploads_fill_link: AtomicBool,
     /// Spaces out those who were turned away, by urgency. Drains that were interrupted come
     /// back sooner than new work, or the node would stand idle after shedding them.
     returns: [RateLimiter; 2],
@@ -55,6 +59,7 @@ impl Default for LoadShedder {
         LoadShedder {
             handshakes: Arc::default(),
             lateness: Mutex::default(),
+            uploads_fill_link: AtomicBool::default(),
             returns: [RETURNS; 2].map(RateLimiter::new),
         }
     }
@@ -78,6 +83,12 @@ impl LoadShedder {
         *lateness = lateness.mul_f32(1.0 - weight) + tick.saturating_sub(TICK).mul_f32(weight);
     }
 
+    /// Notes whether the node's link is full, and how many devices are uploading. A few can't be the
+    /// cause, so a network that loses packets for another reason shuts nobody out.
+    pub fn note_link(&self, is_full: bool, uploaders: usize) {
+        self.uploads_fill_link.store(is_full && uploaders >= LEAST_UPLOADERS, Relaxed);
+    }
+
     /// The seconds that a request should stay away, if it is not to join those `under_way`.
     pub fn turns_away(&self, urgency: Urgency, under_way: usize) -> Option<u32> {
         let wait_s = || self.returns[urgency as usize].reserve().as_secs_f32().ceil() as u32;
@@ -91,8 +102,9 @@ impl LoadShedder {
 
     fn lacks_time_for(&self, urgency: Urgency, under_way: impl FnOnce() -> usize) -> bool {
         let is_late = *self.lateness.lock() > urgency.tolerated_lateness();
+        let is_crowded = || self.uploads_fill_link.load(Relaxed) || self.handshakes.is_backed_up();
         (is_late && under_way() >= LEAST_UNDER_WAY)
-            || (matches!(urgency, Urgency::New) && self.handshakes.is_backed_up())
+            || (matches!(urgency, Urgency::New) && is_crowded())
     }
 }
 

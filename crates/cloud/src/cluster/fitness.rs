@@ -36,12 +36,20 @@ const TRIALS_IN_DOUBT: u32 = 3;
 #[serde(default)]
 pub(super) struct Condition {
     pub stands_aside: bool,
+    /// It has processor time to spare, and room on its link.
     is_prompt: bool,
-    is_starved: bool,
+    pub is_starved: bool,
+    is_link_full: bool,
     /// Some of its own calls of the store have gone wrong.
     has_trouble: bool,
     /// The size of a trial that it has just made, if the store was quick about it.
     quick_bytes: Option<u64>,
+}
+
+impl Condition {
+    fn is_overloaded(&self) -> bool {
+        self.is_starved || self.is_link_full
+    }
 }
 
 /// What a node knows of its own condition.
@@ -95,7 +103,7 @@ impl Cluster {
         self.fitness.lock().overloaded_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
     }
 
-    /// Whether at least half of the other nodes say that they have processor time to spare.
+    /// Whether at least half of the other nodes say that they could take more work.
     pub fn others_have_time(&self) -> bool {
         let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
         2 * self.heirs().iter().filter(|(_, said)| said.is_prompt).count() >= alive.max(1)
@@ -114,12 +122,13 @@ impl Cluster {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        let fitness = self.fitness.lock();
+        let (is_link_full, fitness) = (self.is_link_full(), self.fitness.lock());
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
             stands_aside: fitness.aside_for.is_some(),
-            is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved(),
+            is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved() && !is_link_full,
             is_starved: fitness.is_starved(),
+            is_link_full,
             has_trouble: self.store.trouble().is_some(),
             quick_bytes: quick.map(|(bytes, _)| bytes),
         }
@@ -223,7 +232,7 @@ impl Cluster {
             let fitness = self.fitness.lock();
             // A long absence must not leave this node idle beside others that are overloaded.
             let is_needed = !fitness.is_starved()
-                && 2 * heirs.iter().filter(|(_, said)| said.is_starved).count() > heirs.len()
+                && 2 * heirs.iter().filter(|(_, said)| said.is_overloaded()).count() > heirs.len()
                 && fitness.left.is_some_and(|left| left.elapsed() >= self.beats(BEATS_AWAY));
             let is_mended =
                 (fitness.absence.is_over() || is_needed) && fitness.failed_bytes.is_none();

@@ -3,7 +3,8 @@
 //! A short deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a
 //! race that makes it busier. So a request waits while the writer is [fit](super::fitness) and
 //! [has it in hand](super::relays), up to a long deadline. A node that is itself in trouble would do
-//! no better, and leaves it to the deadlines of the writer's own calls.
+//! no better, and leaves it to the deadlines of the writer's own calls. A node whose
+//! [link is full](super::congestion) blames no writer for a silence before the long deadline.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -190,18 +191,22 @@ impl Cluster {
         bytes: usize,
     ) -> Fault {
         let (asked, sending) = (Instant::now(), usual_time(bytes as u64));
-        let (silence, patience) =
-            (self.beats(BEATS_OF_SILENCE), self.beats(BEATS_TO_WORK) + sending);
+        let patience = self.beats(BEATS_TO_WORK) + sending;
+        // A writer that has died is still left soon, as its heartbeat in the store stops.
+        let allowed = |beats| self.beats(if self.is_link_full() { BEATS_TO_WORK } else { beats });
         let slot_bytes = bytes as u64 + ENTRY_BYTES;
         loop {
             if !peer.takes_requests() {
                 return Fault::Withdrawn;
             }
-            let is_silent = peer.liveness.lock().answered.elapsed() >= self.beats(BEATS_TO_LOSS);
-            if is_silent && asked.elapsed() >= self.beats(LEAST_BEATS_TO_WAIT) {
+            let silence = peer.liveness.lock().answered.elapsed();
+            if silence >= allowed(BEATS_TO_LOSS)
+                && asked.elapsed() >= self.beats(LEAST_BEATS_TO_WAIT)
+            {
                 return Fault::Gone;
             }
-            if waiting.time_missing() >= silence + sending && self.has_been_well_for(Duration::ZERO)
+            if waiting.time_missing() >= allowed(BEATS_OF_SILENCE) + sending
+                && self.has_been_well_for(Duration::ZERO)
             {
                 return Fault::Stuck;
             }

@@ -32,6 +32,10 @@ const DETAILS: &str = "cellsync-ping";
 const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
 const BEATS_BETWEEN_IDLE_WRITES: u32 = 240;
+/// A relayed request counts as delayed once it has been on its way for this long.
+const BEATS_TO_ARRIVE: u32 = 2;
+/// How long a delayed message speaks for a full link.
+const BEATS_OF_CONGESTION: u32 = 10;
 
 /// What a ping says and asks.
 #[derive(Default, Serialize, Deserialize)]
@@ -94,6 +98,8 @@ impl Cluster {
                 biased;
                 Some(()) = pings.next() => {}
                 _ = beats.tick() => {
+                    let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
+                    self.congestion.lock().judge(alive, self.beats(BEATS_OF_CONGESTION));
                     pings.extend(self.peers().into_iter().filter(|peer| peer.needs_pings()).map(ping));
                 }
             }
@@ -211,6 +217,7 @@ impl Cluster {
                 .header(SENDER, &self.info.url)
                 .body(Bytes::new())
                 .expect("a URL is fit for a header");
+            let asked = Instant::now();
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
@@ -218,6 +225,12 @@ impl Cluster {
                 self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
+                let is_late = peer.liveness.lock().round_trip.is_exceeded_by(asked.elapsed());
+                let is_delayed = is_late
+                    || peer.relays.longest_missing(&question.relays) >= self.beats(BEATS_TO_ARRIVE);
+                if is_delayed && !condition.is_starved && !self.condition().is_starved {
+                    self.congestion.lock().note_delay(peer.info.key);
+                }
             }
             let (status, mut liveness) =
                 (answer.map(|answer| answer.status()), peer.liveness.lock());

@@ -9,6 +9,7 @@
 //! own successful beats.
 
 mod absence;
+mod congestion;
 mod crowds;
 mod fitness;
 mod forward;
@@ -27,6 +28,7 @@ use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
 use cellsync_store::log::Coalesced;
 use cellsync_store::{Format, Store, date_ms};
+use congestion::{Congestion, UsualRoundTrip};
 pub(crate) use crowds::Crowds;
 use fitness::{Condition, Fitness};
 pub(crate) use forward::{Forwarded, PEER_KEY};
@@ -89,6 +91,7 @@ struct Liveness {
     steady: Option<Instant>,
     /// When it last answered anything that this node asked.
     answered: Instant,
+    round_trip: UsualRoundTrip,
     /// It was seen to beat. One that came with a copy of some other cluster's store never does.
     proven: bool,
     /// It has answered a ping of this node's.
@@ -150,6 +153,7 @@ pub(crate) struct Cluster {
     /// When this node started, or last saw a live one that can't read the newest format.
     last_lacked: Mutex<Instant>,
     fitness: Mutex<Fitness>,
+    congestion: Mutex<Congestion>,
     /// The number of the next request that this node relays. Each run starts at its own.
     next_relay: AtomicU64,
     /// How many copies of each relayed request this node works on.
@@ -175,6 +179,7 @@ impl Cluster {
             doubted: Mutex::new(Instant::now()),
             last_lacked: Mutex::new(Instant::now()),
             fitness: Mutex::default(),
+            congestion: Mutex::default(),
             in_hand: Mutex::default(),
         }
     }
@@ -194,6 +199,11 @@ impl Cluster {
     pub fn is_sole_writer(&self, region: &str) -> bool {
         let is_calm = self.doubted.lock().elapsed() >= self.beats(2 * BEATS_TO_DEATH);
         is_calm && self.is_recent(*self.watched.lock()) && self.writer(region).is_none()
+    }
+
+    /// Whether this node's own link is [full](congestion).
+    pub fn is_link_full(&self) -> bool {
+        self.congestion.lock().is_link_full
     }
 
     /// Whether this node is shutting down.
@@ -280,6 +290,7 @@ impl Cluster {
                 missed_beats: 0,
                 steady: None,
                 answered: now,
+                round_trip: UsualRoundTrip::default(),
                 proven,
                 has_had_ping: false,
                 ping_failure: None,

@@ -72,6 +72,12 @@ struct Relay {
     missing: Option<(Instant, Instant)>,
 }
 
+impl Relay {
+    fn time_missing(&self) -> Duration {
+        self.missing.map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+}
+
 /// A request that waits, until this is dropped.
 pub(super) struct Waiting<'a>(&'a Relays, u64);
 
@@ -88,6 +94,17 @@ impl Relays {
         let mut due = Vec::from_iter(due.map(|(&n, relay)| (!relay.hold.is_zero(), relay.due, n)));
         due.sort_unstable();
         due.into_iter().take(MOST_ASKED).map(|(.., number)| number).collect()
+    }
+
+    /// The longest [`Waiting::time_missing`] of the requests that a ping has `asked` after.
+    pub fn longest_missing(&self, asked: &[u64]) -> Duration {
+        let relays = self.0.lock();
+        asked
+            .iter()
+            .filter_map(|number| relays.get(number))
+            .map(Relay::time_missing)
+            .max()
+            .unwrap_or_default()
     }
 
     /// Notes a ping's answer.
@@ -107,7 +124,7 @@ impl Relays {
 impl Waiting<'_> {
     /// For how long the node has said that it doesn't have the request.
     pub fn time_missing(&self) -> Duration {
-        self.0.0.lock()[&self.1].missing.map_or(Duration::ZERO, |(first, last)| last - first)
+        self.0.0.lock()[&self.1].time_missing()
     }
 }
 

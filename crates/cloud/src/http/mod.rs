@@ -131,7 +131,10 @@ fn shed(cloud: &Cloud, urgency: Urgency) -> Answer<()> {
     let Some(wait_s) = cloud.shedder.turns_away(urgency, cloud.devices_at_work()) else {
         return Ok(());
     };
-    cloud.cluster.note_overload();
+    // A node that stood aside for its full link would send all of its devices to fill the others'.
+    if !cloud.cluster.is_link_full() {
+        cloud.cluster.note_overload();
+    }
     // The other nodes have time, and the device asks one of them next.
     let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
     Err(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))

@@ -105,7 +105,12 @@ impl Node {
 
     /// Watches for a shortage of processor time, which a virtual clock never shows.
     pub async fn watch_load(self) {
-        self.cloud.shedder.watch(|mean| self.cloud.cluster.note_mean_lateness(mean)).await;
+        let Cloud { shedder, cluster, uploads, .. } = &*self.cloud;
+        let compare_notes = |mean_lateness| {
+            cluster.note_mean_lateness(mean_lateness);
+            shedder.note_link(cluster.is_link_full(), uploads.callers());
+        };
+        shedder.watch(compare_notes).await;
     }
 
     /// Hands this node's regions to the others. Drop [`Node::background`] first.

@@ -136,7 +136,6 @@ impl Link {
                 }
             };
             let reply = reply?;
-            self.prober.note_load(reply.headers());
             if due.elapsed() < LEAST_ALLOWANCE - PROBE_TIME {
                 self.prober.note_punctual_reply();
             }
@@ -339,6 +338,7 @@ mod tests {
     #[derive(Debug, Default)]
     struct Cloud {
         says_busy: Mutex<bool>,
+        refuses: bool,
         delay: Mutex<Duration>,
         requests: Mutex<usize>,
     }
@@ -352,6 +352,9 @@ mod tests {
                 sleep(delay).await;
             }
             let mut reply = http::Response::builder().header("content-type", routes::CONTENT_TYPE);
+            if self.refuses {
+                reply = reply.status(429).header("retry-after", 30);
+            }
             if *self.says_busy.lock() {
                 reply = reply.header(routes::BUSY_HEADER, "1");
             }
@@ -372,6 +375,23 @@ mod tests {
         (*cloud.delay.lock(), *cloud.requests.lock()) = (Duration::from_secs(delay_s), 0);
         link.download(Request::default(), |_| Ok(())).await.unwrap();
         *cloud.requests.lock()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_device_tries_the_next_node_unless_the_whole_cloud_is_busy() {
+        let held_poll = Purpose::Poll { hold: Some(Duration::from_secs(60)) };
+        for purpose in [Purpose::Download, held_poll] {
+            for (says_busy, rest_s, url) in [(false, 0, "https://b"), (true, 30, "https://a")] {
+                let cloud =
+                    Cloud { says_busy: says_busy.into(), refuses: true, ..Cloud::default() };
+                let link = link_to(&Arc::new(cloud));
+                link.download(Request { purpose, ..Request::default() }, |_| Ok(()))
+                    .await
+                    .unwrap_err();
+                assert_eq!(link.ready_for_downloads(), Duration::from_secs(rest_s));
+                assert_eq!(link.urls(purpose).current().url, url);
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

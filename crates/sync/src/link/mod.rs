@@ -29,6 +29,8 @@ use crate::{Body, Traffic, Transport};
 const STALL_FACTOR: u32 = 2;
 /// Once every URL has stalled, the timeout grows up to this factor, in case the link is just slow.
 const MAX_PATIENCE: u32 = 4;
+/// A refusal this soon after word that the cloud is busy is taken to have come with that word.
+const SAME_REPLY: Duration = Duration::from_secs(1);
 
 /// The way to the cloud.
 #[derive(Debug)]
@@ -251,8 +253,11 @@ impl Link {
         failure: Option<&Failure>,
     ) {
         let mut urls = self.urls(purpose);
-        if let Some(pause) = failure.and_then(Failure::retry_after) {
-            urls.rest(visit, pause);
+        let are_all_busy = self.prober.was_busy_within(SAME_REPLY);
+        match failure.and_then(Failure::retry_after) {
+            Some(pause) if are_all_busy => urls.rest_all(pause),
+            Some(pause) => urls.rest(visit, pause),
+            None => {}
         }
         match failure {
             None => {
@@ -260,9 +265,9 @@ impl Link {
                 urls.answered(visit);
             }
             Some(Failure::Local(_) | Failure::Gone | Failure::Budget) => {}
-            // Any other node would only pass the request on to the one that is too busy.
+            // Any other node would refuse too, or pass the request on to the one that is too busy.
             Some(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
-                if hint.as_ref() == Some(&visit.url) => {}
+                if are_all_busy || hint.as_ref() == Some(&visit.url) => {}
             Some(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
                 urls.failed(visit, matches!(failure, Failure::Cut(_)));
@@ -351,7 +356,9 @@ impl Link {
         let body = body.clone().unwrap_or_default();
         self.count(&self.sent_bytes, body.len() as u64);
         let request = head.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
-        self.transport.send(request).await.map_err(Failure::Cut)
+        let reply = self.transport.send(request).await.map_err(Failure::Cut)?;
+        self.prober.note_load(reply.headers());
+        Ok(reply)
     }
 
     fn request_head(&self, method: Method, url: &str, path: &str) -> http::request::Builder {

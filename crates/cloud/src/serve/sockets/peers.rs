@@ -1,6 +1,6 @@
 //! The other nodes, over HTTP.
 //!
-//! In a shift change a node has thousands of polls and references under way to each other node. A
+//! In a shift change a node has thousands of polls, surveys and references under way to each other node. A
 //! connection for each would take as many files and handshakes as the devices do, so they share a few.
 
 use std::io;
@@ -16,6 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::PEER_STREAMS;
 use crate::Peers;
 
+/// How the paths end of the calls that each device causes.
+const DEVICE_CALLS: [&str; 3] = ["/poll", "/upload", "/streams"];
 /// A longer body would hold up the other requests on a shared connection.
 const SHORT_BODY_BYTES: usize = 32 << 10;
 /// A shared connection is replaced once it has been silent for twice this long.
@@ -62,7 +64,7 @@ impl Peers for HttpPeers {
         let (parts, body) = request.into_parts();
         // Pings go apart, so that one lost packet on a full link doesn't silence a node.
         let is_short = body.len() <= SHORT_BODY_BYTES
-            && ["/poll", "/upload"].iter().any(|end| parts.uri.path().ends_with(end));
+            && DEVICE_CALLS.iter().any(|end| parts.uri.path().ends_with(end));
         let shared = is_short.then(|| self.shared_with_room()).transpose().map_err(io_error)?;
         let client = shared.as_ref().map_or(&self.separate, |(client, _)| client);
         let request = client.request(parts.method, format!("{url}{}", parts.uri));
@@ -112,6 +114,27 @@ mod tests {
         let error = peers.send(&url, Request::new(Bytes::new())).await.unwrap_err();
         assert!(error.to_string().contains("invalid peer certificate"), "{error}");
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
+    async fn a_rush_of_surveys_opens_one_connection_to_their_writer() {
+        const SURVEYS: usize = 100;
+        let all_under_way = Arc::new(tokio::sync::Barrier::new(SURVEYS));
+        let name_connection = move |Extension(exchange): Extension<Exchange>| async move {
+            exchange.connection().note_peer();
+            all_under_way.wait().await;
+            format!("{:p}", exchange.connection())
+        };
+        let (path, listener) = ("/peer/v2/regions/north/streams", bind("127.0.0.1:0").unwrap());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new().route(path, post(name_connection));
+        tokio::spawn(serve(listener, None, router, Default::default()));
+
+        let peers = HttpPeers::new(None).unwrap();
+        let survey = |_| peers.send(&url, Request::post(path).body(Bytes::new()).unwrap());
+        let mut answers = futures::future::try_join_all((0..SURVEYS).map(survey)).await.unwrap();
+        answers.dedup_by(|a, b| a.body() == b.body());
+        assert_eq!(answers.len(), 1);
     }
 
     #[tokio::test]

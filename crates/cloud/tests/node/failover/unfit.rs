@@ -26,11 +26,11 @@ async fn upsert_many(node: &Member) {
     node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
 }
 
-async fn within<T>(limit: u64, work: impl Future<Output = T>) -> T {
+pub(super) async fn within<T>(limit: u64, work: impl Future<Output = T>) -> T {
     timeout(seconds(limit), work).await.expect("the region hangs")
 }
 
-async fn metrics(nodes: &[Member], name: &str) -> Vec<f64> {
+pub(super) async fn metrics(nodes: &[Member], name: &str) -> Vec<f64> {
     join_all(nodes.iter().map(|node| node.metric(name))).await
 }
 
@@ -45,8 +45,21 @@ async fn named_writers(tablet: &Tablet, nodes: &[Member]) -> Vec<String> {
     named
 }
 
-async fn health(node: &Member) -> u16 {
+pub(super) async fn health(node: &Member) -> u16 {
     node.send_bytes("GET /healthz", ()).await.status().as_u16()
+}
+
+/// Has 130 devices keep an upload open at `node`.
+pub(super) async fn crowd_with_uploads(node: &Member) {
+    for n in 0..130 {
+        let (busy, node) = (Tablet::enroll(node, &format!("t{n}"), "north").await, node.clone());
+        let never = || stream::pending::<std::io::Result<Vec<u8>>>();
+        tokio::spawn(async move {
+            loop {
+                tokio::join!(busy.send(&node, Body::from_stream(never())), wait(1));
+            }
+        });
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -278,15 +291,7 @@ async fn a_writer_that_turns_devices_away_loses_its_regions_to_nodes_with_time()
     let nodes = writer_first(&Cluster::new(Tuning::default())).await;
     let [writer, one, _] = &nodes;
     let tablet = Tablet::enroll(one, "t", "north").await;
-    for n in 0..130 {
-        let (busy, writer) = (Tablet::enroll(one, &format!("t{n}"), "north").await, writer.clone());
-        let never = || stream::pending::<std::io::Result<Vec<u8>>>();
-        tokio::spawn(async move {
-            loop {
-                tokio::join!(busy.send(&writer, Body::from_stream(never())), wait(1));
-            }
-        });
-    }
+    crowd_with_uploads(writer).await;
     // Late enough to shed load, and not so late as to be starved.
     let pause = watch::channel(Duration::from_millis(150)).1;
     tokio::spawn(with_pauses(writer.node.clone().watch_load(), pause));
@@ -463,27 +468,5 @@ async fn a_region_that_no_node_can_write_leaves_a_healthy_node_for_the_others() 
         biased;
         () = watch => {}
         _ = join_all(nodes.iter().map(fail)) => {}
-    }
-}
-
-/// A known bug. Relayed uploads share a connection, which lost packets hold up, while pings go apart.
-/// So on a network that is full for all, each node takes the others for stuck, and all race as writers.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "regions moved after 6 s")]
-async fn a_network_that_holds_up_relays_for_all_moves_no_region() {
-    for held_s in [2, 6] {
-        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
-        let hold = |is_held| {
-            nodes.iter().for_each(|node| _ = node.takes_only_pings.send_replace(is_held));
-        };
-        let write = async |n: usize| nodes[n % 3].upsert(&format!("r{}", n / 3), &["a"]).await;
-        join_all((0..24).map(write)).await;
-        hold(true);
-        tokio::join!(join_all((0..24).map(write)), async {
-            wait(held_s).await;
-            hold(false);
-        });
-        let failovers = metrics(&nodes, "cellsync_failovers_total").await;
-        assert_eq!(failovers, [0.0; 3], "regions moved after {held_s} s");
     }
 }

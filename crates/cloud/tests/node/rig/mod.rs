@@ -72,6 +72,8 @@ pub struct Member {
     pub deaf: watch::Sender<bool>,
     /// The same, but pings are answered.
     pub takes_only_pings: watch::Sender<bool>,
+    /// How long requests from other nodes take to arrive.
+    pub peer_delay: watch::Sender<Duration>,
     disk: Arc<MemoryDisk>,
     pub router: Router,
     key: String,
@@ -89,6 +91,10 @@ impl Peers for Network {
         // A request that was sent arrives, even if its sender has given up.
         let arrive = async move {
             _ = member.deaf.subscribe().wait_for(|deaf| !deaf).await;
+            let delay = *member.peer_delay.borrow();
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             let is_ping = request.uri().path().ends_with("/ping");
             _ = member.takes_only_pings.subscribe().wait_for(|only| is_ping || !only).await;
             member.send(request.map(Body::from)).await
@@ -227,6 +233,7 @@ impl Cluster {
             calendar,
             deaf,
             takes_only_pings: watch::Sender::new(false),
+            peer_delay: watch::Sender::default(),
             disk,
             router,
             key: KEY.into(),

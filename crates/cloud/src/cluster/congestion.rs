@@ -1,0 +1,53 @@
+//! Telling that this node's own link is full.
+//!
+//! A full link drops or queues packets of every connection, so messages to most other nodes are
+//! delayed, again and again. A node that is slow or stuck delays only the messages sent to it. A ping
+//! with no answer counts for nothing, since its node may be gone. See journal/a-full-network.md.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cellsync_protocol::Digest;
+use tokio::time::Instant;
+
+/// TCP waits at least this long before it sends a lost packet again.
+const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
+/// How much each ping may raise the usual round trip, so that a longer route becomes usual in time.
+const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
+
+/// The round trip of a ping that meets no queue and no loss.
+#[derive(Default)]
+pub(super) struct UsualRoundTrip(Option<Duration>);
+
+impl UsualRoundTrip {
+    /// Learns from a ping that `took` so long, and says whether the ping was delayed.
+    pub fn is_exceeded_by(&mut self, took: Duration) -> bool {
+        let usual = self.0.map_or(took, |usual| took.min(usual + ROUND_TRIP_DRIFT));
+        self.0 = Some(usual);
+        took >= usual + RETRANSMISSION_TIME
+    }
+}
+
+/// Recent delays of messages to other nodes, and what they show.
+#[derive(Default)]
+pub(super) struct Congestion {
+    /// When each delay was seen, and the key of its node. The oldest is first.
+    delays: VecDeque<(Instant, Digest)>,
+    pub is_link_full: bool,
+}
+
+impl Congestion {
+    pub fn note_delay(&mut self, node: Digest) {
+        self.delays.push_back((Instant::now(), node));
+    }
+
+    /// Judges the link to so many `peers` by the delays of the last `window`.
+    pub fn judge(&mut self, peers: usize, window: Duration) {
+        self.delays.retain(|(seen, _)| seen.elapsed() < window);
+        let nodes = BTreeSet::from_iter(self.delays.iter().map(|(_, node)| node)).len();
+        let ends = self.delays.front().zip(self.delays.back());
+        // One pause of this machine delays all the pings that are under way.
+        let has_lasted = ends.is_some_and(|(first, last)| last.0 - first.0 >= window / 5);
+        self.is_link_full = has_lasted && nodes > (peers / 2).max(1);
+    }
+}

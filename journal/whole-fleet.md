@@ -28,7 +28,7 @@ Each machine's traffic passes through a tunnel with one thread, which turned out
 **40,000 clients.** Within five seconds a node's tunnel was full, and dropped 10,000 packets a second. The nodes used 2 to 3 of their 8 cores, the drivers and gateways half of theirs, and the disks a fifth.
 The node that we sampled stored 0 to 47 MB a second, where its share was 155. One node was cut off after 48 s. After seven minutes under half was stored, and we ended the run with no read-back, so the checker gave no verdict.
 
-The trigger was the test's network, but what followed is the product's own, and is not fixed:
+The trigger was the test's network, but what followed was the product's own, and [has been fixed since](a-full-network.md):
 
 - **A node doesn't see a full link as overload.** It had processor time, so it refused next to nothing at first, and told no tablet to stop probing. It answered 700 probes a second.
 - **Nodes took each other for stuck,** 10 to 15 times each, and stood aside eight times in all. Each time their tablets moved to other full links. Then several wrote one region, and a node lost 30 races a second.
@@ -40,7 +40,21 @@ Three nodes were not tried, as each would have needed four times the packets and
 [The benchmarks](../docs/benchmarks.md#many-clients) have the figures. The tunnels were 95% busy before the loss, and dropped up to 10,000 packets a second after it.
 Every promise held. One part took 170 s longer than the others to end its shift change, though its clients had all drained. We didn't find out why.
 
-The next run needs a real network, or at least sixteen small nodes and sixteen drivers.
+## The second question for many machines
+
+Do 40,000 TLS clients, at the full 0.93 GB/s, keep every promise and meet the targets on 48 node cores, through the loss of a sixth of those?
+One machine can't say: the clients alone take 30 cores, the nodes 34, and the captures 100 GB.
+
+A borrowed machine carries the packets of about 2,500 clients, so **six machines can't be the nodes.** The smallest cluster that answers has these:
+
+| Machines | Cores each | Why so many |
+| --- | ---: | --- |
+| 24 nodes, of which 4 are cut off | 4 | Each of the other 20 then has 2,000 clients. The node is held to 2 cores, and the machine's tunnel takes 1.3 more. |
+| 20 drivers | 4 | 2,000 clients take 1.5 cores, and their tunnel 1.2. |
+| 8 gateways | 6 | Each passes on 120 MB and about 1,500 requests a second. |
+| 8 disks | 4 | Each has room for 20 GB, with one copy of each object. |
+
+If the nodes turn out to be short of processor time, the same run follows once with all 4 cores for each, which tells an operator what is enough.
 
 ## The status
 

@@ -7,7 +7,7 @@ use cellsync_codec::Metric;
 use cellsync_kernels::groups::Optimism;
 
 use super::frontier::Frontier;
-use super::rivals;
+use super::rivals::{self, Squaring};
 use super::scope::Scope;
 use super::unopened::Unopened;
 use super::workers::Workers;
@@ -34,6 +34,7 @@ pub(super) struct OwnLeaves {
     pub rivals: f32,
     /// [`rivals::is_foreign`].
     pub is_foreign: bool,
+    pub squaring: Squaring,
 }
 
 /// Finds the query's own leaves, and takes them out of the `unopened`. No residual list is a row's own.
@@ -55,6 +56,7 @@ pub(super) fn find(scope: &Scope<'_>, unopened: &mut Unopened, workers: &mut Wor
     let nth = |n: usize| nearest.iter().take(n).next_back().copied().unwrap_or(0.0);
     let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
     let (rivals, is_foreign) = (rivals::count(scope, &probes), rivals::is_foreign(scope, &probes));
+    let squaring = Squaring::new(scope, &probes);
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
     probes.iter().for_each(|probe| unopened.remove(probe));
@@ -63,5 +65,6 @@ pub(super) fn find(scope: &Scope<'_>, unopened: &mut Unopened, workers: &mut Wor
         distance,
         rivals,
         is_foreign,
+        squaring,
     }
 }

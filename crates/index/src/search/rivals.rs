@@ -46,16 +46,41 @@ pub(super) fn is_foreign(scope: &Scope<'_>, probes: &[Probe]) -> bool {
     })
 }
 
-/// Under dot a query's length means nothing, so it is taken to be that of the best leaf's members.
+/// Turns a query's distances into squared ones, which can be compared with variances.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Squaring {
+    offset: f32,
+    scale: f32,
+}
+
+impl Squaring {
+    /// For every metric but dot, whose distances are squared already.
+    pub const NONE: Squaring = Squaring { offset: 0.0, scale: 1.0 };
+
+    /// Under dot a query's length means nothing, so it is taken to be that of the best leaf's members.
+    pub fn new(scope: &Scope<'_>, probes: &[Probe]) -> Squaring {
+        let (query, best) =
+            (scope.query, probes.iter().min_by(|a, b| a.distance.total_cmp(&b.distance)));
+        let Some(best) = best.filter(|_| query.metric() == Metric::Dot) else {
+            return Squaring::NONE;
+        };
+        let leaf = scope.leaf(best.position);
+        let members =
+            leaf.centroid.shape.square + leaf.list(Leaf::BASE, query.width()).dot_spread();
+        Squaring { offset: members, scale: 2.0 * (members / query.squared_length()).sqrt() }
+    }
+
+    /// The squared distance of a row, which under dot is taken to be as long as the query.
+    pub fn of_row(self, distance: f32) -> f32 {
+        2.0 * self.offset + self.scale * distance
+    }
+}
+
 fn squared_distances(scope: &Scope<'_>, probes: &[Probe]) -> Vec<f32> {
-    let (query, best) =
-        (scope.query, probes.iter().min_by(|a, b| a.distance.total_cmp(&b.distance)));
-    let Some(best) = best.filter(|_| query.metric() == Metric::Dot) else {
-        return probes.iter().map(|probe| probe.distance).collect();
+    let Squaring { offset, scale } = Squaring::new(scope, probes);
+    let square = |probe: &Probe| match scope.query.metric() {
+        Metric::Dot => scope.leaf(probe.position).centroid.shape.square,
+        _ => 0.0,
     };
-    let square = |probe: &Probe| scope.leaf(probe.position).centroid.shape.square;
-    let spread = scope.leaf(best.position).list(Leaf::BASE, query.width()).dot_spread();
-    let members = square(best) + spread;
-    let scale = (members / query.squared_length()).sqrt();
-    probes.iter().map(|probe| members + square(probe) + 2.0 * scale * probe.distance).collect()
+    probes.iter().map(|probe| offset + square(probe) + scale * probe.distance).collect()
 }

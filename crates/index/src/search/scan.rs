@@ -4,12 +4,14 @@
 //! limit that it began with, so its shards can be worked on side by side.
 
 use cellsync_kernels::Isa;
+use cellsync_kernels::groups::Optimism;
 use cellsync_kernels::signs::{self, LANES};
 
 use super::blocks::Harvest;
 use super::exhaustive::Method;
 use super::frontier::Frontier;
 use super::rerank::WIDEST_MARGIN;
+use super::rivals::Squaring;
 use super::scope::Scope;
 use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
@@ -99,6 +101,9 @@ pub(super) struct Scan<'a> {
     rivals: f32,
     /// [`own::OwnLeaves::is_foreign`].
     is_foreign: bool,
+    squaring: Squaring,
+    /// [`StopRule::trusts_widths`], as of the last round.
+    trusts_widths: bool,
     /// The loose leaves, until it has scanned them. They count against no budget.
     loose: Vec<LeafPosition>,
     /// The codes that were chosen, and how many of those passed the filter.
@@ -138,6 +143,8 @@ impl<'a> Scan<'a> {
             own_distance: 0.0,
             rivals: 0.0,
             is_foreign: false,
+            squaring: Squaring::NONE,
+            trusts_widths: true,
             loose,
             chosen: 0,
             matched: 0,
@@ -159,7 +166,7 @@ impl<'a> Scan<'a> {
     fn open_own_leaves(&mut self, workers: &mut Workers, harvest: &mut Harvest) {
         let own = own::find(&self.scope, &mut self.unopened, workers);
         (self.own_distance, self.rivals) = (own.distance, own.rivals);
-        self.is_foreign = own.is_foreign;
+        (self.is_foreign, self.squaring) = (own.is_foreign, own.squaring);
         self.shards[0].open(&self.scope, &own.positions, own.distance);
         self.shards[0].scan(&self.scope, FIRST_BLOCKS, &[], f32::INFINITY);
         self.gather(harvest);
@@ -224,11 +231,16 @@ impl<'a> Scan<'a> {
             None => part.rows as f32 / part.records.count() as f32,
         };
         let (scanned, depth) = (self.chosen as f32, k as f32 / 10.0 * rarity);
-        Progress {
+        let worst = self.squaring.of_row(self.limit);
+        let now = Progress {
             scanned,
             late: witnesses.late(self.scope.number, scanned, k),
             guidance: self.guidance(),
-            has_late_hit: witnesses.has_any_after(self.scope.number, FLOOR, k),
+            latest_hit: witnesses.latest_hit(self.scope.number, k),
+            remoteness: worst / self.usual_block_variance(),
+            unlikeness: self
+                .quantiles
+                .map_or(0.0, |[_, usual]| worst / self.squaring.of_row(usual)),
             is_foreign: self.is_foreign,
             in_rivals: self.rivals * part.codes_per_leaf,
             depth,
@@ -236,7 +248,20 @@ impl<'a> Scan<'a> {
             share: self.scope.share,
             plausible,
             by_chance: NORMAL_TAIL * normal,
+        };
+        self.trusts_widths = part.rule.trusts_widths(&now);
+        now
+    }
+
+    /// About the median variance of the opened leaves' blocks.
+    fn usual_block_variance(&self) -> f32 {
+        let mut variances =
+            Vec::from_iter(self.shards.iter().map(|shard| &shard.block_variances[..])).concat();
+        if variances.is_empty() {
+            return f32::INFINITY;
         }
+        let middle = variances.len() / 2;
+        *variances.select_nth_unstable_by(middle, f32::total_cmp).1
     }
 
     /// [`Frontier::weigh`] of all the unscanned codes. A residual list's width says little of its rows,
@@ -319,7 +344,10 @@ impl<'a> Scan<'a> {
     fn scan_best(&mut self, target: usize, workers: &mut Workers) {
         let Scan { ref scope, own_distance, limit, .. } = *self;
         let edge = self.edge.map(|(mean, variance)| (mean - limit, variance));
-        let optimism = Frontier::optimism(scope.query, edge);
+        let optimism = match self.trusts_widths {
+            true => Frontier::optimism(scope.query, edge),
+            false => Optimism::Variance(0.0),
+        };
         let ranked: usize = self.shards.iter().map(|shard| shard.codes).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();

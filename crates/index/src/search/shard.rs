@@ -53,6 +53,8 @@ pub(super) struct Shard<'a> {
     pub harvest: Harvest,
     /// Some of the blocks' ranks.
     pub sample: Vec<f32>,
+    /// The variance of one block of each opened leaf that is no residual list.
+    pub block_variances: Vec<f32>,
     paging: Paging,
 }
 
@@ -67,6 +69,7 @@ impl<'a> Shard<'a> {
         self.lane_lists.clear();
         self.lane_lists.shrink_to(KEPT_LISTS * LANES);
         self.due.clear();
+        self.block_variances.clear();
         // Collecting reuses the allocation.
         let lists = self.lists.into_iter().map_while(|_| None).collect();
         let Shard { frontier, first_lanes, lane_lists, due, harvest, sample, paging, .. } = self;
@@ -78,6 +81,7 @@ impl<'a> Shard<'a> {
             due,
             harvest,
             sample,
+            block_variances: self.block_variances,
             paging,
             ..Shard::default()
         }
@@ -135,6 +139,10 @@ impl<'a> Shard<'a> {
                 &mut sink,
             );
             head_bytes += head.len();
+            if !centroid.shape.is_residual() {
+                let middle = base.variances.get(base.primaries() / LANES / 2);
+                self.block_variances.extend(middle.copied().map(f32::from_le_bytes));
+            }
             self.frontier.truncate(start + base.block_count() as usize);
 
             let lanes = self.frontier.lanes() - start;

@@ -4,7 +4,11 @@
 //! late its [`witnesses`](super::witnesses) turned up, which needs no model of the data. The constants
 //! were fitted to traces of many kinds of data and query: see journal/witnesses.md.
 
+mod slack;
+
 use serde::{Deserialize, Serialize};
+
+use self::slack::slack;
 
 /// Every search scans this many codes, which take less time than ranking the leaves does.
 pub(super) const FLOOR: f32 = 2048.0;
@@ -47,24 +51,8 @@ const LEAST_GUIDANCE: f32 = 0.1;
 /// Until this many codes every search has late witnesses, however well the leaves lead to its hits.
 const GUIDANCE_CODES: f32 = 10_000.0;
 
-/// Hits can be too rare for any witness to show, as rows with a weak trait are among leaves about
-/// subjects. So a doubtful query scans this many codes if the rows are few enough for that to find them.
-/// The slack is whole up to the first number of rows, and gone at the second.
-const SLACK: f32 = 240_000.0;
-const SLACK_ROWS: [f32; 2] = [1_200_000.0, 1_800_000.0];
-
-/// Among no more rows, the slack is one pass over them all, which takes little longer.
-const WHOLE_ROWS: f32 = 600_000.0;
-
-/// A query is doubtful if it has had a hit past the floor with less [`Progress::guidance`] than this.
-const SURE_GUIDANCE: f32 = 0.15;
-
-/// A foreign query is doubtful. With less guidance than this, it has all the slack among any number of
-/// rows. A photo of a new thing can be foreign, but has more.
-const FOREIGN_GUIDANCE: f32 = 0.4;
-
-/// A query is also doubtful until this many times [`Progress::in_rivals`], since an outlier's block ranks low in its leaf.
-const RIVALS_BUDGET: f32 = 4.0;
+/// Widths are trusted in the rounds that start within this share of the ceiling.
+const TRUSTED_SHARE: f32 = 0.6;
 
 /// How many codes within reach by chance alone may be left unscanned, for each ten hits. Most rows
 /// have two codes and only one need be scanned, but real data has luckier directions than chance.
@@ -88,8 +76,12 @@ pub(super) struct Progress {
     pub late: f32,
     /// How much nearer than usual the good leaves are, as a share of how much nearer the hits are.
     pub guidance: f32,
-    /// Whether any of the hits turned up past the floor.
-    pub has_late_hit: bool,
+    /// [`Witnesses::latest_hit`](super::witnesses::Witnesses::latest_hit).
+    pub latest_hit: f32,
+    /// The worst hit's squared distance, over the median variance of the opened leaves' blocks.
+    pub remoteness: f32,
+    /// The worst hit's squared distance, over the usual row's.
+    pub unlikeness: f32,
     /// [`rivals::is_foreign`](super::rivals::is_foreign).
     pub is_foreign: bool,
     /// The codes in the leaves that are about as near to the query as its nearest.
@@ -119,37 +111,45 @@ impl StopRule {
 
     /// The codes that the search is likely to need in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
-        let size = (now.rows / now.share / FULL_ROWS).max(1.0);
-        let depth = libm::powf(now.depth.max(1.0), DEPTH_POWER);
         let witnesses = now.weighted_late() + UNSEEN_WITNESSES * now.share.sqrt();
         let plausible = now.plausible + (DOUBT * (now.scanned - FLOOR)).max(LEAST_DOUBT);
-        let worth = self.effort * depth * CODES_PER_WITNESS * witnesses * (size * plausible).sqrt();
+        let worth = self.effort
+            * now.stretch()
+            * CODES_PER_WITNESS
+            * witnesses
+            * (now.size() * plausible).sqrt();
         let needed = now.scanned * libm::powf(worth / now.scanned.max(1.0), FORECAST_POWER);
 
-        // What one index of all the rows would have.
-        let ceiling = (self.ceiling / now.share.sqrt()).max(LEAST_CEILING * size);
-        let ceiling = depth * ceiling.min(MOST_CEILING * size);
         // Several indexes share the ceiling by their sizes, or by where the witnesses lie.
         let unguided = now.weighted_late() / UNGUIDED_WITNESSES;
-        let ceiling = ceiling * now.share.max(unguided).max(unguided * unguided);
-        needed.min(ceiling).max(now.slack(depth)).max(now.chance_budget()).max(FLOOR)
+        let ceiling = self.whole_ceiling(now) * now.share.max(unguided).max(unguided * unguided);
+        needed.min(ceiling).max(slack(now, self.ceiling)).max(now.chance_budget()).max(FLOOR)
+    }
+
+    /// Whether the next round is to favour wide leaves and blocks. Slack past the ceiling is for hits that
+    /// widths don't lead to. Residual lists are the widest groups and would take it all, though a third of
+    /// the rows are in none.
+    pub(super) fn trusts_widths(&self, now: &Progress) -> bool {
+        let trusted = TRUSTED_SHARE * self.whole_ceiling(now) * now.share;
+        !(trusted..slack(now, self.ceiling)).contains(&now.scanned)
+    }
+
+    /// The ceiling that one index of all the search's rows would have.
+    fn whole_ceiling(&self, now: &Progress) -> f32 {
+        let ceiling = (self.ceiling / now.share.sqrt()).max(LEAST_CEILING * now.size());
+        now.stretch() * ceiling.min(MOST_CEILING * now.size())
     }
 }
 
 impl Progress {
-    /// The codes to scan whatever the witnesses say, if ceilings are `depth` times as high.
-    fn slack(&self, depth: f32) -> f32 {
-        let ([few, many], all_rows) = (SLACK_ROWS, self.rows / self.share);
-        let codes = if all_rows <= WHOLE_ROWS {
-            SLACK.max(all_rows)
-        } else if self.is_foreign && self.guidance < FOREIGN_GUIDANCE {
-            SLACK
-        } else {
-            SLACK * ((many - all_rows) / (many - few)).clamp(0.0, 1.0)
-        };
-        let most = codes * depth * self.share;
-        let is_unguided = self.has_late_hit && self.guidance < SURE_GUIDANCE;
-        if is_unguided || self.is_foreign { most } else { most.min(RIVALS_BUDGET * self.in_rivals) }
+    /// How many full tablets the search covers, or 1 if it covers less.
+    pub fn size(&self) -> f32 {
+        (self.rows / self.share / FULL_ROWS).max(1.0)
+    }
+
+    /// How many times as far as a search for ten hits it goes.
+    pub fn stretch(&self) -> f32 {
+        libm::powf(self.depth.max(1.0), DEPTH_POWER)
     }
 
     /// The late witnesses. Each stands for many more if no leaf led to it, since they won't get rarer.
@@ -175,7 +175,9 @@ mod tests {
         scanned: 20_000.0,
         late: 0.0,
         guidance: 0.3,
-        has_late_hit: false,
+        latest_hit: 0.0,
+        remoteness: 2.0,
+        unlikeness: 0.6,
         is_foreign: false,
         in_rivals: 0.0,
         depth: 1.0,
@@ -198,6 +200,21 @@ mod tests {
         assert!(RULE.budget(&Progress { depth: 10.0, ..HARD }) > CEILING);
         assert!(RULE.budget(&Progress { by_chance: 5.0, ..HARD }) > CEILING);
         assert!(RULE.budget(&Progress { guidance: 0.04, ..HARD }) > FULL_ROWS / 2.0);
+    }
+
+    #[test]
+    fn a_hit_far_past_the_calibrated_ceiling_takes_a_search_on_without_trusting_widths() {
+        let now = Progress { latest_hit: 80_000.0, ..HARD };
+        assert!(RULE.budget(&now) == CEILING && RULE.trusts_widths(&now));
+        let easy_index = StopRule { ceiling: 10_000.0, ..RULE };
+        assert!(easy_index.budget(&now) > 4.0 * now.scanned && !easy_index.trusts_widths(&now));
+    }
+
+    #[test]
+    fn remote_hits_get_slack_unless_they_are_far_nearer_than_the_usual_row() {
+        let remote = Progress { remoteness: 5.0, ..EASY };
+        assert!(RULE.budget(&remote) > CEILING);
+        assert!(RULE.budget(&Progress { unlikeness: 0.3, ..remote }) < EASY.scanned);
     }
 
     #[test]

@@ -27,9 +27,10 @@ impl Witnesses {
         self.met = nearest.iter().map(date).collect();
     }
 
-    /// Whether a `part` met any of the best `k` after so many `codes`.
-    pub fn has_any_after(&self, part: u32, codes: f32, k: usize) -> bool {
-        self.met.iter().take(k).any(|&(one, met_at)| one.part == part && met_at > codes)
+    /// About how many codes a `part`'s scan had chosen when it last met one of the best `k`.
+    pub fn latest_hit(&self, part: u32, k: usize) -> f32 {
+        let own = self.met.iter().take(k).filter(|(one, _)| one.part == part);
+        own.map(|&(_, met_at)| met_at).fold(0.0, f32::max)
     }
 
     /// How many witnesses came late in a `part`'s scan, as if `k` were ten. Each counts for the square of

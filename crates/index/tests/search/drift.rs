@@ -130,21 +130,57 @@ fn topics_too_small_for_a_leaf_are_found_after_a_rebuild() {
     }
 }
 
+/// Each a random one of `main`, plus `weight` times one of `minor`, plus noise of this length.
+fn blends(
+    source: &mut Source,
+    [main, minor]: [&Vectors; 2],
+    weight: f32,
+    noise: f32,
+    count: usize,
+) -> Vectors {
+    let mains = source.around(main, count, noise).into_iter();
+    let sum = |(a, b): (Vec<f32>, Vec<f32>)| a.iter().zip(b).map(|(a, b)| a + weight * b).collect();
+    mains.zip(source.around(minor, count, 0.0)).map(sum).collect()
+}
+
+/// Checks queries for a trait that 35 rows have with this `strength`. Each has enough of a subject for that
+/// one's rows to be nearly as good. Copies of an unrelated index make the rows too many to scan in any doubt.
+fn assert_recall_of_rare_traits(strength: f32, noise: f32) {
+    const ROWS: usize = 60_000;
+    let mut source = Source::new();
+    let [subjects, traits, other] = [ROWS / 100, ROWS / 35, 1].map(|count| source.blob(count, 256));
+    let rows = blends(&mut source, [&subjects, &traits], strength, noise, ROWS);
+    let [model, unrelated] = [rows, source.around(&other, ROWS / 3, 0.1)].map(|rows| {
+        let mut model = Model::of(Metric::Cosine, &rows);
+        model.settle();
+        model
+    });
+    let queries = blends(&mut source, [&traits, &subjects], 0.8 * strength, 0.0, 60);
+    let (recall, scanned) = model.measure_beside(&[&unrelated.index.snapshot(); 40], &queries, 10);
+    assert!(recall >= 0.96, "recall is only {recall}, from {scanned} codes");
+}
+
+#[test]
+fn a_rare_weak_trait_is_found_among_many_rows_of_narrow_subjects() {
+    assert_recall_of_rare_traits(0.45, 0.35);
+}
+
+/// A known bug: these queries look like noisy ones for their subjects, whose hits are all found early.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn a_rare_weak_trait_is_found_among_many_rows_of_wide_subjects() {
+    assert_recall_of_rare_traits(0.7, 0.9);
+}
+
 /// The rows that share a trait lie in narrow leaves about any subject.
 #[test]
 fn a_query_for_a_weak_trait_finds_it_under_every_subject() {
     for (metric, strength) in [(Metric::Cosine, 0.35), (Metric::Dot, 0.6)] {
         let mut source = Source::new();
         let [subjects, traits] = [130, 1000].map(|count| source.blob(count, 256));
-        let mut mix = |main: &Vectors, minor: &Vectors, weight: f32, count, noise| -> Vectors {
-            let mains = source.around(main, count, noise).into_iter();
-            let sum = |(a, b): (Vec<f32>, Vec<f32>)| {
-                a.iter().zip(b).map(|(a, b)| a + weight * b).collect()
-            };
-            mains.zip(source.around(minor, count, 0.0)).map(sum).collect()
-        };
-        let mut model = Model::of(metric, &mix(&subjects, &traits, strength, 40_000, 0.3));
-        model.assert_recall(&mix(&traits, &subjects, 0.3, 60, 0.0));
+        let rows = blends(&mut source, [&subjects, &traits], strength, 0.3, 40_000);
+        let mut model = Model::of(metric, &rows);
+        model.assert_recall(&blends(&mut source, [&traits, &subjects], 0.3, 0.0, 60));
     }
 }
 

@@ -136,13 +136,20 @@ impl Model {
 
     /// The mean recall and the mean number of codes scanned. Every answer must be well formed.
     fn measure(&self, queries: &[Vec<f32>], k: usize) -> (f32, usize) {
+        self.measure_beside(&[], queries, k)
+    }
+
+    /// [`Model::measure`] of searches that also cover `others`, which must hold no hits.
+    fn measure_beside(&self, others: &[&Snapshot], queries: &[Vec<f32>], k: usize) -> (f32, usize) {
         let (snapshot, k) = (self.index.snapshot(), k.min(self.points.len()));
+        let mut parts: Vec<&Snapshot> = vec![&snapshot];
+        parts.extend(others);
         let (mut right, mut scanned) = (0, 0);
         for query in queries.iter().map(|query| self.project(query)) {
             let distance = |point: &Vec<f32>| self.space.distance(&query, point);
             let mut distances: Vec<f32> = self.points.values().map(distance).collect();
             let kth = *distances.select_nth_unstable_by(k - 1, f32::total_cmp).1;
-            let found = find(&[&snapshot], &query, k);
+            let found = find(&parts, &query, k);
             assert!(found.hits.is_sorted_by_key(|hit| hit.distance));
             let ids: BTreeSet<usize> = ids(&found).into_iter().collect();
             assert_eq!(ids.len(), k);

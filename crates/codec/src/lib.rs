@@ -22,5 +22,5 @@ pub use encode::{Budget, Encoded, encode_group, encode_group_within};
 pub use probes::{OddPoints, Probes, odd_points, probes};
 pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
-pub use score::Scorer;
+pub use score::{Scorer, Screen};
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};

@@ -5,7 +5,7 @@ use std::panic::{RefUnwindSafe, catch_unwind};
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH, Panel, Rotation};
-use cellsync_kernels::trellis::{CURVE, Coded, MAX_BITS, RoundedPoint, position};
+use cellsync_kernels::trellis::{CURVE, CoarsePoint, Coded, MAX_BITS, RoundedPoint, position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -238,6 +238,24 @@ fn rough_products_are_near_and_never_overflow() {
                     let rounding = f64::from(step) * dot(&levels, &levels).sqrt();
                     assert_near(product, exact, 1.5 * rounding + 0.003 * exact.abs() + 2e-5);
                 }
+            }
+        }
+    }
+}
+
+#[test]
+fn coarse_products_are_near_and_alike_on_every_processor() {
+    let mut rng = ChaCha8Rng::seed_from_u64(17);
+    for width in WIDTHS {
+        for bits in CoarsePoint::MIN_BITS..=MAX_BITS {
+            let planes: Vec<[u8; 8]> = (0..bits * width / 64).map(|_| rng.random()).collect();
+            let coded = Coded { planes: &planes, bits, scale: 0.5 };
+            let levels = levels(coded);
+            for point in [&random(width, 18), &vec![-3.0; width], &vec![0.0; width], &levels] {
+                let product = agreed(|isa| CoarsePoint::new(isa, point).dot(isa, &coded));
+                let by_chance = (dot(point, point) * dot(&levels, &levels) / width as f64).sqrt();
+                let exact = dot(point, &levels);
+                assert_near(product, exact, 0.4 * by_chance + 0.03 * exact.abs());
             }
         }
     }

@@ -9,6 +9,7 @@ mod format;
 mod kmeans;
 mod near_ties;
 mod region;
+mod screen;
 mod space;
 
 use rand::{RngExt, SeedableRng};

@@ -5,6 +5,7 @@ use std::ops::Range;
 use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::LANES;
 
+use super::Part;
 use super::blocks::{self, Harvest, OpenList};
 use super::lookahead::Lookahead;
 use super::scope::Scope;
@@ -18,13 +19,27 @@ const LEAVES_AHEAD: usize = 1;
 /// a match does, as multiples of the time to scan a code.
 const RANKING_COST: f32 = 0.8;
 const ROW_COST: f32 = 0.15;
-const MATCH_COST: f32 = 10.0;
+const MATCH_COST: f32 = 7.0;
 
 /// Scoring so many matches takes as long as a hard query with no filter. A budget may yet grow, and the
 /// slowest searches are those that rank for long and then score the matches anyway. So for no more matches
 /// a budget is taken to grow this many times.
-const AFFORDABLE_MATCHES: f32 = 30_000.0;
+const AFFORDABLE_MATCHES: f32 = 50_000.0;
 const BUDGET_GROWTH: f32 = 3.5;
+
+/// A filter with no more matches than this has them all scored. Their codes may be on the disk.
+const FEW_MATCHES: usize = 1500;
+
+/// If no more than one row in this many matches, even an easy query scans as much as the matches' codes take.
+const SPARSE_ONE_IN: usize = 64;
+
+/// Whether a filter has so few `matches` in some `parts` that their leaves aren't worth ranking.
+pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
+    let rows: usize = parts.iter().map(|part| part.rows).sum();
+    let is_affordable = matches as f32 <= AFFORDABLE_MATCHES
+        && parts.iter().all(|part| part.records.are_codes_in_memory());
+    matches <= FEW_MATCHES || is_affordable && matches <= rows / SPARSE_ONE_IN
+}
 
 /// A way to go on with a search of one part.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -11,6 +11,7 @@ mod exhaustive;
 mod frontier;
 mod hits;
 mod lookahead;
+mod matches;
 mod own;
 mod rerank;
 mod rivals;
@@ -106,9 +107,6 @@ impl Part<'_> {
     }
 }
 
-/// A filter with no more matches than this has them all scored. Their codes may be on the disk.
-const FEW_MATCHES: usize = 1500;
-
 /// A row whose squared length underflows has a smaller product with a query whose values are under 2.
 const LEAST_PRODUCT: f32 = 2e-17;
 
@@ -153,6 +151,13 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
     let task = Task { parts: &parts, point: query.point, k: sought, selections, hidden: None };
     let records = |part: u32| parts[part as usize].records;
     let passes = |record: &StoredRecord<'_>| filter.is_none_or(|it| it.accepts(record.as_record()));
+    let workers = || {
+        let mut workers = Workers::default();
+        if standby.is_some() {
+            workers.share();
+        }
+        workers
+    };
     let hits = |best: &[Scored]| {
         let best = &best[..k.min(best.len())];
         let rows = Vec::from_iter(best.iter().map(|hit| (records(hit.part), hit.row)));
@@ -163,15 +168,13 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
                 record: record.filter(passes)?,
             })
         };
-        let mut workers = Workers::default();
-        if standby.is_some() {
-            workers.share();
-        }
-        Vec::from_iter(best.iter().zip(hits::read(&rows, &mut workers)).filter_map(hit))
+        Vec::from_iter(best.iter().zip(hits::read(&rows, &mut workers())).filter_map(hit))
     };
     Searcher::with(|searcher| {
         let work = match selections {
-            Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true),
+            Some(_) if exhaustive::are_sparse(wanted, &parts) => {
+                searcher.score_matches(task, workers())
+            }
             _ => searcher.scan(task),
         };
         let found = Found { hits: hits(searcher.best()), work };

@@ -5,6 +5,7 @@ use std::f32::consts::FRAC_1_SQRT_2;
 use rustc_hash::FxHashSet;
 
 use super::Part;
+use super::matches::MatchTask;
 use super::score::{Share, Wanted};
 use super::witnesses;
 use super::workers::{SHARES, Workers};
@@ -218,7 +219,7 @@ impl Reranker {
         self.gather(used);
     }
 
-    /// Scores all of a `part`'s matches.
+    /// Finds the best of a `part`'s matches by their full codes.
     pub fn score_matches(
         &mut self,
         parts: &[Part<'_>],
@@ -229,12 +230,29 @@ impl Reranker {
         if matches.at_most() >= WAKING_ROWS {
             workers.share();
         }
-        let (used, limit) = (workers.shares(), self.limit());
-        workers.run(&mut self.shares[..used], |number, share| {
-            let rows = matches.rows_of_share(number, used);
-            let rows = rows.map(|row| Wanted { part, row, at_most: f32::MAX });
-            share.score_many(parts, &self.point, rows, self.k, limit);
+        let used = (matches.at_most() / SHARE_ROWS).clamp(1, workers.shares());
+        self.run_on_matches(parts, part, used, workers, |task, number, share| {
+            share.screened = task.screen(share, matches.rows_of_share(number, used));
         });
+        if self.shares[..used].iter().any(|share| !share.screened.is_empty()) {
+            self.run_on_matches(parts, part, used, workers, |task, _, share| {
+                let screened = std::mem::take(&mut share.screened);
+                task.score(share, screened);
+            });
+        }
+    }
+
+    /// Has the first `used` shares `work` against the present limit, and collects the new rows that they scored.
+    fn run_on_matches(
+        &mut self,
+        parts: &[Part<'_>],
+        part: u32,
+        used: usize,
+        workers: &mut Workers,
+        work: impl Fn(MatchTask<'_>, usize, &mut Share) + Sync,
+    ) {
+        let task = MatchTask { parts, part, point: &self.point, k: self.k, limit: self.limit() };
+        workers.run(&mut self.shares[..used], |number, share| work(task, number, share));
         for share in &mut self.shares[..used] {
             share.scored.retain(|one| self.seen.insert((one.part, one.row)));
         }

@@ -6,14 +6,12 @@ use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::Part;
 use super::lookahead::Lookahead;
+use super::matches::Screened;
 use super::rerank::Scored;
 use crate::records::Row;
 
 /// How many rows ahead of the one that is scored a code and its anchor are fetched.
 const CODES_AHEAD: usize = 6;
-
-/// How many rows are scored against one limit.
-const BATCH_ROWS: usize = 256;
 
 /// A row to score.
 #[derive(Clone, Copy, Debug)]
@@ -29,26 +27,33 @@ pub(super) struct Wanted {
 #[repr(align(128))]
 pub(super) struct Share {
     /// One for each part, once `has_query`.
-    scorers: Vec<Scorer>,
+    pub scorers: Vec<Scorer>,
     pub has_query: bool,
-    paging: Paging,
+    pub paging: Paging,
     /// How many rows it has scored, their codes' bytes, and those of them that were within the limit.
     pub count: usize,
     pub bytes: usize,
     pub scored: Vec<Scored>,
+    /// A filter's matches that wait for a limit.
+    pub screened: Vec<Screened>,
 }
 
 impl Share {
-    /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
-    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
-        let Share { scorers, has_query, paging, count, bytes, scored } = self;
-        let records = |part: u32| parts[part as usize].records;
-        if !std::mem::replace(has_query, true) {
-            scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
-            for (scorer, part) in scorers.iter_mut().zip(parts) {
+    /// Readies the scorers, unless they have this query already.
+    pub fn set_query(&mut self, parts: &[Part<'_>], point: &[f32]) {
+        if !std::mem::replace(&mut self.has_query, true) {
+            self.scorers.resize_with(parts.len().max(self.scorers.len()), Scorer::default);
+            for (scorer, part) in self.scorers.iter_mut().zip(parts) {
                 scorer.set_query(part.records.anchors(), point);
             }
         }
+    }
+
+    /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
+    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
+        self.set_query(parts, point);
+        let Share { scorers, paging, count, bytes, scored, .. } = self;
+        let records = |part: u32| parts[part as usize].records;
         let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
         largest.watch(paging, rows.len(), |is_paging| {
             if is_paging {
@@ -59,27 +64,6 @@ impl Share {
             *count += rows;
             *bytes += code_bytes;
         });
-    }
-
-    /// [`Share::score`] for any number of `rows`, of which it keeps the best `k`.
-    pub fn score_many(
-        &mut self,
-        parts: &[Part<'_>],
-        point: &[f32],
-        rows: impl Iterator<Item = Wanted>,
-        k: usize,
-        mut limit: f32,
-    ) {
-        let mut rows = rows.peekable();
-        while rows.peek().is_some() {
-            self.score(parts, point, &Vec::from_iter(rows.by_ref().take(BATCH_ROWS)), limit);
-            if self.scored.len() > k {
-                let order =
-                    |a: &Scored, b: &Scored| a.partial_cmp(b).expect("distances are finite");
-                limit = self.scored.select_nth_unstable_by(k - 1, order).1.distance;
-                self.scored.truncate(k);
-            }
-        }
     }
 }
 
@@ -117,6 +101,7 @@ fn score_live(
 }
 
 /// Whether a code starts or ends with zeros, as one does that lies in an unreadable page.
-fn is_blank(code: &[u8]) -> bool {
+#[inline]
+pub(super) fn is_blank(code: &[u8]) -> bool {
     [code.first_chunk(), code.last_chunk()].contains(&Some(&[0; 10]))
 }

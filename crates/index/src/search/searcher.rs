@@ -157,6 +157,20 @@ impl Searcher {
                 );
             }
         }
+        self.scoring_work()
+    }
+
+    /// Finds the best of a filter's matches by their full codes alone.
+    pub fn score_matches(&mut self, task: Task<'_>, mut workers: Workers) -> Work {
+        self.start(task);
+        for (part, matches) in (0..).zip(task.selections.unwrap_or_default()) {
+            self.reranker.score_matches(task.parts, part, matches, &mut workers);
+        }
+        self.scoring_work()
+    }
+
+    /// The work of a search that scanned no leaves.
+    fn scoring_work(&self) -> Work {
         let mut work = Work { rescored: self.reranker.scored as u32, ..Work::default() };
         work.bytes[Stage::Rerank as usize] = self.reranker.bytes;
         work

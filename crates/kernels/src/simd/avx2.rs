@@ -93,6 +93,10 @@ impl Simd for Avx2 {
             each!(i => _mm256_xor_si256(_mm256_and_si256(_mm256_sllv_epi32(a[i], shift), keep), flip))
         }
 
+        fn look_up(table: [u8; 16], numbers: Ints) -> Ints {
+            each!(i => _mm256_shuffle_epi8(cast([table; 2]), numbers[i]))
+        }
+
         fn dot2(sums: Ints, a: Ints, b: Ints) -> Ints {
             each!(i => _mm256_add_epi32(sums[i], _mm256_madd_epi16(a[i], b[i])))
         }

@@ -15,6 +15,17 @@ impl Avx512 {
     pub(crate) fn new() -> Avx512 {
         Avx512(())
     }
+
+    /// Bit `p` of byte `i` is bit `i` of word `p` of the `planes`.
+    #[inline(always)]
+    fn transpose(self, planes: __m512i) -> __m512i {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let matrices = _mm512_permutexvar_epi8(cast(BYTE_OF_EACH_PLANE), planes);
+            // Multiplying each 8 x 8 matrix by the unit vectors transposes it.
+            _mm512_gf2p8affine_epi64_epi8::<0>(cast([0x8040_2010_0804_0201_u64; 8]), matrices)
+        }
+    }
 }
 
 /// Gathers byte `j` of all eight planes in word `j`, last plane first, as GFNI wants a matrix.
@@ -66,6 +77,10 @@ impl Simd for Avx512 {
             _mm512_xor_si512(_mm512_and_si512(shifted, cast([keep; 16])), cast([flip; 16]))
         }
 
+        fn look_up(table: [u8; 16], numbers: __m512i) -> __m512i {
+            _mm512_shuffle_epi8(cast([table; 4]), numbers)
+        }
+
         fn dot2(sums: __m512i, a: __m512i, b: __m512i) -> __m512i {
             _mm512_dpwssd_epi32(sums, a, b)
         }
@@ -84,9 +99,14 @@ impl Simd for Avx512 {
             let low = _mm512_zextsi128_si512(cast(low));
             let planes =
                 _mm512_mask_loadu_epi64(low, present, high.as_ptr().wrapping_sub(2).cast());
-            let matrices = _mm512_permutexvar_epi8(cast(BYTE_OF_EACH_PLANE), planes);
-            // Multiplying each 8 x 8 matrix by the unit vectors transposes it.
-            _mm512_gf2p8affine_epi64_epi8::<0>(cast([0x8040_2010_0804_0201_u64; 8]), matrices)
+            self.transpose(planes)
         }
+    }
+
+    /// A masked load waits even for a cache line that its mask leaves out, so this takes a short one.
+    #[inline(always)]
+    fn spread_four(self, planes: &[[u8; 8]; 4]) -> __m512i {
+        // SAFETY: `self` proves the instructions.
+        self.transpose(unsafe { _mm512_zextsi256_si512(cast(*planes)) })
     }
 }

@@ -62,9 +62,16 @@ pub(crate) trait Simd: Copy {
     fn mul_fractions(self, a: Self::Ints, b: Self::Ints) -> Self::Ints;
     /// `(a << shift & keep) ^ flip`, for each lane.
     fn rearrange(self, a: Self::Ints, shift: u32, keep: u32, flip: u32) -> Self::Ints;
+    /// Each byte of `numbers`, which is under 16, picks one from the `table`.
+    fn look_up(self, table: [u8; 16], numbers: Self::Ints) -> Self::Ints;
     /// Bit `p` of byte `i` is bit `i` of plane `p`, where the planes are `low` and then the first
     /// six of `high` (little-endian). Missing planes are zero.
     fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Self::Ints;
+    /// [`Simd::spread`] of four planes.
+    #[inline(always)]
+    fn spread_four(self, [first, second, high @ ..]: &[[u8; 8]; 4]) -> Self::Ints {
+        self.spread([u64::from_le_bytes(*first), u64::from_le_bytes(*second)], high)
+    }
 
     #[inline(always)]
     fn load(self, values: &[f32; LANES]) -> Self::Floats {

@@ -114,6 +114,10 @@ impl<const DOT: bool> Simd for Neon<DOT> {
             each!(i => veorq_s32(vandq_s32(vshlq_s32(a[i], shift), keep), flip))
         }
 
+        fn look_up(table: [u8; 16], numbers: Ints) -> Ints {
+            each!(i => cast(vqtbl1q_u8(cast(table), cast(numbers[i]))))
+        }
+
         fn dot2(sums: PairSums, a: Ints, b: Ints) -> PairSums {
             each!(i => {
                 let ([low, high], a, b) = (sums[i], cast(a[i]), cast(b[i]));

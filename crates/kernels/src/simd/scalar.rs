@@ -76,6 +76,10 @@ impl Simd for Scalar {
         a.map(|lane| ((lane as u32) << shift & keep ^ flip) as i32)
     }
 
+    fn look_up(self, table: [u8; 16], numbers: Ints) -> Ints {
+        cast(cast::<_, [u8; 64]>(numbers).map(|number| table[usize::from(number)]))
+    }
+
     fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Ints {
         let high = high.iter().take(6).map(|&plane| u64::from_le_bytes(plane));
         let mut bytes = [0u8; 64];

@@ -5,6 +5,7 @@
 //! first. The number's two low bits are not stored, but follow from the last four bits of the path
 //! ([`subsets`]). Bit `i` of a word belongs to value [`position`]`(i)` of the block.
 
+mod coarse;
 mod rough;
 
 use bytemuck::cast;
@@ -12,6 +13,7 @@ use bytemuck::cast;
 use crate::Isa;
 use crate::simd::{Simd, blocks, blocks_mut, dispatch};
 
+pub use coarse::CoarsePoint;
 pub use rough::RoundedPoint;
 
 /// The most bits a value.
@@ -118,6 +120,7 @@ impl Coded<'_> {
         dispatch!(isa, kernel(coded: &Coded, point: &[f32]) -> f32)
     }
 
+    #[inline]
     fn checked(&self, width: usize) -> &Self {
         assert!(self.bits <= MAX_BITS);
         assert_eq!(self.planes.len() * 64, self.bits * width);

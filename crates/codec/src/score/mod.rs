@@ -4,12 +4,15 @@
 //! code's own error, and always under l2, the distance is summed from differences in floats, so
 //! that neither an offset nor a near-duplicate costs precision.
 
+mod screen;
+
 use cellsync_kernels::trellis::{Coded, RoundedPoint};
 use cellsync_kernels::{Isa, prefetch};
 
+pub use self::screen::Screen;
 use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, anchor_of};
-use crate::{AnchorId, Anchors, CodeError, Metric};
+use crate::{AnchorId, Anchors, CodeError, Metric, Space};
 
 /// Anchors whose products with the query are remembered at once.
 const PRODUCTS: usize = 200;
@@ -81,23 +84,32 @@ impl Scorer {
         }
     }
 
+    /// One of the `rows`, if each has `width` values.
+    #[inline]
+    fn row(&self, number: usize, width: usize) -> &[f32] {
+        &bytemuck::cast_slice(&self.rows)[number * width..][..width]
+    }
+
     #[inline]
     fn product(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
-        let (isa, space) = (Isa::best(), anchors.space());
-        let with_query = |coded: &Coded| {
-            if space.metric() == Metric::Cosine && coded.bits <= RoundedPoint::MAX_BITS {
-                self.rounded.dot(isa, coded)
-            } else {
-                coded.dot(isa, &bytemuck::cast_slice(&self.rows)[..space.width()])
-            }
-        };
-        let extend = |parent, anchor: &Coded, _| parent + with_query(anchor);
-        let product =
-            self.products.get(anchors, code, PRODUCTS, extend)? + with_query(&code.residual);
+        let (space, with_anchor) = (anchors.space(), self.anchor_product(anchors, code)?);
+        let query = (self.row(0, space.width()), &self.rounded);
+        let product = with_anchor + dot(space, query, &code.residual);
         Ok(product + product * code.stretch)
     }
 
-    fn squared_distance(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
+    /// The query's product with the anchor of `code`.
+    #[inline]
+    fn anchor_product(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
+        let extend = |parent, anchor: &Coded, _| {
+            let point = &bytemuck::cast_slice(&self.rows)[..anchors.space().width()];
+            parent + dot(anchors.space(), (point, &self.rounded), anchor)
+        };
+        self.products.get(anchors, code, PRODUCTS, extend)
+    }
+
+    /// The query minus the anchor of `code`.
+    fn difference(&mut self, anchors: &Anchors, code: &Code) -> Result<&[f32], CodeError> {
         let (isa, width) = (Isa::best(), anchors.space().width());
         let extend = |parent: usize, anchor: &Coded, place: usize| {
             let row = place + 1;
@@ -107,11 +119,24 @@ impl Scorer {
             row
         };
         let row = self.differences.get(anchors, code, DIFFERENCES, extend)?;
-        let difference = &bytemuck::cast_slice(&self.rows)[row * width..][..width];
-        let to_code = code.residual.squared_distance(isa, difference);
+        Ok(self.row(row, width))
+    }
+
+    fn squared_distance(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
+        let to_code = code.residual.squared_distance(Isa::best(), self.difference(anchors, code)?);
         // A code is farther than its original by its own error, which would rank a coarse one behind
         // the finer codes of its near-duplicates in another index.
         Ok((to_code - code.error(anchors.space()).powi(2)).max(LEAST_KEPT * to_code))
+    }
+}
+
+/// The product of `coded` with a point, which is given in floats and `rounded`.
+#[inline]
+fn dot(space: &Space, (point, rounded): (&[f32], &RoundedPoint), coded: &Coded) -> f32 {
+    if space.metric() == Metric::Cosine && coded.bits <= RoundedPoint::MAX_BITS {
+        rounded.dot(Isa::best(), coded)
+    } else {
+        coded.dot(Isa::best(), point)
     }
 }
 

@@ -1,0 +1,126 @@
+//! Finding the best of a filter's matches by their full codes, with no help from the leaves.
+//!
+//! Each share first [`Screen`]s its matches by the heads of their codes, and scores a few of the likeliest.
+//! Those of all the shares give a limit, which rules out most of the other matches.
+
+use cellsync_codec::Screen;
+use cellsync_host::fetch_all;
+use cellsync_kernels::{prefetch, prefetch_start};
+
+use super::Part;
+use super::rerank::{Scored, keep};
+use super::score::{Share, Wanted, is_blank};
+use crate::records::{Records, Row};
+
+/// How many matches are screened together. Their places fit the nearest cache.
+const SCREENED_ROWS: usize = 512;
+
+/// How many matches are scored against one limit.
+const SCORED_ROWS: usize = 256;
+
+/// The pages of this many codes are looked up together, for the reason that [`super::lookahead`] gives.
+const WAVE: usize = 16;
+
+/// How many rows ahead of the one that is screened a head and its anchor are fetched.
+const HEADS_AHEAD: usize = 8;
+
+/// What is asked of one part's matches: the `k` nearest to `point`, within `limit`.
+#[derive(Clone, Copy)]
+pub(super) struct MatchTask<'a> {
+    pub parts: &'a [Part<'a>],
+    pub part: u32,
+    pub point: &'a [f32],
+    pub k: usize,
+    pub limit: f32,
+}
+
+/// A match, and a distance that it is very unlikely to be nearer than.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Screened {
+    bound: f32,
+    row: Row,
+}
+
+impl MatchTask<'_> {
+    /// Screens some `rows`, and scores the likeliest to be hits. Returns the others.
+    pub fn screen(self, share: &mut Share, rows: impl Iterator<Item = Row>) -> Vec<Screened> {
+        let mut matches = Vec::with_capacity(4 * SCREENED_ROWS);
+        rows.for_each(|row| matches.push(Screened { bound: f32::NEG_INFINITY, row }));
+        let (part, likeliest) = (self.parts[self.part as usize], 2 * self.k);
+        // Half of a code that is on the disk costs as much as the whole.
+        if matches.len() <= 4 * likeliest || !part.records.are_codes_in_memory() {
+            self.score(share, matches);
+            return Vec::new();
+        }
+        share.set_query(self.parts, self.point);
+        let scorer = &mut share.scorers[self.part as usize];
+        let Some(mut screen) = Screen::new(scorer, part.records.anchors()) else { return matches };
+        for batch in matches.chunks_mut(SCREENED_ROWS) {
+            let codes = codes_of(part.records, batch);
+            share.bytes += part.watch(&mut share.paging, batch.len(), |is_paging| {
+                if is_paging {
+                    fetch_all(codes.iter().copied(), 0);
+                }
+                set_bounds(&mut screen, &codes, batch)
+            });
+        }
+        self.score(share, take_likeliest(&mut matches, likeliest));
+        matches
+    }
+
+    /// Scores the `matches` that their bounds don't rule out, and keeps the best `k` in the `share`.
+    pub fn score(self, share: &mut Share, mut matches: Vec<Screened>) {
+        let MatchTask { parts, part, point, k, mut limit } = self;
+        keep(&mut matches, |one| one.bound < limit);
+        for batch in matches.chunks(SCORED_ROWS) {
+            let rows = batch.iter().map(|one| Wanted { part, row: one.row, at_most: f32::MAX });
+            share.score(parts, point, &Vec::from_iter(rows), limit);
+            if share.scored.len() > k {
+                let order =
+                    |a: &Scored, b: &Scored| a.partial_cmp(b).expect("distances are finite");
+                limit = share.scored.select_nth_unstable_by(k - 1, order).1.distance;
+                share.scored.truncate(k);
+            }
+        }
+    }
+}
+
+fn codes_of<'a>(records: &'a Records, matches: &[Screened]) -> Vec<&'a [u8]> {
+    matches.iter().take(WAVE).for_each(|first| records.prefetch_place(first.row));
+    Vec::from_iter(matches.iter().enumerate().map(|(at, one)| {
+        matches.get(at + WAVE).inspect(|later| records.prefetch_place(later.row));
+        records.code(one.row).unwrap_or_default()
+    }))
+}
+
+/// Gives each of the `matches` the bound of its code. Returns how many bytes of the `codes` it has read.
+fn set_bounds(screen: &mut Screen<'_>, codes: &[&[u8]], matches: &mut [Screened]) -> usize {
+    let touch_wave = |start| codes.iter().skip(start).take(WAVE).for_each(|it| prefetch_start(it));
+    touch_wave(0);
+    let mut bytes = 0;
+    for (at, (one, code)) in matches.iter_mut().zip(codes).enumerate() {
+        if at % WAVE == 0 {
+            touch_wave(at + WAVE);
+        }
+        if let Some(later) = codes.get(at + HEADS_AHEAD) {
+            prefetch(screen.head(later));
+            screen.prefetch(later);
+        }
+        bytes += screen.head(code).len();
+        // Scoring a blank code notes the damage.
+        if !is_blank(screen.head(code)) {
+            one.bound = screen.bound(code);
+        }
+    }
+    bytes
+}
+
+/// Takes `count` of the `matches` with the lowest bounds, roughly, and rules them out where they were.
+/// It deals them into that many hands and takes the best of each, since hits often have neighbouring rows.
+fn take_likeliest(matches: &mut [Screened], count: usize) -> Vec<Screened> {
+    Vec::from_iter((0..count).filter_map(|hand| {
+        let hand = matches.iter_mut().skip(hand).step_by(count);
+        let best = hand.reduce(|best, one| if one.bound < best.bound { one } else { best })?;
+        Some(Screened { bound: std::mem::replace(&mut best.bound, f32::INFINITY), row: best.row })
+    }))
+}

@@ -8,8 +8,12 @@ use super::query::{TextQuery, WordCounts};
 use super::term::Term;
 use super::top::Top;
 use crate::records::field_index::{Bitmap, Shard};
-use crate::records::word_index::{Lookup, Postings};
-use crate::records::{Records, Row};
+use crate::records::word_index::{Lookup, Postings, Rows};
+use crate::records::{Records, Row, is_set};
+use crate::search::Workers;
+
+/// Looking up or weighing a term in a shard this many times is worth sharing among the cores.
+const SHARED_TERMS: usize = 180;
 
 /// An index, and its postings of the clues that have been looked up.
 pub(super) struct Part<'a> {
@@ -39,41 +43,83 @@ impl<'a> Part<'a> {
     }
 
     /// Looks up rising terms, each for a clue that is new, and counts the live rows that have them.
-    pub fn count_clues(&mut self, terms: &[(Term, usize)], counts: &mut WordCounts) {
-        let (terms, mut clues): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
-        self.lookup.find(&terms, |at| clues[at]);
-        clues.sort_unstable();
-        let rows = &mut [0; _];
-        for (shard, postings) in self.lookup.sound_shards() {
-            let live = shard.bits_in(self.records.live_words());
-            for (clue, postings) in
-                by_clue(postings).filter(|it| clues.binary_search(&it.0).is_ok())
-            {
-                unite(postings, rows);
-                counts.add(clue, bitmaps::count_common(Isa::best(), rows, live));
-            }
+    pub fn count_clues(
+        &mut self,
+        terms: &[(Term, usize)],
+        counts: &mut WordCounts,
+        workers: &mut Workers,
+    ) {
+        let (terms, clues): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
+        match terms.len() * self.lookup.sound_shards().count() {
+            0 => return,
+            SHARED_TERMS.. => workers.share(),
+            _ => {}
         }
+        let count = |found: &Lookup<'_>| {
+            let (mut counts, scratch) = (WordCounts::default(), &mut [0; _]);
+            for (shard, postings) in found.sound_shards() {
+                let live = shard.bits_in(self.records.live_words());
+                for (clue, postings) in by_clue(postings) {
+                    counts.add(clue, count_live(postings, live, scratch));
+                }
+            }
+            counts
+        };
+        let more = self.lookup.find_shared(&terms, |at| clues[at], workers, count);
+        more.into_iter().for_each(|more| counts.merge(more));
     }
 
-    /// Offers the `allowed` rows of its sound shards, with the sums of their clues' `weights`.
-    pub fn offer_indexed(&self, weights: &[u32], allowed: &[u64], top: &mut Top) {
-        thread_local!(static SPARE: Cell<Vec<(u32, Bitmap)>> = Cell::default());
-        let mut weighted = SPARE.take();
-        for (shard, postings) in self.lookup.sound_shards() {
-            let clues = by_clue(postings).map(|(clue, postings)| (weights[clue], postings));
-            let clues = Vec::from_iter(clues.filter(|&(weight, _)| weight > 0));
-            if clues.iter().map(|(weight, _)| weight).sum::<u32>() <= top.threshold() {
-                continue;
-            }
-            weighted.resize_with(weighted.len().max(clues.len()), || (0, [0; _]));
-            for (&(weight, postings), slot) in clues.iter().zip(&mut weighted) {
-                slot.0 = weight;
-                unite(postings, &mut slot.1);
-            }
-            top.offer_shard(shard.rows().start, shard.bits_in(allowed), &weighted[..clues.len()]);
+    /// The `wanted` best of the `allowed` rows in its sound shards, by the sums of their clues' `weights`.
+    pub fn best_indexed(&self, weights: &[u32], allowed: &[u64], wanted: usize) -> Top {
+        let (shards, mut workers) =
+            (Vec::from_iter(self.lookup.sound_shards()), Workers::default());
+        if shards.iter().map(|(_, postings)| postings.len()).sum::<usize>() >= SHARED_TERMS {
+            workers.share();
         }
-        SPARE.set(weighted);
+        let tops = workers.map_chunks(&shards, |shards| {
+            let mut top = Top::new(wanted);
+            offer_shards(shards, weights, allowed, &mut top);
+            Vec::from_iter(top.into_rows())
+        });
+        let mut top = Top::new(wanted);
+        tops.into_iter().flatten().for_each(|(row, sum)| top.offer(row, sum));
+        top
     }
+}
+
+/// How many `live` rows have any of some `postings`.
+fn count_live(postings: &[Postings<'_>], live: &[u64], scratch: &mut Bitmap) -> usize {
+    if let [Postings { rows: rows @ (Rows::Plain(_) | Rows::Split { .. }), .. }] = postings {
+        let mut count = 0;
+        rows.for_each(|row| count += usize::from(is_set(live, row.into())));
+        return count;
+    }
+    unite(postings, scratch);
+    bitmaps::count_common(Isa::best(), scratch, live)
+}
+
+fn offer_shards(
+    shards: &[(&Shard, &[Postings<'_>])],
+    weights: &[u32],
+    allowed: &[u64],
+    top: &mut Top,
+) {
+    thread_local!(static SPARE: Cell<Vec<(u32, Bitmap)>> = Cell::default());
+    let mut weighted = SPARE.take();
+    for (shard, postings) in shards {
+        let clues = by_clue(postings).map(|(clue, postings)| (weights[clue], postings));
+        let clues = Vec::from_iter(clues.filter(|&(weight, _)| weight > 0));
+        if clues.iter().map(|(weight, _)| weight).sum::<u32>() <= top.threshold() {
+            continue;
+        }
+        weighted.resize_with(weighted.len().max(clues.len()), || (0, [0; _]));
+        for (&(weight, postings), slot) in clues.iter().zip(&mut weighted) {
+            slot.0 = weight;
+            unite(postings, &mut slot.1);
+        }
+        top.offer_shard(shard.rows().start, shard.bits_in(allowed), &weighted[..clues.len()]);
+    }
+    SPARE.set(weighted);
 }
 
 fn by_clue<'p, 'a>(

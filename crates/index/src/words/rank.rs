@@ -9,10 +9,10 @@ use super::part::Part;
 use super::payload_terms::PayloadTerms;
 use super::query::{Role, TextQuery, WordCounts};
 use super::term::{BREVITY_BITS, Term};
-use super::top::Top;
 use crate::Snapshot;
 use crate::filter::Selection;
 use crate::records::Row;
+use crate::search::Workers;
 
 /// A weight counts in these parts of a nat.
 const WEIGHT_PER_NAT: f64 = 4.0;
@@ -65,8 +65,10 @@ impl<'a> Ranker<'a> {
         let mut parts = Vec::from_iter(parts.iter().map(|part| Part::new(&part.records)));
         let damaged =
             |parts: &[Part<'_>]| parts.iter().flat_map(|it| it.lookup.damaged_shards()).count();
+        let workers = &mut Workers::default();
         let counts = loop {
-            let (before, counts) = (damaged(&parts), count(query, &mut parts, unindexed.clone()));
+            let (before, counts) =
+                (damaged(&parts), count(query, &mut parts, unindexed.clone(), workers));
             if damaged(&parts) == before {
                 break counts;
             }
@@ -76,7 +78,7 @@ impl<'a> Ranker<'a> {
         let brevity = Vec::from_iter((0..BREVITY_BITS).map(Term::of_brevity));
         for part in &mut parts {
             part.lookup.drop_shards_without_postings();
-            part.lookup.find(&brevity, |bit| query.clues() + bit);
+            part.lookup.find_shared(&brevity, |bit| query.clues() + bit, workers, |_| ());
         }
 
         let clues = (0..query.clues())
@@ -124,9 +126,9 @@ impl<'a> Ranker<'a> {
         selection: Option<&Selection>,
         wanted: usize,
     ) -> Vec<(Row, WordScore)> {
-        let (part, mut top) = (&self.parts[part], Top::new(wanted));
+        let part = &self.parts[part];
         let allowed = selection.map_or(part.records.live_words(), Selection::bits);
-        part.offer_indexed(&self.weights, allowed, &mut top);
+        let mut top = part.best_indexed(&self.weights, allowed, wanted);
         let rows = part.unindexed_rows().filter(|&row| selection.is_none_or(|it| it.contains(row)));
         part.records.visit(rows, |row, record| {
             let score = self.score(part.records.terms_of(row, record.payload));
@@ -139,10 +141,15 @@ impl<'a> Ranker<'a> {
 }
 
 /// Looks up and counts the clues that can matter. A code that is found costs just one term.
-fn count(query: &TextQuery, parts: &mut [Part<'_>], mut counts: WordCounts) -> WordCounts {
+fn count(
+    query: &TextQuery,
+    parts: &mut [Part<'_>],
+    mut counts: WordCounts,
+    workers: &mut Workers,
+) -> WordCounts {
     parts.iter().for_each(|part| part.count_records(query, &mut counts));
     let mut look_up = |terms: Vec<_>, counts: &mut WordCounts| {
-        parts.iter_mut().for_each(|part| part.count_clues(&terms, counts));
+        parts.iter_mut().for_each(|part| part.count_clues(&terms, counts, workers));
     };
     let terms = query.terms.iter().copied().zip(0..);
     let (mut pieces, wholes): (Vec<_>, _) =

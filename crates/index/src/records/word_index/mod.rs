@@ -14,12 +14,14 @@ use std::ops::Range;
 
 use cellsync_host::{Paging, fetch_all};
 use cellsync_kernels::prefetch;
+use itertools::Itertools;
 
 use super::Records;
 use super::field_index::Shard;
+use crate::search::Workers;
 use crate::words::Term;
 use node::{Entries, Link, Node};
-use rows::Rows;
+pub(crate) use rows::Rows;
 pub(super) use writer::WordWriter;
 
 /// A node starts to load this long before it is read.
@@ -92,6 +94,31 @@ impl<'a> Lookup<'a> {
         for postings in shards.iter_mut().filter_map(|(_, postings)| postings.as_mut()) {
             postings.sort_unstable_by_key(|one| one.term);
         }
+    }
+
+    /// [`Lookup::find`], with the shards shared among the `workers`. Each thread then runs `study` on what it
+    /// has found, while that is in its cache.
+    pub fn find_shared<T: Send>(
+        &mut self,
+        terms: &[Term],
+        number: impl Fn(usize) -> usize + Sync,
+        workers: &mut Workers,
+        study: impl Fn(&Lookup<'a>) -> T + Sync,
+    ) -> Vec<T> {
+        let sound = Vec::from_iter(self.sound_shards().map(|(shard, _)| shard));
+        let chunks = workers.map_chunks(&sound, |shards| {
+            let mut chunk = Lookup::new(self.records, shards.iter().copied());
+            chunk.find(terms, &number);
+            Some((study(&chunk), chunk.shards))
+        });
+        let (studies, found): (Vec<_>, Vec<_>) = chunks.into_iter().flatten().unzip();
+        let known = self.shards.iter_mut().filter(|(_, postings)| postings.is_some());
+        for ((_, known), (_, new)) in known.zip(found.into_iter().flatten()) {
+            *known = known.take().zip(new).map(|(known, new)| {
+                known.into_iter().merge_by(new, |a, b| a.term <= b.term).collect()
+            });
+        }
+        studies
     }
 
     /// Keeps only what it knows of damage.

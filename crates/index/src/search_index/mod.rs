@@ -17,16 +17,20 @@ use crate::leaves::{Assignment, Load, Totals, Tree};
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
 
-/// A small blob, and the version of its content. One of any other version is made again.
+/// A small blob, and the version of its content. One of a version that isn't read is made again.
 struct Saved {
     id: BlobId,
     format: u32,
+    /// The oldest version that is still read.
+    oldest_format: u32,
 }
 
 /// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
-/// Its version is also that of the tree's own blobs.
-const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
-const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 4 };
+/// Its version is also that of the tree's own blobs. Version 9 adds residual lists, which release
+/// 0.2.0 would take for ordinary leaves.
+const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 9, oldest_format: 8 };
+const CALIBRATION: Saved =
+    Saved { id: BlobId { kind: 64, number: 1 }, format: 4, oldest_format: 4 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.
@@ -231,7 +235,7 @@ impl Saved {
     fn read<T: DeserializeOwned>(&self, store: &mut BlobStore) -> Option<T> {
         let blob = store.get(self.id).filter(|_| store.is_intact(self.id))?;
         let (format, value) = postcard::from_bytes::<(u32, T)>(&blob).ok()?;
-        (format == self.format).then_some(value)
+        (self.oldest_format..=self.format).contains(&format).then_some(value)
     }
 
     fn write(&self, value: &impl Serialize, store: &mut BlobStore) -> Result<()> {
@@ -273,6 +277,18 @@ mod tests {
         let lists = tree.leaves().flat_map(|leaf| leaf.lists(64));
         let copies: usize = lists.map(|list| list.rows.len()).sum();
         assert!(copies > 3100, "{copies}");
+    }
+
+    #[test]
+    fn leaves_of_format_8_are_read_and_todays_are_unknown_to_release_0_2_0() {
+        let space = Space::new(64, Metric::L2, 1).unwrap();
+        let mut index = Index::open(MemoryDisk::new(1), Path::new("/index"), space).unwrap();
+        let change = index.begin();
+        let release_0_2_0 = Saved { format: 8, oldest_format: 8, ..LEAVES };
+        release_0_2_0.write(&(), change.store).unwrap();
+        assert_eq!(LEAVES.read(change.store), Some(()));
+        LEAVES.write(&(), change.store).unwrap();
+        assert_eq!(release_0_2_0.read::<()>(change.store), None);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The rows that match a filter, as a bitmap that is worked out once for each search.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::Record;
@@ -37,6 +38,8 @@ thread_local! {
 pub(crate) struct Selection {
     bits: Vec<u64>,
     count: usize,
+    /// The first word of each stretch of `bits`, rising, and how many rows that stretch has.
+    stretches: Vec<(usize, usize)>,
 }
 
 impl Selection {
@@ -47,7 +50,8 @@ impl Selection {
         bits.resize(live.len() + 1, 0);
         if filter.is_empty() {
             bits.splice(.., live.iter().copied().chain([0]));
-            return Selection { count: count_set(&bits), bits };
+            let count = count_set(&bits);
+            return Selection { bits, count, stretches: vec![(0, count)] };
         }
         let (shards, damaged): (Vec<_>, Vec<_>) =
             records.shards().partition(|shard| records.is_shard_intact(shard));
@@ -66,16 +70,17 @@ impl Selection {
             };
             PAGING.with_borrow_mut(|paging| paging.watch(count, select));
         }
-        let mut count = pieces.iter().map(|piece| piece.count).sum();
+        let stretch = |piece: &Piece<'_>| (piece.shard.rows().start as usize / 64, piece.count);
+        let mut stretches = BTreeMap::from_iter(pieces.iter().map(stretch));
         let rows = damaged.iter().flat_map(|shard| shard.rows());
         let unindexed = rows.filter(|&row| records.is_live(row)).chain(records.unindexed_rows());
         records.visit(unindexed, |row, record| {
             if filter.accepts(record) {
                 bits[row as usize / 64] |= 1 << (row % 64);
-                count += 1;
+                *stretches.entry(row as usize / 64).or_default() += 1;
             }
         });
-        Selection { bits, count }
+        Selection { bits, count: stretches.values().sum(), stretches: Vec::from_iter(stretches) }
     }
 
     pub fn contains(&self, row: Row) -> bool {
@@ -104,10 +109,17 @@ impl Selection {
         set_bits(self.bits.iter().copied())
     }
 
-    /// Its rows within one of so many equal `shares` of the index.
+    /// One of so many equal `shares` of its rows. Matches often lie together, as recent records do.
     pub fn rows_of_share(&self, number: usize, shares: usize) -> impl Iterator<Item = Row> {
-        let [start, end] = [number, number + 1].map(|at| at * self.bits.len() / shares);
-        set_bits(self.bits[start..end].iter().copied()).map(move |row| row + 64 * start as Row)
+        let [mut skipped, end] = [number, number + 1].map(|at| at * self.count / shares);
+        let (len, mut start) = (end - skipped, 0);
+        for &(word, count) in &self.stretches {
+            start = word;
+            let Some(left) = skipped.checked_sub(count) else { break };
+            skipped = left;
+        }
+        let rows = set_bits(self.bits[start..].iter().copied()).skip(skipped).take(len);
+        rows.map(move |row| row + 64 * start as Row)
     }
 
     /// A bit for each row.
@@ -244,4 +256,21 @@ fn subtract(words: &mut [u64], narrow: impl FnOnce(&mut [u64])) {
     copy.copy_from_slice(words);
     narrow(copy);
     words.iter_mut().zip(copy).for_each(|(word, left)| *word &= !*left);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_are_equal_and_cover_every_row_however_the_rows_lie() {
+        let bits = vec![0, 0, u64::MAX, 0xff, 0, 0, 0, 0, 0, 0b101, 0];
+        let selection =
+            Selection { bits, count: 74, stretches: vec![(0, 0), (1, 72), (6, 0), (9, 2)] };
+        for shares in [1, 2, 12, 37, 100] {
+            let share = |number| selection.rows_of_share(number, shares);
+            assert!((0..shares).flat_map(share).eq(selection.rows()));
+            assert!((0..shares).all(|number| share(number).count() <= 74usize.div_ceil(shares)));
+        }
+    }
 }

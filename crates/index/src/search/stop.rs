@@ -204,7 +204,7 @@ mod tests {
 
     #[test]
     fn a_hit_far_past_the_calibrated_ceiling_takes_a_search_on_without_trusting_widths() {
-        let now = Progress { latest_hit: 80_000.0, ..HARD };
+        let now = Progress { latest_hit: 80_000.0, unlikeness: 0.3, ..HARD };
         assert!(RULE.budget(&now) == CEILING && RULE.trusts_widths(&now));
         let easy_index = StopRule { ceiling: 10_000.0, ..RULE };
         assert!(easy_index.budget(&now) > 4.0 * now.scanned && !easy_index.trusts_widths(&now));

@@ -165,10 +165,10 @@ fn a_rare_weak_trait_is_found_among_many_rows_of_narrow_subjects() {
     assert_recall_of_rare_traits(0.45, 0.35);
 }
 
-/// A known bug: these queries look like noisy ones for their subjects, whose hits are all found early.
+/// A known bug: the index isn't easy and the hits aren't remote, so these queries look like typed text.
 #[test]
 #[should_panic(expected = "recall is only")]
-fn a_rare_weak_trait_is_found_among_many_rows_of_wide_subjects() {
+fn a_rare_weak_trait_is_found_among_many_rows_of_small_wide_subjects() {
     assert_recall_of_rare_traits(0.7, 0.9);
 }
 

@@ -22,7 +22,7 @@ const SURE_GUIDANCE: f32 = 0.15;
 /// A query is also doubtful until this many times [`Progress::in_rivals`], since an outlier's block ranks low in its leaf.
 const RIVALS_BUDGET: f32 = 4.0;
 
-/// A query that is foreign, or whose hits are remote, is lost if it has less guidance than this. A photo
+/// A query that is foreign, or whose hits are weak, is lost if it has less guidance than this. A photo
 /// of a new thing can be either, but has more.
 const LOST_GUIDANCE: f32 = 0.4;
 
@@ -30,11 +30,16 @@ const LOST_GUIDANCE: f32 = 0.4;
 /// noisy queries up to 3.5. Past the range, blocks hold near-copies and say nothing of how rows vary.
 const REMOTE: Range<f32> = 3.7..12.0;
 
-/// Any query's remoteness grows about as this power of [`Progress::depth`].
-const REMOTENESS_POWER: f32 = 0.07;
+/// The worst hit's squared distance grows about as this power of [`Progress::depth`].
+const DISTANCE_POWER: f32 = 0.07;
 
-/// Hits with less [`Progress::unlikeness`] are nearer than a weak trait could bring a row.
+/// Hits with more [`Progress::unlikeness`] are weak: a trait alone could bring a row as near. Typed text
+/// has such hits too, so they count only if they are remote, or the index is easy.
 const WEAK_UNLIKENESS: f32 = 0.5;
+
+/// An index with a lower calibrated ceiling is easy. Its subjects lie apart, so its trials never had to
+/// follow one into another. Generated embeddings have twice this, and text more.
+const EASY_CEILING: f32 = 25_000.0;
 
 /// A query is also lost once a hit has taken this many times the calibrated ceiling, since the trials
 /// then say nothing of it.
@@ -57,8 +62,10 @@ pub(super) fn slack(now: &Progress, ceiling: f32) -> f32 {
 }
 
 fn is_lost(now: &Progress, ceiling: f32) -> bool {
-    let remoteness = now.remoteness / libm::powf(now.depth.max(1.0), REMOTENESS_POWER);
-    let has_remote_hits = REMOTE.contains(&remoteness) && now.unlikeness > WEAK_UNLIKENESS;
-    ((now.is_foreign || has_remote_hits) && now.guidance < LOST_GUIDANCE)
+    let farther = libm::powf(now.depth.max(1.0), DISTANCE_POWER);
+    let [remoteness, unlikeness] = [now.remoteness, now.unlikeness].map(|ratio| ratio / farther);
+    let may_be_for_a_trait =
+        unlikeness > WEAK_UNLIKENESS && (ceiling < EASY_CEILING || REMOTE.contains(&remoteness));
+    ((now.is_foreign || may_be_for_a_trait) && now.guidance < LOST_GUIDANCE)
         || now.latest_hit > LOST_CEILINGS * ceiling * now.stretch()
 }

@@ -7,7 +7,7 @@ use super::RELEASE;
 use crate::*;
 
 #[tokio::test(start_paused = true)]
-async fn it_finds_every_record_as_it_opens_and_after_upkeep_with_no_download() {
+async fn a_calibrated_index_finds_every_record_as_it_opens_and_after_upkeep_with_no_download() {
     let dir = RELEASE.copy_of("calibrated");
     assert_eq!(Device::verify(&dir).unwrap(), [""; 0]);
     let tablet = open_tablet(dir.path(), &RELEASE.token("calibrated"), unused_link(), 7).unwrap();

@@ -2,7 +2,6 @@
 //! are too old to be served.
 
 use cellsync::Capture;
-use cellsync_cloud::StoreAt;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::*;
 
@@ -38,8 +37,7 @@ async fn a_node_that_beats_only_every_two_minutes_stops_a_restore() {
     let later =
         heartbeat.metadata().unwrap().modified().unwrap() + std::time::Duration::from_hours(1);
     std::fs::File::open(&heartbeat).unwrap().set_modified(later).unwrap();
-    let [backup, lost] = [&backup, &lost]
-        .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
+    let [backup, lost] = [&backup, &lost].map(store_at);
     let beat = async {
         tokio::time::sleep(std::time::Duration::from_secs(120)).await;
         let new = heartbeat.with_file_name("../beat");

@@ -1,7 +1,6 @@
 //! The frozen folder, store and bundles open whole.
 
 use cellsync::{Capture, Device, Metric};
-use cellsync_cloud::StoreAt;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::*;
 use cellsync_replica::Bundle;
@@ -48,8 +47,7 @@ async fn an_index_with_full_pages_opens_whole() {
 #[tokio::test]
 async fn the_store_is_sound_as_a_folder() {
     let dir = RELEASE.copy_of("store");
-    let store = StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false };
-    let verified = store.verify().await.unwrap();
+    let verified = store_at(&dir).verify().await.unwrap();
     assert_eq!((verified.regions, verified.faults), (3, vec![]));
 }
 

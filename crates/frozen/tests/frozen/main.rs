@@ -3,7 +3,6 @@
 #![allow(clippy::duplicate_mod, reason = "each copy of a module is for another release")]
 
 mod earlier;
-mod owed;
 
 // Each release gets the same tests of the stories that it has played.
 #[path = "."]
@@ -23,6 +22,7 @@ mod c35b7ec {
     mod calibrated;
     mod conversion;
     mod files;
+    mod health;
     mod recovery;
     mod sync;
 }
@@ -31,13 +31,35 @@ mod c35b7ec {
 mod v0_2_0 {
     const RELEASE: crate::Release = crate::Release("0.2.0");
     const RECOVERY: crate::Release = crate::Release("0.2.0/recovery");
+    const OUTAGE: crate::Release = crate::Release("0.2.0/outage");
+    const MOVED: crate::Release = crate::Release("0.2.0/moved");
     const BUILD: &str = "0.2.0";
     mod both_upgraded;
     mod calibrated;
     mod conversion;
     mod files;
+    mod health;
+    mod owed;
     mod recovery;
     mod sync;
+}
+
+#[path = "."]
+mod v0_3_0 {
+    const RELEASE: crate::Release = crate::Release("0.3.0");
+    const RECOVERY: crate::Release = crate::Release("0.3.0/recovery");
+    const OUTAGE: crate::Release = crate::Release("0.3.0/outage");
+    const MOVED: crate::Release = crate::Release("0.3.0/moved");
+    const LENT: crate::Release = crate::Release("0.3.0/lent");
+    const BUILD: &str = "0.3.0";
+    mod both_upgraded;
+    mod calibrated;
+    mod files;
+    mod health;
+    mod lent;
+    mod owed;
+    mod recovery;
+    mod sync_2;
 }
 
 use std::collections::BTreeSet;
@@ -46,8 +68,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync::{Engine, Filter, HttpTransport, Search, SyncOptions, Transport};
+use cellsync_cloud::StoreAt;
 use cellsync_frozen::story::{self, DIM};
 use cellsync_frozen::{Cloud, Exchange, open_tablet, read_files, write_files};
+use cellsync_protocol::{sealed_len, unseal};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -86,8 +110,29 @@ impl Release {
 
     /// Today's node on a frozen store.
     async fn cloud(self, store: &str) -> Cloud {
-        Cloud::start(read_files(&self.path(store)).unwrap(), Default::default(), 8).await.unwrap()
+        cloud_on(&self.path(store)).await
     }
+}
+
+/// Today's node on a copy of the store in `dir`.
+async fn cloud_on(dir: &Path) -> Cloud {
+    Cloud::start(read_files(dir).unwrap(), Default::default(), 8).await.unwrap()
+}
+
+fn store_at(dir: &TempDir) -> StoreAt<'_> {
+    StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false }
+}
+
+/// The envelopes in a body.
+fn messages(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || body.split_off(..sealed_len(body).ok()?))
+}
+
+/// The kinds of message that a recording has, by number.
+fn recorded_kinds(recording: &[Exchange]) -> BTreeSet<u8> {
+    let bodies =
+        recording.iter().flat_map(|exchange| [&exchange.request_body, &exchange.reply_body]);
+    bodies.flat_map(|body| messages(body)).map(|message| unseal(message).unwrap().0).collect()
 }
 
 /// A link for a tablet that is never asked to sync.
@@ -133,7 +178,12 @@ fn number(record: &Value) -> u64 {
 
 /// The numbers in the feed of `north`, in order.
 async fn feed(cloud: &Cloud) -> Vec<u64> {
-    let page = cloud.call("GET /v1/regions/north/captures?limit=1000", json!({})).await.unwrap();
+    feed_of(cloud, "north").await
+}
+
+async fn feed_of(cloud: &Cloud, region: &str) -> Vec<u64> {
+    let route = format!("GET /v1/regions/{region}/captures?limit=1000");
+    let page = cloud.call(&route, json!({})).await.unwrap();
     page["captures"].as_array().unwrap().iter().map(number).collect()
 }
 

@@ -1,9 +1,10 @@
-//! Tablets of 0.2.0 that owe the cloud a write out of the usual turn.
+//! Tablets that owe the cloud a write out of the usual turn.
 
 use cellsync::Device;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::owed::*;
 
+use super::{MOVED, OUTAGE};
 use crate::*;
 
 /// The story's cloud and tablet, once they have synced.
@@ -18,7 +19,7 @@ async fn synced(story: Release) -> (Cloud, Engine, TempDir) {
 
 #[tokio::test(start_paused = true)]
 async fn captures_that_uploads_stepped_over_arrive_once_and_the_deleted_one_stays_deleted() {
-    let (cloud, tablet, _dir) = synced(Release("0.2.0/outage")).await;
+    let (cloud, tablet, _dir) = synced(OUTAGE).await;
     let mut arrived = feed(&cloud).await;
     assert!(!arrived.is_sorted(), "none was sent out of turn");
     arrived.sort_unstable();
@@ -30,7 +31,7 @@ async fn captures_that_uploads_stepped_over_arrive_once_and_the_deleted_one_stay
 
 #[tokio::test(start_paused = true)]
 async fn an_unsent_delete_reaches_the_region_that_the_tablet_has_left() {
-    let (cloud, tablet, _dir) = synced(Release("0.2.0/moved")).await;
+    let (cloud, tablet, _dir) = synced(MOVED).await;
     assert_eq!(exported(&cloud, "north").await, EARLIER.filter(|&n| n != DELETED).collect());
     assert_eq!(exported(&cloud, "south").await, LATER.collect());
     assert_holds(&tablet, &LATER.collect());
@@ -38,13 +39,12 @@ async fn an_unsent_delete_reaches_the_region_that_the_tablet_has_left() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_serves_no_tablet_until_it_is_restored() {
-    let story = Release("0.2.0/moved");
-    let (dir, cloud) = (story.copy_of("tablet"), story.cloud("backup").await);
-    let tablet = story.tablet(&dir, Arc::new(Recorder::to(cloud.clone())));
+    let (dir, cloud) = (MOVED.copy_of("tablet"), MOVED.cloud("backup").await);
+    let tablet = MOVED.tablet(&dir, Arc::new(Recorder::to(cloud.clone())));
     tablet.sync(SyncOptions::within(Duration::from_secs(60))).await.unwrap_err();
     assert!(tablet.status().last_error.unwrap().contains("cellsync restore"));
 
-    cloud.restore_after(read_files(&story.path("store")).unwrap()).await.unwrap();
+    cloud.restore_after(read_files(&MOVED.path("store")).unwrap()).await.unwrap();
     sync(&tablet).await;
     assert_eq!(exported(&cloud, "north").await, EARLIER.filter(|&n| n != DELETED).collect());
     assert_holds(&tablet, &LATER.collect());

@@ -1,7 +1,6 @@
 //! What a release left after a restore, rollbacks, new tokens and downloads that were cut.
 
 use cellsync::Device;
-use cellsync_cloud::StoreAt;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::IMPORTED;
 use cellsync_frozen::story::recovery::*;
@@ -44,7 +43,7 @@ async fn the_restored_store_has_every_record_capture_and_revocation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn its_versions_can_be_rolled_back_to_and_its_captures_promoted() {
+async fn the_restored_store_takes_a_rollback_and_a_promotion() {
     let cloud = RELEASE.cloud("store").await;
     let version = serde_json::from_str(&RELEASE.text("before-last.json")).unwrap();
     cloud.call("POST /v1/regions/north/rollback", version).await.unwrap();
@@ -57,7 +56,7 @@ async fn its_versions_can_be_rolled_back_to_and_its_captures_promoted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn its_backup_is_restored_with_what_the_lost_store_knew() {
+async fn the_backup_is_restored_with_what_the_lost_store_knew() {
     let cloud = RELEASE.cloud("backup").await;
     cloud.restore_after(read_files(&RELEASE.path("lost")).unwrap()).await.unwrap();
     assert_eq!(exported(&cloud, "north").await, (DELETED.end..IMPORTED.end).collect());
@@ -65,11 +64,10 @@ async fn its_backup_is_restored_with_what_the_lost_store_knew() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node() {
+async fn a_heartbeat_in_a_snapshot_does_not_stop_a_restore_with_no_node() {
     let (backup, lost) = (RELEASE.copy_of("backup"), RELEASE.copy_of("lost"));
     assert!(backup.path().join("nodes").read_dir().unwrap().next().is_some());
-    let [backup, lost] = [&backup, &lost]
-        .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
+    let [backup, lost] = [&backup, &lost].map(store_at);
     let restored = backup.restore_after(lost, Default::default()).await.unwrap();
     assert!(restored.carried.unwrap().deletes > 0);
 }

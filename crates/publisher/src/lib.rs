@@ -58,7 +58,7 @@ use cellsync_store::log::Log;
 use cellsync_store::{Error, Result};
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use self::epochs::NewestEpoch;
 pub use self::epochs::{Epoch, Training};
@@ -68,6 +68,7 @@ pub use self::publish::{Goal, Published};
 pub use self::search_regions::{RoundOutcome, search_regions};
 pub use self::search_replica::replica_error;
 use self::snapshot::Snapshot;
+use self::storage::disk_cache::{CACHED_LOADS, DiskCache};
 use self::storage::{Blobs, Cache};
 
 const FOLDER: &str = "published";
@@ -95,6 +96,7 @@ struct Shared {
     /// For scratch files and search replicas.
     dir: PathBuf,
     cache: Arc<Cache>,
+    disk_cache_turns: Arc<Semaphore>,
     epochs: Log<NewestEpoch>,
     /// With their records' sizes. The one searched last comes first.
     replicas: Mutex<Vec<(Arc<search_replica::SearchReplica>, u64)>>,
@@ -133,6 +135,7 @@ impl Publisher {
             dtype: collection.dtype,
             dir,
             cache: Arc::new(Cache::new(tuning.cache_bytes)),
+            disk_cache_turns: Arc::new(Semaphore::new(CACHED_LOADS)),
             epochs: Log::new(context.clone(), Path::from("epochs")),
             replicas: Mutex::default(),
             context,
@@ -159,13 +162,15 @@ impl Publisher {
     pub fn region(&self, name: &str) -> Arc<Publication> {
         let open = || {
             let folder = Path::from(FOLDER).join(name);
-            let Shared { context, tuning, cache, .. } = &*self.shared;
-            let blobs = Blobs::new(
+            let Shared { context, tuning, cache, dir, disk_cache_turns, .. } = &*self.shared;
+            let disk_cache = DiskCache::new(context.clone(), dir.clone(), disk_cache_turns.clone());
+            let mut blobs = Blobs::new(
                 context.clone(),
                 tuning.clone(),
                 cache.clone(),
                 folder.clone().join("blobs"),
             );
+            blobs.disk_cache = Some(Arc::new(disk_cache));
             Arc::new(Publication {
                 shared: self.shared.clone(),
                 name: name.into(),

@@ -250,6 +250,9 @@ impl Publication {
                 Some(next) => snapshot = next,
                 None => return self.refresh().await.map(Some),
             }
+            if let Some(disk_cache) = &self.blobs.disk_cache {
+                disk_cache.note_publish(next.iter().map(|commit| commit.changes.len()).sum());
+            }
         }
         Ok(Some(snapshot))
     }

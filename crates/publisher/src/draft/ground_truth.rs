@@ -8,6 +8,7 @@ use cellsync_codec::{Probes, Space, probes};
 use cellsync_store::{Error, Result};
 use rayon::prelude::*;
 
+use super::candidates;
 use crate::Shared;
 use crate::metadata::{POINTS_PER_TASK, points_of};
 use crate::storage::{Blobs, Entry, Tree};
@@ -47,9 +48,13 @@ impl GroundTruth {
         while let Some(originals) = next {
             let space = shared.space.clone();
             let search = move || {
-                let search = |some| Ok(truth.search(&space, &points_of(&space, some)?, some));
-                let tasks = originals.par_chunks(POINTS_PER_TASK).map(search);
-                tasks.collect::<Result<Vec<_>>>()?.into_iter().for_each(|more| truth.add(more));
+                // A few go first, so that each query has a limit for the rest.
+                let (first, rest) = originals.split_at(originals.len().min(POINTS_PER_TASK));
+                for originals in [first, rest] {
+                    let search = |some| Ok(truth.search(&space, &points_of(&space, some)?, some));
+                    let tasks = originals.par_chunks(POINTS_PER_TASK).map(search);
+                    tasks.collect::<Result<Vec<_>>>()?.into_iter().for_each(|more| truth.add(more));
+                }
                 Ok::<_, Error>(truth)
             };
             (truth, next) = tokio::try_join!(biased; shared.offload(search), scan.next(blobs))?;
@@ -67,21 +72,25 @@ impl GroundTruth {
 
     /// Those of some `originals`, which have these `points`, that are worth an [`GroundTruth::add`].
     pub fn search(&self, space: &Space, points: &[f32], originals: &[Entry]) -> Nearest {
-        let nearest = |(number, query): (usize, &[f32])| {
-            let found = self.nearest.get(number).filter(|found| found.len() == NEIGHBOURS);
-            let limit = found.map_or(f32::INFINITY, |found| found[NEIGHBOURS - 1].0);
-            let scored = points.chunks(space.width()).zip(originals);
-            let scored = scored.map(|(point, entry)| (space.distance(query, point), entry.0));
+        let queries = Vec::from_iter(self.queries.iter().map(|kind| &kind.points[..])).concat();
+        let limit = |number| {
+            let furthest =
+                self.nearest.get(number).and_then(|found: &Vec<_>| found.get(NEIGHBOURS - 1));
+            furthest.map_or(f32::INFINITY, |&(distance, _)| distance)
+        };
+        let width = space.width();
+        let limits = Vec::from_iter((0..queries.len() / width).map(limit));
+        let nearest = |((query, &limit), candidates): ((&[f32], &f32), Vec<u32>)| {
+            let score = |at: usize| {
+                (space.distance(query, &points[at * width..][..width]), originals[at].0)
+            };
+            let scored = candidates.into_iter().map(|at| score(at as usize));
             let mut found = Vec::from_iter(scored.filter(|one| one.0 <= limit));
             keep_nearest(&mut found);
             found
         };
-        self.queries
-            .iter()
-            .flat_map(|kind| kind.points.chunks(space.width()))
-            .enumerate()
-            .map(nearest)
-            .collect()
+        let candidates = candidates::within(space, &queries, &limits, points);
+        queries.chunks(width).zip(&limits).zip(candidates).map(nearest).collect()
     }
 
     pub fn add(&mut self, more: Nearest) {

@@ -4,6 +4,7 @@
 //! be dropped, killed or beaten by another node at any point.
 
 mod batch_check;
+mod candidates;
 mod changes;
 mod encode;
 mod fingerprints;

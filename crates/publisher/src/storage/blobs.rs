@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cache;
 use super::damage::Damage;
+use super::disk_cache::DiskCache;
 use crate::PublishTuning;
 
 /// How many requests of one read are under way at once.
@@ -109,6 +110,7 @@ pub struct Blobs {
     pub context: Arc<Context>,
     pub tuning: Arc<PublishTuning>,
     pub cache: Arc<Cache>,
+    pub disk_cache: Option<Arc<DiskCache>>,
     pub damage: Arc<Damage>,
     pub(super) folder: Path,
     /// One writer's blobs that are on their way to the store.
@@ -122,14 +124,15 @@ impl Blobs {
         cache: Arc<Cache>,
         folder: Path,
     ) -> Blobs {
-        Blobs { context, tuning, cache, damage: Arc::default(), folder, unstored: Arc::default() }
+        let (disk_cache, damage, unstored) = Default::default();
+        Blobs { context, tuning, cache, disk_cache, damage, folder, unstored }
     }
 
-    /// The same blobs, with nothing in memory that could hide what the store has lost. Reading
+    /// The same blobs, with no cache that could hide what the store has lost. Reading
     /// them starts no repair.
     pub fn uncached(&self) -> Blobs {
         let cache = Arc::new(Cache::new(self.tuning.batch_bytes));
-        Blobs { cache, damage: Arc::default(), ..self.clone() }
+        Blobs { cache, disk_cache: None, damage: Arc::default(), ..self.clone() }
     }
 
     /// Stores what a [repairing](super::BlobWriter::again) writer has kept, and says which blobs.
@@ -205,29 +208,47 @@ impl Blobs {
     async fn fetch(&self, span: &[Wanted]) -> Result<Vec<(usize, Bytes)>> {
         let (first, last) = (span[0].1, span[span.len() - 1].1);
         let (path, range) = (self.path(first.blob), first.range().start..last.range().end);
+        if let Some(disk_cache) = &self.disk_cache
+            && let Some(copy) = disk_cache.read(first.blob, range.clone()).await
+            && let Ok(extents) = cut(span, &copy)
+        {
+            return Ok(extents);
+        }
         let unstored = self.unstored.lock().get(&first.blob).cloned();
         let whole = match unstored {
             Some(blob) => Some(blob.slice(range.start as usize..)),
-            None => self.context.store.get_range(&path, range).await?,
+            None => self.context.store.get_range(&path, range.clone()).await?,
         };
         let Some(whole) = whole else {
             self.damage.suspect(first, true);
             return Err(Error::Gone(format!("{path} is no longer kept")));
         };
-        let cut = |&(place, extent): &Wanted| {
-            let start = (extent.offset - first.offset) as usize;
-            match whole.get(start..start + extent.len as usize) {
-                Some(bytes) if xxh3_64(bytes) == extent.checksum => {
-                    Ok((place, whole.slice_ref(bytes)))
-                }
-                _ => {
-                    self.damage.suspect(extent, false);
-                    Err(stored::damaged(&path, &format!("is damaged at {:?}", extent.range())))
-                }
-            }
-        };
-        span.iter().map(cut).collect()
+        let extents = cut(span, &whole).map_err(|extent| {
+            self.damage.suspect(extent, false);
+            stored::damaged(&path, &format!("is damaged at {:?}", extent.range()))
+        })?;
+        let asked = whole.slice(..(range.end - range.start) as usize);
+        self.copy_to_disk(first.blob, range.start, asked).await;
+        Ok(extents)
     }
+
+    /// See [`DiskCache::keep`].
+    pub(super) async fn copy_to_disk(&self, blob: BlobId, start: u64, bytes: Bytes) {
+        if let Some(disk_cache) = &self.disk_cache {
+            disk_cache.keep(blob, start, bytes).await;
+        }
+    }
+}
+
+/// Cuts the extents of a `span` out of the `whole` of it, or else names one that is damaged.
+fn cut(span: &[Wanted], whole: &Bytes) -> std::result::Result<Vec<(usize, Bytes)>, Extent> {
+    let cut_one = |&(place, extent): &Wanted| {
+        let start = (extent.offset - span[0].1.offset) as usize;
+        let bytes = whole.get(start..start + extent.len as usize);
+        let sound = bytes.filter(|bytes| xxh3_64(bytes) == extent.checksum).ok_or(extent)?;
+        Ok((place, whole.slice_ref(sound)))
+    };
+    span.iter().map(cut_one).collect()
 }
 
 /// An extent, and its place in the answer.

@@ -1,28 +1,35 @@
 //! Copies of a region's blobs on the node's own disk, for as long as a bulk load lasts.
 //!
-//! Each large publish reads the codes of nearly every cell, and every few of them a recall check reads
-//! all the originals. That is more than the cache in memory holds, and mostly what the last publish
+//! Each publish of a bulk load reads the codes of nearly every cell, and every few of them a recall check
+//! reads all the originals. That is more than the cache in memory holds, and mostly what the last publish
 //! read or wrote. Each extent has a checksum, so a copy that is lost or damaged only costs a request.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_host::File;
 use cellsync_store::context::Context;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::BlobId;
 use super::spill::nameless_file;
-use super::{BlobId, Extent};
 
-/// A bulk load is over once the region has had no large publish for this long.
-const BULK_LOAD_PAUSE: Duration = Duration::from_secs(60);
-/// The copies are dropped and begun again at this size, as most are superseded by then. A full
+/// A publish of this many changes is part of a bulk load.
+pub const BULK_CHANGES: usize = 2000;
+/// A bulk load is over once the region has had no such publish for this long.
+pub const BULK_LOAD_PAUSE: Duration = Duration::from_secs(60);
+/// How many of a node's regions keep copies at once.
+pub const CACHED_LOADS: usize = 4;
+/// A region's copies are dropped and begun again at this size, as most are superseded by then. A full
 /// region's live blobs take half as much.
 const MOST_BYTES: u64 = 8 << 30;
 
@@ -30,110 +37,111 @@ const MOST_BYTES: u64 = 8 << 30;
 pub struct DiskCache {
     context: Arc<Context>,
     dir: PathBuf,
+    /// The node's [`CACHED_LOADS`].
+    turns: Arc<Semaphore>,
     load: Mutex<Option<BulkLoad>>,
 }
 
 struct BulkLoad {
     ends: Instant,
     copies: Option<Arc<Copies>>,
+    _turn: OwnedSemaphorePermit,
 }
 
 struct Copies {
     file: Arc<dyn File>,
-    index: Mutex<Index>,
-}
-
-#[derive(Default)]
-struct Index {
-    file_bytes: u64,
+    file_bytes: AtomicU64,
     /// By its blob and its start there, each copy's length and its start in the file.
-    places: BTreeMap<(BlobId, u64), (u64, u64)>,
+    places: Mutex<BTreeMap<(BlobId, u64), (u64, u64)>>,
 }
 
 impl DiskCache {
-    pub fn new(context: Arc<Context>, dir: PathBuf) -> DiskCache {
-        DiskCache { context, dir, load: Mutex::default() }
+    pub fn new(context: Arc<Context>, dir: PathBuf, turns: Arc<Semaphore>) -> DiskCache {
+        DiskCache { context, dir, turns, load: Mutex::default() }
     }
 
-    /// Begins a bulk load, or puts off its end.
-    pub fn note_large_publish(self: &Arc<Self>) {
-        let (ends, mut load) = (Instant::now() + BULK_LOAD_PAUSE, self.load.lock());
-        if load.is_none() {
-            self.context.spawn(self.clone().end_when_due(ends));
+    /// A publish of many `changes` begins a bulk load, or puts off its end.
+    pub fn note_publish(self: &Arc<Self>, changes: usize) {
+        if changes < BULK_CHANGES {
+            return;
         }
-        load.get_or_insert(BulkLoad { ends, copies: None }).ends = ends;
+        let (ends, mut load) = (Instant::now() + BULK_LOAD_PAUSE, self.load.lock());
+        if let Some(load) = &mut *load {
+            load.ends = ends;
+        } else if let Ok(_turn) = self.turns.clone().try_acquire_owned() {
+            *load = Some(BulkLoad { ends, copies: None, _turn });
+            self.context.spawn(self.clone().end_when_due());
+        }
     }
 
-    async fn end_when_due(self: Arc<Self>, mut ends: Instant) {
-        loop {
+    async fn end_when_due(self: Arc<Self>) {
+        let due = || self.load.lock().as_ref().map(|load| load.ends);
+        while let Some(ends) = due() {
             sleep_until(ends).await;
-            let mut load = self.load.lock();
-            match load.take_if(|load| load.ends <= ends) {
-                Some(_) => return,
-                None => ends = load.as_ref().expect("only this task ends a load").ends,
-            }
+            let ended = self.load.lock().take_if(|load| load.ends <= ends);
+            // Closing a large file takes a while.
+            self.context.host.offload(move || drop(ended)).await;
         }
     }
 
     /// During a bulk load, keeps the `bytes` that a blob has from `start` on, if the disk has room.
-    pub async fn keep(self: &Arc<Self>, blob: BlobId, start: u64, bytes: &Bytes) {
-        if self.load.lock().is_some() {
-            let (cache, bytes) = (self.clone(), bytes.clone());
-            if let Err(error) = self.context.host.offload(move || cache.write(blob, start, &bytes)).await {
-                tracing::debug!(%error, "couldn't keep a copy of a blob");
-            }
+    pub async fn keep(self: &Arc<Self>, blob: BlobId, start: u64, bytes: Bytes) {
+        if self.load.lock().is_none() {
+            return;
+        }
+        let cache = self.clone();
+        let write = move || cache.write(blob, start, &bytes);
+        if let Err(error) = self.context.host.offload(write).await {
+            tracing::debug!(%error, "couldn't keep a copy of a blob");
         }
     }
 
     fn write(&self, blob: BlobId, start: u64, bytes: &[u8]) -> io::Result<()> {
-        let (Some(copies), len) = (self.copies_to_add_to()?, bytes.len() as u64) else { return Ok(()) };
-        let free_bytes = self.context.host.disk.free_bytes(&self.dir)?;
-        let offset = {
-            let mut index = copies.index.lock();
-            // Spills and search replicas need the disk more, so copies leave more than they take.
-            if index.file_bytes + 2 * len > free_bytes {
-                return Ok(());
+        let (host, len) = (&self.context.host, bytes.len() as u64);
+        host.disk.create_dir_all(&self.dir)?;
+        // Spills and search replicas need the disk more, so all the copies leave as much as they take.
+        let room = MOST_BYTES.min(host.disk.free_bytes(&self.dir)? / CACHED_LOADS as u64);
+        let copies = match self.copies() {
+            Some(copies) if copies.file_bytes.load(Relaxed) + len <= room => copies,
+            _ if len > room => {
+                self.replace_copies(None);
+                return Err(io::ErrorKind::StorageFull.into());
             }
-            index.file_bytes += len;
-            index.file_bytes - len
+            _ => {
+                let (file_bytes, places) = Default::default();
+                let file = nameless_file(host, &self.dir)?;
+                let copies = Arc::new(Copies { file, file_bytes, places });
+                self.replace_copies(Some(copies.clone()));
+                copies
+            }
         };
+        let offset = copies.file_bytes.fetch_add(len, Relaxed);
         copies.file.write_at(offset, bytes)?;
-        copies.index.lock().places.insert((blob, start), (len, offset));
+        copies.places.lock().insert((blob, start), (len, offset));
         Ok(())
     }
 
-    fn copies_to_add_to(&self) -> io::Result<Option<Arc<Copies>>> {
-        let mut load = self.load.lock();
-        let Some(BulkLoad { copies, .. }) = &mut *load else { return Ok(None) };
-        if copies.as_ref().is_none_or(|copies| copies.index.lock().file_bytes >= MOST_BYTES) {
-            self.context.host.disk.create_dir_all(&self.dir)?;
-            let file = nameless_file(&self.context.host, &self.dir)?;
-            *copies = Some(Arc::new(Copies { file, index: Mutex::default() }));
-        }
-        Ok(copies.clone())
+    fn copies(&self) -> Option<Arc<Copies>> {
+        self.load.lock().as_ref()?.copies.clone()
     }
 
-    /// Each of `extents` that has a sound copy.
-    pub async fn read(&self, extents: Vec<Extent>) -> Vec<Option<Bytes>> {
-        let copies = self.load.lock().as_ref().and_then(|load| load.copies.clone());
-        let Some(copies) = copies.filter(|_| !extents.is_empty()) else {
-            return vec![None; extents.len()];
-        };
-        self.context.host.offload(move || extents.iter().map(|it| copies.read(it)).collect()).await
+    /// Returns the old copies, so that their file is closed outside the lock.
+    fn replace_copies(&self, copies: Option<Arc<Copies>>) -> Option<Arc<Copies>> {
+        std::mem::replace(&mut self.load.lock().as_mut()?.copies, copies)
     }
-}
 
-impl Copies {
-    fn read(&self, extent: &Extent) -> Option<Bytes> {
-        let wanted = extent.range();
-        let offset = {
-            let index = self.index.lock();
-            let mut earlier = index.places.range((extent.blob, 0)..=(extent.blob, wanted.start));
-            let (&(_, start), &(len, offset)) = earlier.next_back()?;
-            (wanted.end <= start + len).then(|| offset + wanted.start - start)?
+    /// A `range` of a blob, if one copy has it all. The caller must check it.
+    pub async fn read(&self, blob: BlobId, range: Range<u64>) -> Option<Bytes> {
+        let copies = self.copies()?;
+        let offset_in = |(&(_, start), &(len, offset)): (&(BlobId, u64), &(u64, u64))| {
+            (range.end <= start + len).then(|| offset + range.start - start)
         };
-        let mut bytes = vec![0; extent.len as usize];
-        self.file.read_at(offset, &mut bytes).ok()?;
-        (xxh3_64(&bytes) == extent.checksum).then(|| bytes.into())
+        let earlier = (blob, 0)..=(blob, range.start);
+        let offset = copies.places.lock().range(earlier).rev().find_map(offset_in)?;
+        let read = move || {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            copies.file.read_at(offset, &mut bytes).ok().map(|_| bytes.into())
+        };
+        self.context.host.offload(read).await
     }
 }

@@ -6,6 +6,7 @@
 
 mod blobs;
 mod damage;
+pub(super) mod disk_cache;
 mod run;
 mod scan;
 mod spill;

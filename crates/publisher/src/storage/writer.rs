@@ -106,9 +106,12 @@ impl BlobWriter {
             }
             self.wait_until(UNDER_WAY - 1).await?;
             self.blobs.unstored.lock().insert(id, bytes.clone());
-            let (context, path) = (&self.blobs.context, self.blobs.path(id));
-            let (store, (sender, stored)) = (context.store.clone(), oneshot::channel());
-            context.spawn(async move { _ = sender.send(store.put(&path, bytes).await) });
+            let (blobs, path) = (self.blobs.clone(), self.blobs.path(id));
+            let (sender, stored) = oneshot::channel();
+            self.blobs.context.spawn(async move {
+                let put = blobs.context.store.put(&path, bytes.clone());
+                _ = sender.send(tokio::join!(biased; put, blobs.copy_to_disk(id, 0, bytes)).0);
+            });
             self.under_way.push_back((id, stored));
         }
         Ok(())

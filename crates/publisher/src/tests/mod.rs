@@ -1,6 +1,7 @@
 //! The publisher against a plain model of its log, with real replicas for devices.
 
 mod arrival_order;
+mod bulk_load;
 mod damage;
 mod histories;
 mod memory;

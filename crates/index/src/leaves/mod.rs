@@ -13,6 +13,7 @@ mod bulk_load;
 mod centroid;
 mod insert;
 mod memberships;
+mod nearer;
 mod new_leaf;
 mod points;
 mod posting_list;

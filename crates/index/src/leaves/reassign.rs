@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use cellsync_codec::kmeans;
-use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, Least, Panel, Rounded};
+use cellsync_kernels::{Isa, signs};
 
 use super::assign::{Assignment, CANDIDATES};
 use super::branch::Branch;
 use super::centroid::Centroid;
+use super::nearer::NearerLeaves;
 use super::points::Points;
-use super::route::{BranchChoice, LeafPosition, Router};
+use super::route::{LeafPosition, Router};
 use crate::records::{Records, Row};
 
 /// A routed leaf is much nearer if its squared distance is under this share of the best one's so far.
@@ -93,17 +94,22 @@ fn assign_around(
     centroid.decode(&mut middle);
     let count = if effort == Effort::Rough { NEIGHBOURS } else { KNOWN_LEAVES };
     let around = router.nearest_widely(branches, &middle, count);
-    let near = Vec::from_iter(around.iter().map(|probe| probe.position));
+    let mut near = Vec::from_iter(around.iter().map(|probe| probe.position));
+    // Only damage leaves none, and then any leaf will do to start from.
+    near.resize(near.len().max(1), LeafPosition::default());
     let mut assignments = match effort {
-        Effort::Rough if !near.is_empty() => nearest_among(&near, &middle, points, branches),
-        _ => {
+        Effort::Rough => nearest_among(&near, &middle, points, branches),
+        Effort::Final => {
             let mut known = Vec::from_iter(near.iter().map(|leaf| leaf.branch));
             known.sort_unstable();
             known.dedup();
             let mut distances = targets.distances(&points.values);
-            let assign = |(point, distances)| {
-                let choice = BranchChoice { distances, nearest: SEARCHED_BRANCHES, known: &known };
-                Assignment::among(branches, router.nearest_in(branches, choice, point, CANDIDATES))
+            let (mut nearer, mut chosen) = (NearerLeaves::default(), Vec::new());
+            let assign = |(point, distances): (_, &mut [f32])| {
+                known.iter().for_each(|&branch| distances[branch as usize] = f32::INFINITY);
+                signs::smallest(Isa::best(), distances, SEARCHED_BRANCHES, &mut chosen);
+                chosen.extend(&known);
+                nearer.nearest(branches, &chosen, point, near[0])
             };
             points.iter().zip(distances.chunks_mut(targets.panel.row_len())).map(assign).collect()
         }

@@ -136,14 +136,6 @@ impl LeafLanes {
     }
 }
 
-/// So many `nearest` branches, and those that are `known` to be near.
-pub(super) struct BranchChoice<'a> {
-    /// From the point to each branch, padded to whole blocks with infinity.
-    pub distances: &'a mut [f32],
-    pub nearest: usize,
-    pub known: &'a [u32],
-}
-
 /// Routes one record after another. Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Router {
@@ -197,22 +189,7 @@ impl Router {
         };
         let mut distances = Vec::from_iter(branches.iter().map(distance));
         distances.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
-        let choice = BranchChoice { distances: &mut distances, nearest: WIDE_BRANCHES, known: &[] };
-        self.nearest_in(branches, choice, point, count)
-    }
-
-    /// [`Router::nearest`] among a `choice` of the branches.
-    pub fn nearest_in(
-        &mut self,
-        branches: &[Arc<Branch>],
-        BranchChoice { distances, nearest, known }: BranchChoice<'_>,
-        point: &[f32],
-        count: usize,
-    ) -> &[Probe] {
-        self.query.set(point, Metric::L2);
-        known.iter().for_each(|&branch| distances[branch as usize] = f32::INFINITY);
-        signs::smallest(Isa::best(), distances, nearest, &mut self.chosen);
-        self.chosen.extend(known);
+        signs::smallest(Isa::best(), &distances, WIDE_BRANCHES, &mut self.chosen);
         self.nearest_in_chosen(branches, count)
     }
 

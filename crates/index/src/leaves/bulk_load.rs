@@ -60,15 +60,14 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let (run_len, order) = match load {
-            Load::First => (CLUSTERED_ROWS, Order::Arranged),
-            _ => (LEAF_ROWS, Order::AsGiven),
-        };
+        let run_len = if load == Load::First { CLUSTERED_ROWS } else { LEAF_ROWS };
         let leaves_of = |rows: &[Row]| {
             let entries = Entry::primaries(rows);
             let batch = Batch::decode(&entries, records);
             let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
-            Vec::from_iter(clusters.iter().map(|cluster| batch.leaf(&self.space, cluster, order)))
+            Vec::from_iter(
+                clusters.iter().map(|cluster| batch.leaf(&self.space, cluster, Order::AsGiven)),
+            )
         };
         let made: Vec<NewLeaf> = rows.par_chunks(run_len).flat_map_iter(leaves_of).collect();
         let leaves = made.into_iter().map(|leaf| leaf.store(self, store));

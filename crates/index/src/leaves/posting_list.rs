@@ -169,7 +169,7 @@ impl Blocks {
 pub(super) enum Order {
     /// Those that are alike share blocks.
     Arranged,
-    /// They are in such an order already, or the list won't last long enough to repay one.
+    /// They are in such an order already, or the list will be scanned whole until it is replaced.
     AsGiven,
 }
 

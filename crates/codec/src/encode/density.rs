@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
 
-use super::{Group, Member};
+use super::{Group, Member, distance};
 
 /// The share of its true neighbours that a query in a featureless crowd may lose to one width's
 /// codes. Widths are rounded up, so the usual loss is 0.7 times this.
@@ -28,6 +28,9 @@ const TOP: u32 = 10;
 const MANY_COPIES: u32 = 16;
 /// Squared distances are counted by their top bits: 32 shells to a doubling.
 const SHELL_SHIFT: u32 = 18;
+/// Two orders of summing a squared distance differ by less than this share of it, plus so much.
+const ROUNDING: f32 = 1e-3;
+const UNDERFLOW: f32 = 1e-36;
 
 /// The points within some distance of one.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +48,24 @@ pub(super) struct Neighbourhood {
     pub tolerance: f32,
     /// The centre of the [thin shell](super::shells) that it lies in, if any.
     pub shell_centre: Option<Rc<[f32]>>,
+    /// The point's own position in its group, and its squared distance to each member.
+    position: usize,
+    squares: Vec<f32>,
+}
+
+impl Neighbourhood {
+    /// The positions of the members of `group` whose [`distance`] is within `radius`. A swollen cell
+    /// fits no cache, so only those that rounding leaves in doubt are measured again.
+    pub fn within(&self, group: &Group, radius: f32) -> Vec<usize> {
+        let surely = radius * radius * (1.0 - ROUNDING) - UNDERFLOW;
+        let possibly = radius * radius * (1.0 + ROUNDING) + UNDERFLOW;
+        let is_within = |&at: &usize| {
+            self.squares[at] < surely
+                || (self.squares[at] <= possibly
+                    && distance(group.point(self.position), group.point(at)) <= radius)
+        };
+        (0..group.len()).filter(is_within).collect()
+    }
 }
 
 /// The neighbourhoods of the points at `positions`, and for each point the nearest of those that is
@@ -60,6 +81,8 @@ pub(super) fn survey(
         let padded: [usize; BATCH] = from_fn(|i| batch[i % batch.len()]);
         let points = padded.map(|i| group.point(i));
         dense::squared_distances(Isa::best(), points, &group.points, &mut table);
+        let column = |i| Vec::from_iter(table.iter().map(|row: &[f32; BATCH]| row[i]));
+        let columns = Vec::from_iter((0..batch.len()).map(column));
         let fingerprints = padded.map(|i| group.members[i].fingerprint);
         for (j, distances) in table.iter_mut().enumerate() {
             for (i, (distance, fingerprint)) in distances.iter_mut().zip(fingerprints).enumerate() {
@@ -71,10 +94,18 @@ pub(super) fn survey(
                 }
             }
         }
-        for (&position, balls) in batch.iter().zip(balls(&table, &group.members)) {
+        for ((&position, squares), balls) in
+            batch.iter().zip(columns).zip(balls(&table, &group.members))
+        {
             let tolerance = tolerance(&balls, group.length(position), group.distance_without_huge)
                 / group.fineness_of(position);
-            neighbourhoods.push(Neighbourhood { balls, tolerance, shell_centre: None });
+            neighbourhoods.push(Neighbourhood {
+                balls,
+                tolerance,
+                shell_centre: None,
+                position,
+                squares,
+            });
         }
     }
     (neighbourhoods, nearest)

@@ -116,9 +116,7 @@ impl Placement<'_> {
         seeds.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, seed) in seeds {
             while let Some((ball, _)) = self.best_ball(seed, untried[seed]) {
-                let inside =
-                    |&i: &usize| distance(group.point(seed), group.point(i)) <= ball.radius;
-                let members: Vec<_> = (0..group.len()).filter(inside).collect();
+                let members = self.neighbourhoods[seed].within(group, ball.radius);
                 self.try_anchor(&members);
                 for i in members {
                     untried[i] = untried[i].min(ball.radius * 0.7);

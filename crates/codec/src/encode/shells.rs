@@ -5,8 +5,8 @@
 
 use std::rc::Rc;
 
+use super::Group;
 use super::density::{Ball, Neighbourhood};
-use super::{Group, distance};
 use crate::Space;
 use crate::probes::{LEAST_SHELL, Shell, spread};
 
@@ -48,15 +48,12 @@ pub(super) fn mark(space: &Space, group: &mut Group, neighbourhoods: &mut [Neigh
 fn clusters(group: &Group, neighbourhoods: &[Neighbourhood]) -> Vec<Vec<usize>> {
     let mut clusters = vec![Vec::from_iter(0..group.len())];
     let mut is_covered = vec![false; group.len()];
-    for (seed, Neighbourhood { balls, .. }) in neighbourhoods.iter().enumerate() {
+    for (seed, around) in neighbourhoods.iter().enumerate() {
         if is_covered[seed] {
             continue;
         }
-        let to_seed = |at| distance(group.point(seed), group.point(at));
-        let distances = Vec::from_iter((0..group.len()).map(to_seed));
-        let within =
-            |radius| Vec::from_iter((0..group.len()).filter(|&at| distances[at] <= radius));
-        let radii = radii(balls);
+        let within = |radius| around.within(group, radius);
+        let radii = radii(&around.balls);
         // A wider ball may hold other small clusters, which need seeds of their own.
         let narrowest = radii.first().copied().unwrap_or(f32::INFINITY);
         within(narrowest).into_iter().for_each(|at| is_covered[at] = true);

@@ -12,7 +12,6 @@ mod isa;
 pub mod signs;
 mod simd;
 pub mod trellis;
-pub mod votes;
 
 pub use cache::{prefetch, prefetch_ends, prefetch_start};
 pub use isa::{Isa, Level};

@@ -120,6 +120,15 @@ impl Centroid {
         Centroid { shape: Shape { step, square, variance, radius }, coordinates: aligned(&bytes) }
     }
 
+    /// The unit vector along `vector`, with no members. It is never tight.
+    pub fn direction(vector: &[f32]) -> Centroid {
+        let (isa, mut bytes) = (Isa::best(), vec![0; vector.len()]);
+        dense::quantize(isa, vector, origin(vector.len()), &mut bytes);
+        let step = (dense::dot_i8(isa, &bytes, &bytes).max(1) as f32).sqrt().recip();
+        let shape = Shape { step, square: 1.0, variance: 0.0, radius: Shape::NO_RADIUS };
+        Centroid { shape, coordinates: aligned(&bytes) }
+    }
+
     /// One that has no members yet, from another's [`Shape::step`] and coordinates, if they make sense.
     pub fn from_coordinates(step: f32, coordinates: &[u8], width: usize) -> Option<Centroid> {
         let shape = Shape { step, square: 0.0, variance: 0.0, radius: Shape::NO_RADIUS };

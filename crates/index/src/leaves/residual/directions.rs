@@ -1,10 +1,15 @@
 //! The directions that many rows' residuals share, found by spherical k-means on small batches.
 
-use cellsync_kernels::votes::Ballot;
-use cellsync_kernels::{Isa, dense, prefetch};
+use std::sync::Arc;
 
-use crate::leaves::centroid::origin;
+use cellsync_codec::Space;
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+
+use crate::leaves::branch::{Branch, Leaf};
+use crate::leaves::centroid::Centroid;
 use crate::leaves::points::Points;
+use crate::leaves::route::{LeafPosition, Router};
 
 /// How many batches train the directions.
 pub(super) const BATCHES: usize = 64;
@@ -15,57 +20,28 @@ const BALANCING: std::ops::Range<usize> = BATCHES / 8..BATCHES * 7 / 8;
 const STARVED: f32 = 0.25;
 const CROWDED: f32 = 2.0;
 
-/// How many of the directions with the most votes are measured, since votes are noisy.
-const MEASURED: usize = 12;
+/// How many directions share a branch. Those are made side by side, and in little memory.
+const BRANCH_DIRECTIONS: usize = 512;
 
-/// Unit vectors, rounded to bytes.
+/// Unit vectors, coded as the leaves of branches so that a [`Router`] finds the nearest.
 #[derive(Debug)]
-pub(super) struct Directions {
-    width: usize,
-    values: Vec<i8>,
-    /// What one unit of each one's values stands for.
-    steps: Vec<f32>,
-    ballot: Ballot,
-}
+pub(super) struct Directions(Vec<Arc<Branch>>);
 
 impl Directions {
-    /// The directions of `vectors`.
-    fn of(vectors: &Points) -> Directions {
-        let (isa, width, mut values) = (Isa::best(), vectors.width, vec![0; vectors.values.len()]);
-        let round = |(vector, values): (&[f32], &mut [i8])| {
-            dense::quantize(isa, vector, origin(width), values);
-            (dense::dot_i8(isa, values, values).max(1) as f32).sqrt().recip()
-        };
-        let steps = vectors.iter().zip(values.chunks_mut(width)).map(round).collect();
-        Directions { width, ballot: Ballot::new(width, &values), values, steps }
-    }
-
-    fn get(&self, direction: usize) -> &[i8] {
-        &self.values[direction * self.width..][..self.width]
-    }
-
-    /// For each of some unit vectors, the number of about the nearest direction, and their cosine.
-    pub fn nearest(&self, units: &Points) -> Vec<(usize, f32)> {
-        let (isa, mut rounded) = (Isa::best(), vec![0; self.width]);
-        let measure = |(unit, leaders): (&[f32], Vec<u32>)| {
-            let leaders = leaders.iter().map(|&direction| direction as usize);
-            leaders.clone().for_each(|direction| prefetch(self.get(direction)));
-            let step = dense::quantize(isa, unit, origin(self.width), &mut rounded);
-            let cosine =
-                |at| dense::dot_i8(isa, &rounded, self.get(at)) as f32 * step * self.steps[at];
-            leaders
-                .map(|at| (at, cosine(at)))
-                .max_by(|a, b| a.1.total_cmp(&b.1))
-                .unwrap_or_default()
-        };
-        units.iter().zip(self.ballot.leaders(isa, &units.values, MEASURED)).map(measure).collect()
+    /// The number of the direction that is nearest to a `unit` vector, and their cosine.
+    pub fn nearest(&self, router: &mut Router, unit: &[f32]) -> (usize, f32) {
+        let number = |at: LeafPosition| at.branch as usize * BRANCH_DIRECTIONS + at.leaf as usize;
+        let nearest = router.nearest(&self.0, unit, 1).first();
+        nearest.map_or((0, 0.0), |it| (number(it.position), 1.0 - it.distance / 2.0))
     }
 
     /// Takes so many `times` a direction from a vector.
     pub fn subtract(&self, direction: usize, times: f32, vector: &mut [f32]) {
-        let step = times * self.steps[direction];
-        for (value, &byte) in vector.iter_mut().zip(self.get(direction)) {
-            *value -= step * f32::from(byte);
+        let branch = &self.0[direction / BRANCH_DIRECTIONS];
+        let Centroid { shape, coordinates } =
+            &branch.leaves[direction % BRANCH_DIRECTIONS].centroid;
+        for (value, byte) in vector.iter_mut().zip(&coordinates[..]) {
+            *value -= times * shape.step * f32::from(byte.cast_signed());
         }
     }
 }
@@ -87,8 +63,15 @@ impl Training {
     }
 
     /// The directions as they now are.
-    pub fn directions(&self) -> Directions {
-        Directions::of(&self.sums)
+    pub fn directions(&self, space: &Space) -> Directions {
+        let branch = |sums: &[f32]| {
+            let leaves =
+                sums.chunks(self.sums.width).map(|sum| Leaf::bare(0, Centroid::direction(sum)));
+            Branch::in_memory(space, &Vec::from_iter(leaves))
+        };
+        Directions(
+            self.sums.values.par_chunks(BRANCH_DIRECTIONS * self.sums.width).map(branch).collect(),
+        )
     }
 
     /// Adds some unit vectors of a batch to the directions that they have `chosen`.
@@ -128,35 +111,24 @@ pub(super) fn normalize(vector: &mut [f32]) -> f32 {
 
 #[cfg(test)]
 mod tests {
+    use cellsync_codec::Metric;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
-    fn random_units(count: usize, seed: u64) -> Points {
-        let (mut random, mut values) = (ChaCha8Rng::seed_from_u64(seed), vec![0.0; 128 * count]);
-        values.fill_with(|| (0..4).map(|_| random.random_range(-1.0..1.0)).sum());
-        values.chunks_mut(128).for_each(|unit| _ = normalize(unit));
-        Points { width: 128, values }
-    }
-
     #[test]
-    fn each_direction_is_nearest_to_itself_and_leaves_nothing() {
-        let mut units = random_units(1025, 1);
-        let directions = Directions::of(&units);
-        let found = directions.nearest(&units).into_iter().enumerate();
-        for (unit, (number, (nearest, cosine))) in units.values.chunks_mut(128).zip(found) {
+    fn each_direction_of_several_branches_is_nearest_to_itself_and_leaves_nothing() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut values = vec![0.0; 64 * (2 * BRANCH_DIRECTIONS + 1)];
+        values.fill_with(|| random.random_range(-1.0..1.0));
+        let training = Training::new(Points { width: 64, values: values.clone() });
+        let directions = training.directions(&Space::new(64, Metric::Dot, 1).unwrap());
+        for (number, unit) in values.chunks_mut(64).enumerate() {
+            normalize(unit);
+            let (nearest, cosine) = directions.nearest(&mut Router::default(), unit);
             directions.subtract(nearest, cosine, unit);
             assert!(nearest == number && normalize(unit) < 0.02);
         }
-    }
-
-    #[test]
-    fn the_directions_found_for_random_vectors_are_nearly_as_near_as_the_nearest() {
-        let (all, units) = (random_units(3000, 1), random_units(200, 2));
-        let best =
-            |unit| all.iter().map(|it| dense::dot(Isa::best(), it, unit)).fold(0.0, f32::max);
-        let found: f32 = Directions::of(&all).nearest(&units).iter().map(|it| it.1).sum();
-        assert!(found > 0.97 * units.iter().map(best).sum::<f32>());
     }
 }

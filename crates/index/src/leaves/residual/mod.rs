@@ -77,7 +77,7 @@ impl Grouping {
         let whitening = learn_whitening(space.width(), &clusters, records);
         whitening.as_ref().inspect(|it| it.apply(&mut points));
         let training = Training::new(points);
-        let pursuit = Pursuit::new(training.directions(), whitening, middle);
+        let pursuit = Pursuit::new(training.directions(space), whitening, middle);
         let groups = vec![Vec::new(); seeds.len()];
         Some(Grouping { clusters, pursuit, training: Some(training), groups })
     }
@@ -108,7 +108,7 @@ impl Grouping {
                 .add(&self.pursuit.copies(piece, records, |it| (it.direction, it.unit.to_vec())));
         }
         training.end_batch();
-        self.pursuit.directions = training.directions();
+        self.pursuit.directions = training.directions(space);
         if training.batches.is_multiple_of(RATIONED_EVERY) {
             let stride = row_count(&self.clusters).div_ceil(SAMPLED_ROWS);
             self.pursuit.ration(&Vec::from_iter(members(&self.clusters).step_by(stride)), records);

@@ -9,7 +9,8 @@ use rayon::prelude::*;
 use super::directions::{Directions, normalize};
 use super::whitening::Whitening;
 use super::{COPIES_EACH, Member, into_unit_residuals, points_of};
-use crate::leaves::points::{Points, THREAD_POINTS};
+use crate::leaves::points::THREAD_POINTS;
+use crate::leaves::route::Router;
 use crate::records::{Records, Row};
 
 /// The most second copies of one row.
@@ -64,59 +65,39 @@ impl Pursuit {
         records: &Records,
         note: impl Fn(SecondCopy<'_>) -> T + Sync,
     ) -> Vec<T> {
-        let copies = |members| {
-            let mut notes = Vec::new();
-            self.pursue(members, records, |copy| notes.push(note(copy)));
+        let copies = |router: &mut Router, members: &[Member<'_>]| {
+            let (mut points, mut notes) = (points_of(members, records), Vec::new());
+            let distance = |point| dense::squared_distance(Isa::best(), point, &self.middle).sqrt();
+            let distances = Vec::from_iter(points.iter().map(distance));
+            let lengths = into_unit_residuals(&mut points, members);
+            self.whitening.as_ref().inspect(|it| it.apply(&mut points));
+            for (at, unit) in points.values.chunks_mut(points.width).enumerate() {
+                let length = lengths[at] / distances[at].max(f32::MIN_POSITIVE);
+                self.pursue(router, (members[at].0, unit, length), |copy| notes.push(note(copy)));
+            }
             notes
         };
-        members.par_chunks(THREAD_POINTS).flat_map_iter(copies).collect()
+        members.par_chunks(THREAD_POINTS).map_init(Router::default, copies).flatten_iter().collect()
     }
 
     fn pursue(
         &self,
-        members: &[Member<'_>],
-        records: &Records,
+        router: &mut Router,
+        (row, unit, mut length): (Row, &mut [f32], f32),
         mut note: impl FnMut(SecondCopy<'_>),
     ) {
         let (most, least) = self.least_length.map_or((1, 0.0), |least| (MOST_COPIES, least));
-        let mut units = points_of(members, records);
-        let distance = |point| dense::squared_distance(Isa::best(), point, &self.middle).sqrt();
-        let distances = Vec::from_iter(units.iter().map(distance));
-        let lengths = into_unit_residuals(&mut units, members).into_iter().zip(distances);
-        let lengths = lengths.map(|(length, distance)| length / distance.max(f32::MIN_POSITIVE));
-        let mut rows = Vec::from_iter(members.iter().map(|&(row, _)| row).zip(lengths));
-        keep_long(&mut units, &mut rows, least);
-        self.whitening.as_ref().inspect(|it| it.apply(&mut units));
-        for copies in 1..=most {
-            let nearest = self.directions.nearest(&units);
-            let residuals = units.values.chunks_mut(units.width).zip(&mut rows);
-            for ((unit, (row, length)), (direction, cosine)) in residuals.zip(nearest) {
-                let is_worthwhile = cosine * *length >= LEAST_LIFT;
-                if is_worthwhile {
-                    note(SecondCopy { row: *row, direction, unit, length: *length });
-                }
-                if is_worthwhile && copies < most {
-                    self.directions.subtract(direction, cosine, unit);
-                    *length *= HANDICAP * normalize(unit);
-                } else {
-                    *length = 0.0;
-                }
+        for _ in 0..most {
+            if length < least.max(LEAST_LIFT) {
+                return;
             }
-            keep_long(&mut units, &mut rows, least);
+            let (direction, cosine) = self.directions.nearest(router, unit);
+            if cosine * length < LEAST_LIFT {
+                return;
+            }
+            note(SecondCopy { row, direction, unit, length });
+            self.directions.subtract(direction, cosine, unit);
+            length *= HANDICAP * normalize(unit);
         }
     }
-}
-
-/// Keeps only the residuals that may get a copy, as `units` and as `rows` with their lengths.
-fn keep_long(units: &mut Points, rows: &mut Vec<(Row, f32)>, least_length: f32) {
-    let (width, mut kept) = (units.width, 0);
-    for at in 0..rows.len() {
-        if rows[at].1 >= least_length.max(LEAST_LIFT) {
-            units.values.copy_within(at * width..(at + 1) * width, kept * width);
-            rows[kept] = rows[at];
-            kept += 1;
-        }
-    }
-    units.values.truncate(kept * width);
-    rows.truncate(kept);
 }

@@ -31,7 +31,7 @@ Scattered queries on 2M generated rows, under a random filter of 1%. `search_ben
 Today's budgets start small and grow, so in the third row the slowest searches paid for both ways. Changing over sooner costs the queries that would just have finished by rank.
 
 Bytes flatter this design. On four busy Xeon cores the median went from 8.4 to 2.3 ms between the first two rows, and for fault notes from 7.1 to 3.9, in one run each.
-A modelled Cortex-A55 is bound by computing, and takes 14 ms.
+A modelled Cortex-A55 is bound by computing, and takes 14 ms. [Screening the matches](screening-matches.md) later cut that.
 
 ## The bitmap
 Working out the matches took 0.9 ms on one modelled core. Its shards are now jobs for the search's threads, and a thread keeps the bitmap's memory.

@@ -53,6 +53,20 @@ Those times moved by half with the machine's load, and the first table's last co
 
 Asking for 40 neighbours made a search with a vector take 2.3 times as long as a plain one. It now does so only when the words' matches tie.
 
+## Sharing a search among the cores
+
+Typos and sentences missed the target of 3 ms on one core. Each of the search's threads now looks terms up, counts and weighs in a quarter of the shards. Short postings are also counted
+without a bitmap, which gained nothing that one core's times show. These are p50 / p99 in ms, on an overloaded Xeon VM.
+
+| Cores | A typo | Six words | A sentence |
+| --- | ---: | ---: | ---: |
+| One | 4.1 / 5.9 | 2.5 / 4.6 | 4.0 / 7.0 |
+| Four, first run | 3.6 / 6.2 | 1.3 / 2.3 | 2.3 / 3.8 |
+| Four, second run | 1.8 / 2.7 | 1.2 / 5.2 | 1.9 / 6.3 |
+| Four, third run | 1.6 / 2.3 | 1.1 / 2.0 | 1.5 / 2.9 |
+
+So the medians about halve, and only the third run met the target for every kind. No idle machine has timed it. Each thread starts with no score to beat, which is probably why four don't give a quarter.
+
 ## On a full tablet
 
 Disk went from 1,203 to 1,321 MB, and the heap while seeding from 59 to 63 MB. Words were about 11% of the processor time of seeding, which takes it past its target of 30 s.

@@ -97,4 +97,4 @@ A profile shows the helpers waiting, and no cost of reclaiming that would explai
 ## On an idle machine
 
 With all of the changes to search, the main job's p50 fell from 2.8 to 0.8 ms, and its p99 from 6.3 to 3.1. But the quickest kinds now have the longest tail: held-out queries and filters of 0.01% both have a p99 of 3.7 ms,
-where the latter had under 2.5. That is their median and about one time slice of the scheduler, so we suspect the helpers' new placement. It has not been traced.
+where the latter had under 2.5. [Helpers were in the search's way](helpers-in-the-way.md).

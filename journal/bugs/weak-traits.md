@@ -32,12 +32,12 @@ in the rerank. Of the 219 that were never scanned, 206 had no second copy. A res
 
 ## Fix
 
-1. **Slack past the ceiling ranks by mean distance alone.** At a fixed 240,000 codes, eight sets went from 0.44 to 0.90 up to 0.56 to 0.99.
-2. **A lost query scans six times what its latest hit took,** since no fixed budget finds hits that lie anywhere. Four times gave 0.964 at worst, and eight 0.984.
+1. **Slack past the ceiling ranks by mean distance alone.** At a fixed 240,000 codes, that gained 0.08 to 0.20 on each of eight sets.
+2. **A lost query scans six times what its latest hit took,** since no fixed budget finds hits that lie anywhere. Four times gave 0.964 at worst, and eight 0.982.
 3. **More queries count as lost.** One wide leaf had kept a query from being foreign, so hits are now also compared with the median block. A hit far past the calibrated ceiling counts too, and so do weak hits in an easy index.
 
 A row is a subject, plus a trait and noise of the lengths below. Each cell is the worst of four kinds of query, which have up to 0.9 as much of a subject as a row has of its trait.
-The last column has 100 queries a kind, and the others 300. The last three sets were made after the constants were fixed, and have 300 throughout.
+A kind has 100 to 300 queries. The last four sets were made after the constants were fixed.
 
 | Rows, dimensions | Trait, noise | 0.2.0 | Before | Now |
 | --- | --- | ---: | ---: | ---: |
@@ -46,13 +46,12 @@ The last column has 100 queries a kind, and the others 300. The last three sets 
 | 2M, 96 | 0.45, 0.35 | 0.853 | 0.925 | 0.983 |
 | 1M, 128, dot | 0.6, 0.2 | 0.869 | 0.903 | 0.986 |
 | 400,000, 192 | 0.55, 0.6 | 0.965 | 0.908 | 0.989 |
-| 2M, 128 | 0.55, 0.6 | 0.657 | 0.590 | 0.960 or more |
-| 900,000, 192 | 0.7, 0.9 | 0.781 | 0.782 | 0.975 or more |
+| 2M, 128 | 0.55, 0.6 | 0.657 | 0.590 | 0.988 |
+| 900,000, 192 | 0.7, 0.9 | 0.781 | 0.782 | 0.989 |
 | 850,000, 160, l2 | 0.45, 0.35 | | | 0.994 |
 | 650,000, 256, dot | 0.55, 0.6 | | | 0.994 |
 | 1.9M, 128 | 0.7, 0.9 | 0.806 | | **0.783** |
-
-"Or more" marks a kind that was last run before the sign of an easy index was added.
+| 800,000, 192, subjects of 100 rows | 0.7, 0.9 | 0.849 | | **0.740** |
 
 Most of these queries now scan everything. Among 2M generated or mixed rows, the codes at p50 and p99 didn't move, but those at p99.9 under a filter by topic or cluster rose by up to 45%.
 New photos among 100,000 scan 105,000 codes at the median, where they scanned 30,000. In an easy index whose own neighbours have cosines near 0.5, the mean held-out query went from 7,000 codes to 53,000.
@@ -66,9 +65,9 @@ New photos among 100,000 scan 105,000 codes at the median, where they scanned 30
 
 ## Tests
 
-`a_query_for_a_weak_trait_finds_it_under_every_subject`, and `a_rare_weak_trait_is_found_among_many_rows_of_narrow_subjects`.
+`a_query_for_a_weak_trait_finds_it_under_every_subject`, and `a_rare_weak_trait_is_found_among_many_rows_of_narrow_subjects`. Without the fix, the second gets 0.87 beside 2M other rows, but passes beside 800,000.
 
 ## What is left
 
 Where subjects are wide and the index isn't easy, a query for a trait shows the same signs as typed text. Slack for both would multiply the main job's scans by six.
-`a_rare_weak_trait_is_found_among_many_rows_of_small_wide_subjects` gets 0.86, and is expected to fail. A second copy of every row might help, and was not tried.
+`a_rare_weak_trait_is_found_among_many_rows_of_small_wide_subjects` is expected to fail. A second copy of every row might help, and was not tried.

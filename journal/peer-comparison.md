@@ -24,3 +24,15 @@ of 16, into the wrong lists. They are now added at 256, and the width at search 
 **The binding is not the cost.** At k = 10 a search from Python takes 2 µs more than the library reports on small sets, and
 5 µs more at 2M, where the search has pushed the interpreter out of the cache. The
 query is copied, so that the GIL can be released, and nothing else is converted until it is read.
+
+**Half of SymphonyQG's time is not shown for 0.3.0.** The comparison was not run again, because the Python binding was not built in time. The last run is below, from commit c35b7ec on one EPYC core.
+It missed by far: typed queries took 3.3 times as long as SymphonyQG's at 0.97. They now read about a fifth of the bytes, and even a fifth of the time would miss. That is an estimate.
+
+| Engine | Held-out: recall | p50 / p99, µs | Typed mix: recall | p50 / p99, µs | Memory, MB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| cellsync, on its defaults | 0.990 | 269 / 1,443 | 0.978 | 1,249 / 1,611 | 893 |
+| SymphonyQG, tuned to 0.97 | 0.971 | 64 / 106 | 0.970 | 384 / 537 | 4,625 |
+| SymphonyQG, at cellsync's recall | 0.990 | 159 / 249 | 0.979 | 551 / 778 | 4,625 |
+
+The others were each run on a busier day. At 0.97, the typed mix's p50 was 2.5 ms for ScaNN, 3.2 for Faiss HNSW and 22 for Faiss IVF-RaBitQ. USearch and Faiss
+IVF-PQ have not been run at this size.

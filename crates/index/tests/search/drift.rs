@@ -156,7 +156,7 @@ fn assert_recall_of_rare_traits(strength: f32, noise: f32) {
         model
     });
     let queries = blends(&mut source, [&traits, &subjects], 0.8 * strength, 0.0, 60);
-    let (recall, scanned) = model.measure_beside(&[&unrelated.index.snapshot(); 40], &queries, 10);
+    let (recall, scanned) = model.measure_beside(&[&unrelated.index.snapshot(); 100], &queries, 10);
     assert!(recall >= 0.96, "recall is only {recall}, from {scanned} codes");
 }
 

@@ -110,6 +110,10 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [peer-comparison](peer-comparison.md) | Each peer is given its best settings. |
 | [light-clients](light-clients.md) | The load test's clients run a tablet's own sync. |
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
+| [whole-fleet](whole-fleet.md) | Why two shift changes of 40,000 clients missed their targets. |
+| [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |
+| [helpers-in-the-way](helpers-in-the-way.md) | A search's threads keep out of its way. |
+| [screening-matches](screening-matches.md) | A sparse filter's matches are screened by half of each code. |
 | [year](year.md) | A year is run in fast motion. |
 | [baseline](baseline.md) | The commit that later versions are timed against. |
 | [windows](windows.md) | How a device runs on Windows. |

@@ -75,4 +75,4 @@ The two were not measured apart. Nor were two later savings: a second encoding o
 
 1.5M upserts read 61 GB, which was blamed on each publish reading its cells' codes. By arithmetic that is only a third. The recall check reads all the originals whenever a sixteenth is new, which comes to 16 times 2.3 GB.
 Larger publishes would delay reads, and rarer checks would weaken recall's guard. So a node keeps the region's blobs on its own disk while a bulk load lasts.
-In a small test it then reads under a tenth of what it writes. The log's 2.4 GB should be most of what remains, but **the full load has not been measured.** One try, beside other work, had not ended after 150 s, where the old code alone took 105.
+[The full load](bulk-loads.md) then reads 2.5 GB.

@@ -28,11 +28,12 @@ A node whose link is full gives a writer 15 s instead of 3.5 s, and turns away p
 The node doesn't stand aside, since all of its tablets would then fill the others' links.
 
 **Limits.** A cloud of one or two nodes can't tell its own link from the other's, and does none of this. If two of three nodes are stuck at once, the third waits 15 s for them.
+Machines whose hosts keep them waiting delay pings too, and may be taken for a full link. That [probably happened](whole-fleet.md#on-sixty-machines) in the one large run since.
 
 ## Result
 
 Four nodes, the stand-in for S3 and 800 light clients with 600 captures each shared one loopback, in a network namespace. A token bucket (`tc qdisc ... tbf overhead 30000`, with a queue of 150 packets)
-held it to 12,000 packets a second, about half of what they ask. The machine was busy, and the drivers' timers ran 0.2 to 0.6 s late at p99. The changes were not measured apart.
+held it to 12,000 packets a second, which is well under what they ask. The machine was busy, and the drivers' timers ran 0.2 to 0.6 s late at p99. The changes were not measured apart.
 
 | | No limit | Before | After |
 | --- | ---: | ---: | ---: |

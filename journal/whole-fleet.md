@@ -37,8 +37,8 @@ The trigger was the test's network, but what followed was the product's own, and
 Three nodes were not tried, as each would have needed four times the packets and more files than it could have.
 
 **15,000 clients,** in 60 regions, were meant to fit. One node failed to start, as the last run's process still had its port, so five took them, and four after the loss.
-[The benchmarks](../docs/benchmarks.md#many-clients) have the figures. The tunnels were 95% busy before the loss, and dropped up to 10,000 packets a second after it.
-Every promise held. One part took 170 s longer than the others to end its shift change, though its clients had all drained. We didn't find out why.
+They confirmed 81% of the links, a confirmation took 8.5 s at p99, and 99% had caught up in 109 s. The tunnels were 95% busy before the loss, and dropped up to 10,000 packets a second after it.
+Every promise held. One part took 170 s longer than the others to end its shift change, though its clients had all drained. Probably a back-office call to the lost node waited out its limit of 300 s.
 
 ## The second question for many machines
 
@@ -55,6 +55,27 @@ A borrowed machine carries the packets of about 2,500 clients, so **six machines
 | 8 disks | 4 | Each has room for 20 GB, with one copy of each object. |
 
 If the nodes turn out to be short of processor time, the same run follows once with all 4 cores for each, which tells an operator what is enough.
+
+## On sixty machines
+
+**The targets were missed, and the question is still open,** since the nodes used only 20 of their 48 cores. [The benchmarks](../docs/benchmarks.md#many-clients) have the figures and the checker's verdict.
+The store was Ceph with **one copy** of each object. The build had the [fix for a full network](a-full-network.md) and no link-time optimization, and came before the release's last changes.
+The cluster took 153 core-hours. It was held for 36 minutes, and stood idle for 22 of them by our fault. No time was left for a second run.
+
+This time the cloud didn't collapse. It confirmed 50 to 58% of the links in its better stretches. No node ran out of files, the nodes' tunnels dropped 941 packets at the peak, and a writer was taken for stuck twice.
+We didn't isolate what held it back. The logs show these things:
+
+- **The machines didn't get their cores.** Over the peak their hosts withheld up to 17% of a node's time, 20% of a disk's and 43% of a driver's. One node lost 38% for seconds on end.
+- **The store stalled, and unevenly.** Two gateways of the eight refused calls for most of the first minute, and so held up six nodes. On a node of another gateway, a commit's write took 15 to 30 ms at best,
+  and 0.3 to 3.8 s in most of the slow stretches.
+- **Nodes stood aside in turn, 65 times.** In 61 of those, a node's trial of the store failed while another's was quick. That is right for a node whose gateway has failed, but 21 of the 24 did it,
+  and each time their tablets and regions moved. **This is the product's own, and is not fixed.** Nothing limits how many nodes stand aside for their store, as one in four does for processor time.
+- **Nodes refused 52,000 requests in the first 10 s, with processor time to spare.** Machines that are kept waiting delay pings as a full link does, so the new rule probably turned tablets away.
+  It may have shed more than it had to. A node neither logs nor counts that its link is full, so we can't tell.
+- **The busiest region finished last.** It has a tenth of the clients, and five of the seven that the checker named as short.
+
+The roofline is the nodes' processor time. At 34 to 42 s a GB, 0.93 GB/s takes 31 to 39 cores before downloads, of the 40 that are left after the loss. So even a sound run has next to no slack.
+The next one needs machines with cores of their own, a store that has first been shown to take 1 GB/s alone, and a metric for each cause of a refusal.
 
 ## The status
 

@@ -1,6 +1,6 @@
 # The simulator's seeds that still fail
 
-Each of these was traced by reading its trace and the code. None has a fix in this release. All still fail on 51ead0e0: `cargo run -p cellsync-sim -- --seed SEED`.
+Each seed in the tables was traced by reading its trace and the code. None has a fix in this release. All still fail on 51ead0e0: `cargo run -p cellsync-sim -- --seed SEED`.
 
 ## Seeds 4,100,000 to 4,111,999, on 4d097d88
 
@@ -17,9 +17,16 @@ Eight of the 12,000 failed.
 | 4103313 | A filtered search finds a capture that the plain search before it lacked. | The tablet's reads were failing, and then a later read succeeded. The check probably demands that the second answer be incomplete too. | model | likely |
 | 4110019 | An answer that says `complete: false` has the back office's record, which the tablet's add had replaced. | The tablet's only log file was unreadable. The model excuses the missing add, but not the older record. | model | likely |
 
-## Seeds 5,000,000 to 5,014,999, on 51ead0e0
+## Seeds 5,000,000 to 5,019,999, on 51ead0e0
 
-All 15,000 passed. That shows no fix, since the simulator was the same and the eight seeds above still fail.
+Two of the 20,000 failed. The lower rate shows no fix, since the simulator was the same and the eight seeds above still fail.
+
+| Seed | What is seen | Cause | Fault of | How sure |
+| --- | --- | --- | --- | --- |
+| 5015439 | `restore --lost-store` reports that it couldn't carry over a rollback. | A node that ran during the restore may have dropped the rollback's target version. The model excuses that only if the snapshot has served. | model | a guess |
+| 5016502 | A restored backup's add loses to a delete that a lift should have passed. | It looks like 4109842. | product | a guess |
+
+Past that range, 5020020 fails with "t0 has become incomplete", and has not been traced.
 
 ## Leads for the fixes
 

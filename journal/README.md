@@ -114,6 +114,9 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |
 | [helpers-in-the-way](helpers-in-the-way.md) | A search's threads keep out of its way. |
 | [screening-matches](screening-matches.md) | A sparse filter's matches are screened by half of each code. |
+| [bulk-loads](bulk-loads.md) | What a bulk load reads, and where its time goes. |
+| [quicker-rebuilds](quicker-rebuilds.md) | What was tried to win back a first download's time. |
+| [earlier-figures](earlier-figures.md) | Measurements of earlier code. |
 | [year](year.md) | A year is run in fast motion. |
 | [baseline](baseline.md) | The commit that later versions are timed against. |
 | [windows](windows.md) | How a device runs on Windows. |

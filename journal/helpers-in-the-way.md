@@ -68,3 +68,8 @@ replay, with 3 ms to scan the new leaves and 1.5 for the rest, they would take a
 | Idle | 6.9 | 23 | 36 |
 
 Not tried: evicting the arriving region's codes as they are written, which take half of the codes' memory from the old region. Searches score rows of both, so it would save perhaps a tenth to a fifth of the reads.
+
+## On an idle machine
+
+`cellsync fleet --preset short --idle-s 2 --kbps 5000` ran three times each, in turn, with this change alone. The unfiltered p99 went from 3.17, 3.23 and 3.25 ms to 1.75, 2.06 and 1.72.
+That of held-out queries went from 3.6 to 1.2 ms. The p50 and recall stayed. One run with the change had a stall of 48 ms over HTTP, which was not traced.

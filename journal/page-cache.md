@@ -87,7 +87,7 @@ Background threads ran at a low priority, which still lets one interrupt a searc
 The gain wasn't measured on its own: in the benchmark, p99 during the shift change is 1.03 times the idle one.
 
 ## The whole tablet under 256 MB, for 0.1.0
-Two shift changes at `80e5152` are in the [app guide](../docs/benchmarks.md#when-memory-is-short). Their p99 was 13 to 16 ms, where
+Two shift changes at `80e5152` are in the [app guide](earlier-figures.md#when-memory-is-short). Their p99 was 13 to 16 ms, where
 one run on a Xeon had 7 ms during the shift change and 14 when idle. The machine and its load both differ, and part of
 each run was traced, so they don't show whether the code got slower. Recall was higher, 0.973 to 0.976 against 0.967, and a search made
 99 requests on average against 87. Calibration now takes 512 trials when memory is short, and may have chosen a wider

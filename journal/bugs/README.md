@@ -345,3 +345,4 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A cut link could end the app with SIGPIPE](sigpipe.md)
 - [`verify` called a sound tablet damaged after a power loss](verify-after-a-power-loss.md)
 - [A watcher that called its device panicked or hung](watcher-on-the-sync-thread.md)
+- [The simulator's seeds that still fail](open-seeds.md)

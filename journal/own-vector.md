@@ -49,3 +49,5 @@ signs, tight clusters fill one bucket, and every insert would write to it.
 
 A row keeps its leaf while others are made around it. If eight come to be clearly nearer before the next regroup,
 the row is found only as any other neighbour is.
+
+[Stopping by proof](stopping-by-proof.md) has since closed that gap.

@@ -1,6 +1,6 @@
 # Stopping by witnesses
 
-This replaces the rule in [search-budget.md](search-budget.md).
+This replaces the rule in [search-budget.md](search-budget.md). [Stopping by proof](stopping-by-proof.md) has since replaced it.
 
 ## Problem
 

@@ -10,7 +10,7 @@ Leaves form around subjects, and are narrow, so nothing unscanned seems plausibl
 
 ## Two rounds of slack
 
-A doubtful query gets [slack](../../docs/search.md#slack), as it did in 0.2.0. The old signs of doubt, rivals and weak guidance, still left 0.66 for queries with half a subject.
+A doubtful query gets slack, as it did in 0.2.0. The old signs of doubt, rivals and weak guidance, still left 0.66 for queries with half a subject.
 Scanning 25,000 codes after any late witness only raised that to 0.71. So a query is also doubtful if it is unlike the members of every near leaf. Six such sets now meet 0.98 or more of what an exhaustive scan does.
 
 My first slack was 200,000 codes, and ended between 600,000 and 1.5M rows. Larger sets then showed that to be too little. These are true recalls, of the worst kind that had 0.95 before:
@@ -71,3 +71,5 @@ New photos among 100,000 scan 105,000 codes at the median, where they scanned 30
 
 Where subjects are wide and the index isn't easy, a query for a trait shows the same signs as typed text. Slack for both would multiply the main job's scans by six.
 `a_rare_weak_trait_is_found_among_many_rows_of_small_wide_subjects` is expected to fail. A second copy of every row might help, and was not tried.
+
+[Stopping by proof](../stopping-by-proof.md) has since replaced slack, and that test passes.

@@ -16,8 +16,6 @@ pub const DIMS: RangeInclusive<usize> = 2..=4096;
 /// The largest magnitude of a value under l2 and dot, so that no squared distance overflows.
 pub const MAX_MAGNITUDE: f32 = 1e15;
 
-/// A sparse vector uses at most one of so many dimensions.
-const SPARSE_ONE_IN: usize = 8;
 /// Rounding leaves a point this share of its length from where it should be, at most.
 pub(crate) const ROUNDING: f32 = 1e-6;
 
@@ -187,14 +185,6 @@ impl Space {
     pub(crate) fn unproject<'a>(&self, point: &'a mut [f32]) -> &'a [f32] {
         self.rotation.undo(Isa::best(), point);
         &point[..self.dim]
-    }
-
-    /// Whether the vector of this `point` was zero in nearly all of its dimensions.
-    pub fn is_sparse(&self, point: &[f32]) -> bool {
-        let rounding = ROUNDING * dense::dot(Isa::best(), point, point).sqrt();
-        let used =
-            self.unproject(&mut point.to_vec()).iter().filter(|it| it.abs() > rounding).count();
-        used * SPARSE_ONE_IN <= self.dim
     }
 
     /// Lower is nearer: the squared distance of two points, or under dot their negated product.

@@ -7,7 +7,6 @@
 pub mod bitmaps;
 mod cache;
 pub mod dense;
-pub mod groups;
 mod isa;
 pub mod signs;
 mod simd;

@@ -12,6 +12,8 @@
 //! | 4 | how many leaves it has |
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
@@ -22,6 +24,7 @@ use super::centroid::{Centroid, Encoder, Shape, aligned};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
+use crate::records::Records;
 
 /// The records that are nearest to one centroid, or else a [residual list](super::residual). A leaf
 /// that release 0.2.0 made also has second copies of records nearby.
@@ -32,9 +35,26 @@ pub(crate) struct Leaf {
     pub number: u32,
     /// One for each of `blobs`.
     checks: [Check; 2],
+    radius: Radius,
     /// Two [`PostingList`]s: the *base*, and a short or empty *delta* that takes inserts so that the
     /// base needn't be written again.
     pub blobs: [Bytes; 2],
+}
+
+/// The bits of [`Leaf::radius`], or of NaN. It is never stored, so it can't fall behind the codes.
+#[derive(Debug)]
+struct Radius(AtomicU32);
+
+impl Default for Radius {
+    fn default() -> Radius {
+        Radius(AtomicU32::new(f32::NAN.to_bits()))
+    }
+}
+
+impl Clone for Radius {
+    fn clone(&self) -> Radius {
+        Radius(AtomicU32::new(self.0.load(Relaxed)))
+    }
 }
 
 impl Leaf {
@@ -44,12 +64,32 @@ impl Leaf {
 
     /// A leaf whose blobs are yet to be attached.
     pub fn bare(number: u32, centroid: Centroid) -> Leaf {
-        Leaf { centroid, number, checks: Default::default(), blobs: Default::default() }
+        let (checks, radius, blobs) = Default::default();
+        Leaf { centroid, number, checks, radius, blobs }
     }
 
     /// Takes one of its blobs, or does without it.
     pub fn set(&mut self, which: usize, blob: Option<Blob>) {
         (self.blobs[which], self.checks[which]) = blob.map(Blob::into_parts).unwrap_or_default();
+        self.radius = Radius::default();
+    }
+
+    /// A distance from its centroid that no primary copy exceeds, once it has been learnt.
+    #[inline]
+    pub fn radius(&self) -> Option<f32> {
+        Some(f32::from_bits(self.radius.0.load(Relaxed))).filter(|radius| !radius.is_nan())
+    }
+
+    /// Reads its radius from its codes. Returns false if they are damaged.
+    pub fn learn_radius(&self, records: &Records) -> bool {
+        let space = records.anchors().space();
+        let [base, delta] = self.lists(space.width()).map(|list| list.radius(space));
+        // The check comes last, since a page may fail as it is read.
+        let is_intact = self.is_intact(records.trust());
+        if is_intact {
+            self.radius.0.store(base.max(delta).to_bits(), Relaxed);
+        }
+        is_intact
     }
 
     #[inline]
@@ -90,8 +130,6 @@ pub(crate) struct Branch {
     check: Check,
     by_distance: Bytes,
     by_product: Bytes,
-    /// Each leaf's [`Shape::variance`], padded to whole blocks.
-    pub variances: Vec<f32>,
     /// The positions of the leaves that are [loose](Shape::is_loose).
     pub loose: Vec<u32>,
     pub is_residual: bool,
@@ -148,8 +186,6 @@ impl Branch {
         });
         let Leaf { centroid, number, .. } = leaves.next()??;
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
-        let mut variances = Vec::from_iter(leaves.iter().map(|leaf| leaf.centroid.shape.variance));
-        variances.resize(leaves.len().next_multiple_of(LANES), 0.0);
         let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
         let loose = loose.map(|(position, _)| position).collect();
         let (blob, check) = (blob.clone(), Check::of(blob));
@@ -160,7 +196,6 @@ impl Branch {
             check,
             by_distance,
             by_product,
-            variances,
             loose,
             is_residual: leaves.iter().any(|leaf| leaf.centroid.shape.is_residual()),
             leaves,
@@ -179,6 +214,7 @@ impl Branch {
         let same = |(read, leaf): (&mut Leaf, &Leaf)| {
             read.blobs.clone_from(&leaf.blobs);
             read.checks.clone_from(&leaf.checks);
+            read.radius.clone_from(&leaf.radius);
             read.number == leaf.number
         };
         let complete = branch.leaves.len() == leaves.len();
@@ -240,7 +276,7 @@ mod tests {
                 let read = Branch::read(&space, &aligned(bytes));
                 prop_assert!(read.is_none_or(|branch| branch.leaves.len() <= bytes.len() / 64));
                 let list = PostingList::new(bytes, 64);
-                prop_assert!((0..list.block_count()).all(|at| !list.block(at as usize).1.is_empty()));
+                prop_assert!((0..list.rows.len().div_ceil(LANES)).all(|at| !list.block(at).1.is_empty()));
             }
         }
     }

@@ -1,5 +1,5 @@
-//! Making new leaves for many rows at once. These are *loose*: they have no second copies, so every
-//! search scans them until the next rebuild.
+//! Making new leaves for many rows at once. These are *loose*: their rows may be nearer to
+//! other leaves, until the next rebuild.
 
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;

@@ -10,7 +10,7 @@
 
 use std::f32::consts::FRAC_2_PI;
 
-use cellsync_codec::kmeans;
+use cellsync_codec::{Metric, Space, kmeans};
 use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 
@@ -20,6 +20,9 @@ use crate::records::Row;
 
 /// So few blocks are as quickly scanned as ranked.
 const FEW_BLOCKS: usize = 2;
+
+/// A stored scale has been rounded to eight bits, so the true one is at most this many times as large.
+const SCALE_ROUNDING: f32 = 1.0 + 1.0 / 128.0;
 
 /// One code's row, and which of the row's copies it is.
 #[derive(Clone, Copy, Debug)]
@@ -38,10 +41,6 @@ impl Entry {
 /// A view of such a blob. Any bytes make one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PostingList<'a> {
-    /// The block centroids and their variances together.
-    pub head: &'a [u8],
-    pub block_centroids: &'a [u8],
-    pub variances: &'a [[u8; 4]],
     pub blocks: &'a [u8],
     pub block_bytes: usize,
     pub rows: &'a [[u8; 4]],
@@ -56,33 +55,15 @@ impl<'a> PostingList<'a> {
         let block_bytes = block_bytes(width);
         let all = body.len().div_ceil(block_bytes + 4 * LANES);
         let block_centroids = if all > FEW_BLOCKS { all.div_ceil(LANES + 1) } else { 0 };
-        let sizes = [
-            block_centroids * block_bytes,
-            block_centroids * 4 * LANES,
-            (all - block_centroids) * block_bytes,
-        ];
-        let head = body.get(..sizes[0] + sizes[1]).unwrap_or_default();
-        let [block_centroids, variances, blocks] =
-            sizes.map(|size| body.split_off(..size).unwrap_or_default());
+        let sizes =
+            [block_centroids * (block_bytes + 4 * LANES), (all - block_centroids) * block_bytes];
+        let [_, blocks] = sizes.map(|size| body.split_off(..size).unwrap_or_default());
         let rows = if blocks.is_empty() { &[] } else { body.as_chunks().0 };
-        PostingList {
-            head,
-            block_centroids,
-            variances: variances.as_chunks().0,
-            blocks,
-            block_bytes,
-            rows,
-            primaries,
-        }
+        PostingList { blocks, block_bytes, rows, primaries }
     }
 
     pub fn primaries(&self) -> usize {
         (u32::from_le_bytes(*self.primaries) as usize).min(self.rows.len())
-    }
-
-    #[inline]
-    pub fn block_count(&self) -> u32 {
-        self.rows.len().div_ceil(LANES) as u32
     }
 
     /// A block's codes and its rows, of which there is one at least.
@@ -102,10 +83,21 @@ impl<'a> PostingList<'a> {
     /// for the product.
     pub fn dot_spread(&self) -> f32 {
         let width = 8 * (self.block_bytes - block_bytes(0)) / LANES;
-        let scales = (0..self.primaries())
-            .map(|at| Factors::read(self.block(at / LANES).0, at % LANES).scale);
-        let squares: f32 = scales.map(|scale| scale * scale).sum();
+        let squares: f32 = self.primary_scales().map(|scale| scale * scale).sum();
         squares * FRAC_2_PI * width as f32 / self.primaries().max(1) as f32
+    }
+
+    /// A distance from their centroid that no primary copy exceeds. A residual's scale is its squared
+    /// length over the sum of its magnitudes, and that sum is at most its length times the root of the
+    /// width. So this is a bound for any residual, and about a quarter over for most.
+    pub fn radius(&self, space: &Space) -> f32 {
+        let stored_times = if space.metric() == Metric::Dot { 1.0 } else { 2.0 };
+        let scale = self.primary_scales().fold(0.0, f32::max) / stored_times;
+        SCALE_ROUNDING * scale * (space.width() as f32).sqrt()
+    }
+
+    fn primary_scales(&self) -> impl Iterator<Item = f32> {
+        self.blocks.chunks_exact(self.block_bytes).flat_map(Factors::scales).take(self.primaries())
     }
 
     /// Starts loading the count of primary copies.

@@ -9,7 +9,7 @@ use cellsync_kernels::{Isa, dense};
 use super::centroid::{Centroid, Shape, origin};
 
 /// The standard error of `<y, v>` for a unit vector `v`: `sqrt(1 - 2/π)`.
-pub(crate) const SIGN_ERROR: f32 = 0.603;
+const SIGN_ERROR: f32 = 0.603;
 
 /// Tables and factors are rounded, so even a query that lies on a centroid has an error: that of a
 /// residual whose squared length is this share of the members'.
@@ -75,10 +75,6 @@ impl PreparedQuery {
         self.metric
     }
 
-    pub fn squared_length(&self) -> f32 {
-        self.squared_length
-    }
-
     /// [`cellsync_codec::Space::distance`] to a centroid.
     #[inline]
     pub fn distance(&self, centroid: &Centroid) -> f32 {
@@ -97,13 +93,31 @@ impl PreparedQuery {
         }
     }
 
-    /// The squared distance to a centroid at this [`PreparedQuery::distance`], whatever the metric.
+    /// A distance that no record is under if it lies within `radius` of a centroid at this
+    /// [`PreparedQuery::distance`]. It assumes nothing of the record's direction from there.
     #[inline]
-    pub fn squared_distance(&self, shape: &Shape, distance: f32) -> f32 {
-        match self.metric {
-            Metric::Dot => self.squared_length + shape.square + 2.0 * distance,
-            _ => distance,
-        }
+    pub fn least_distance(&self, shape: &Shape, distance: f32, radius: f32) -> f32 {
+        let length = shape.square.sqrt();
+        // The product with a centroid of bytes is that of a point whose values are up to half a step off.
+        let half_step = if shape.is_tight() { 0.0 } else { self.step / 2.0 };
+        let rounding = half_step * (self.width() as f32).sqrt() * length;
+        let least = match self.metric {
+            Metric::Dot => distance - rounding - self.squared_length.sqrt() * radius,
+            // On a sphere the records lie in a cap, and angles obey the triangle inequality.
+            Metric::Cosine if !shape.is_tight() => {
+                let cosine = |square: f32| (1.0 + shape.square - square) / (2.0 * length);
+                let sine = |cosine: f32| (1.0 - cosine * cosine).max(0.0).sqrt();
+                let [query, edge] = [distance - 2.0 * rounding, radius * radius]
+                    .map(|it| cosine(it).clamp(-1.0, 1.0));
+                if query < edge {
+                    2.0 - 2.0 * (query * edge + sine(query) * sine(edge))
+                } else {
+                    0.0
+                }
+            }
+            _ => ((distance - 2.0 * rounding).max(0.0).sqrt() - radius).max(0.0).powi(2),
+        };
+        if least.is_finite() { least } else { f32::NEG_INFINITY }
     }
 
     /// The terms for any codes around a centroid at this [`PreparedQuery::distance`].
@@ -167,4 +181,48 @@ impl PreparedQuery {
 #[inline]
 fn error(residual: f32, members: f32) -> f32 {
     SIGN_ERROR * residual.max(LEAST_RESIDUAL * members).sqrt()
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_codec::Space;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::super::centroid::Encoder;
+    use super::super::posting_list::{self, Entry, Order, PostingList};
+    use super::*;
+
+    /// The two members differ by as much in every coordinate, which leaves the radius nothing to spare.
+    /// The queries lie on the line through them, where the triangle inequality leaves nothing either.
+    #[test]
+    fn no_member_of_a_leaf_is_nearer_than_its_least_distance() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for round in 0..600 {
+            let metric = [Metric::Cosine, Metric::L2, Metric::Dot][round % 3];
+            let space = Space::new(64, metric, 1).unwrap();
+            let middle = [(); 32].map(|()| random.random_range(-1.0_f32..1.0));
+            let spread = random.random_range(-5.0_f32..1.0).exp();
+            let point = |along: f32| {
+                let point = middle.map(|it| [it + along * spread, it - along * spread]).concat();
+                let length = dense::dot(Isa::best(), &point, &point).sqrt();
+                let scale = if metric == Metric::Cosine { length } else { 1.0 };
+                Vec::from_iter(point.iter().map(|value| value / scale))
+            };
+            let members = [point(-1.0), point(1.0)];
+            let members = members.iter().map(Vec::as_slice);
+            let centroid = Centroid::of(metric, members.clone());
+            let entries = Entry::primaries(&[0, 1]).into_iter().zip(members.clone());
+            let encoder = &mut Encoder::new(&centroid, 64, metric);
+            let blob = posting_list::write(64, &[], |_| true, encoder, entries, Order::AsGiven);
+            let radius = PostingList::new(&blob, 64).radius(&space);
+            for point in [1.0, 1.1, 3.0, 100.0].map(point) {
+                let mut query = PreparedQuery::default();
+                query.set(&point, metric);
+                let least =
+                    query.least_distance(&centroid.shape, query.distance(&centroid), radius);
+                assert!(members.clone().all(|it| space.distance(&point, it) >= least), "{round}");
+            }
+        }
+    }
 }

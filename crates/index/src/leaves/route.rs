@@ -37,8 +37,6 @@ impl LeafPosition {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Probe {
     pub position: LeafPosition,
-    /// See [`LeafLanes`].
-    pub lane: u32,
     /// [`PreparedQuery::distance`] to its centroid.
     pub distance: f32,
 }
@@ -121,7 +119,7 @@ impl LeafLanes {
                 branches[position.branch as usize].leaves.get(position.leaf as usize)
             {
                 prefetch(std::slice::from_ref(leaf));
-                probes.push(Probe { position, lane, distance: 0.0 });
+                probes.push(Probe { position, distance: 0.0 });
             }
         }
         for at in 0..probes.len() + CENTROIDS_AHEAD {

@@ -1,8 +1,8 @@
 //! Rows that fit no leaf, as the first on a new topic don't.
 //!
-//! A search stops by what the leaves' spreads say of their members, so it would miss a row that lies
-//! far outside its leaf's. Such a *stray* goes to a loose leaf instead, which every search scans
-//! whole. Those split as other leaves do, and so give the next rebuild its new topics' centroids.
+//! A row that lay far outside its leaf's spread would widen the radius, so that few searches could
+//! rule the leaf out. Such a *stray* goes to a loose leaf instead.
+//! Those split as other leaves do, and so give the next rebuild its new topics' centroids.
 
 use std::collections::BTreeMap;
 

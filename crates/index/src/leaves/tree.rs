@@ -99,13 +99,6 @@ impl Tree {
         self.has_gaps = true;
     }
 
-    /// About how many codes a leaf has, going by their bytes.
-    pub fn codes_per_leaf(&self) -> f32 {
-        let leaves: usize = self.branches.iter().map(|branch| branch.leaves.len()).sum();
-        let code_bytes = 1.09 * (self.width() / 8 + 8) as f32;
-        (self.totals.bytes as f32 / code_bytes / leaves.max(1) as f32).max(1.0)
-    }
-
     /// Whether it has no leaf that could take a primary copy.
     pub fn is_empty(&self) -> bool {
         self.branches.iter().all(|branch| branch.is_residual)

@@ -9,7 +9,6 @@ use super::lookahead::Lookahead;
 use super::rerank::{Candidate, WIDEST_MARGIN};
 use super::scope::Scope;
 use super::traffic::Stage;
-use crate::filter::Selection;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};
 use crate::records::Row;
 
@@ -35,13 +34,7 @@ impl<'a> OpenList<'a> {
         OpenList { codes: list.blocks, rows: list.rows, block_bytes, terms, tight }
     }
 
-    /// How many codes it has.
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.rows.len()
-    }
-
-    /// A block, if there is one. Damage can make the lane of a block's centroid look used.
+    /// A block, if there is one.
     #[inline]
     pub fn block(&self, at: u32) -> Option<Block<'_>> {
         let (at, bytes) = (at as usize, self.block_bytes as usize);
@@ -69,12 +62,6 @@ impl Block<'_> {
         self.rows.len()
     }
 
-    /// The block narrowed to its selected rows, if it has any. Rows are a thirteenth of its bytes.
-    #[inline]
-    pub fn matching(self, selection: &Selection) -> Option<Self> {
-        self.only(selection.test(self.rows))
-    }
-
     /// The block narrowed to some `lanes`, if there are any.
     #[inline]
     pub fn only(self, lanes: u16) -> Option<Self> {
@@ -86,9 +73,8 @@ impl Block<'_> {
 #[derive(Debug, Default)]
 pub(super) struct Harvest {
     pub candidates: Vec<Candidate>,
-    /// How many codes were scanned, and how many of those passed the filter.
+    /// How many codes were scanned.
     pub scanned: usize,
-    pub matched: usize,
 }
 
 impl Harvest {
@@ -96,23 +82,7 @@ impl Harvest {
     pub fn take_from(&mut self, other: &mut Harvest) {
         self.candidates.append(&mut other.candidates);
         self.scanned += std::mem::take(&mut other.scanned);
-        self.matched += std::mem::take(&mut other.matched);
     }
-}
-
-/// [`scan`] of the selected rows alone.
-pub(super) fn scan_matches<'a>(
-    scope: &Scope<'_>,
-    selection: &Selection,
-    blocks: impl Iterator<Item = Block<'a>>,
-    limit: f32,
-    harvest: &mut Harvest,
-) {
-    let mut row_bytes = 0;
-    let blocks = blocks.inspect(|block| row_bytes += size_of_val(block.rows));
-    let blocks = Lookahead::new(blocks, |block| prefetch_start(block.rows));
-    scan(scope, blocks.filter_map(|block| block.matching(selection)), limit, harvest);
-    scope.traffic.add(Stage::Filter, row_bytes);
 }
 
 /// Adds a candidate for each row of `blocks` whose lower bound is within `limit`.
@@ -126,7 +96,7 @@ pub(super) fn scan<'a>(
     blocks.upcoming(BLOCKS_AHEAD).for_each(|block| prefetch(block.codes));
     let Some(current) = blocks.peek(0).copied().map(Cell::new) else { return };
     let mut sink = WithinLimit { block: &current, found: Vec::with_capacity(64) };
-    let (mut local, mut bytes) = (LocalTable::default(), 0);
+    let (margin, mut local, mut bytes) = (scope.part.rule.margin, LocalTable::default(), 0);
     while let Some(&Block { list: OpenList { tight, terms, .. }, .. }) = blocks.peek(0) {
         let table = scope.query.table(*tight, terms, &mut local);
         let runs = std::iter::from_fn(|| {
@@ -137,19 +107,14 @@ pub(super) fn scan<'a>(
             current.set(block);
             bytes += block.codes.len();
             harvest.scanned += block.len();
-            harvest.matched += block.lanes.count_ones() as usize;
-            Some(Run {
-                blocks: block.codes,
-                next,
-                terms: block.list.terms.bounds(scope.margin, limit),
-            })
+            Some(Run { blocks: block.codes, next, terms: block.list.terms.bounds(margin, limit) })
         });
         signs::scan(Isa::best(), table, runs, &mut sink);
     }
     // A margin that is wider than reranking's counts as a greater error.
-    let caution = (scope.margin / WIDEST_MARGIN).max(1.0);
+    let caution = (margin / WIDEST_MARGIN).max(1.0);
     harvest.candidates.extend(sink.found.iter().map(|&(bound, error, row)| Candidate {
-        estimate: bound + scope.margin * error,
+        estimate: bound + margin * error,
         error: caution * error,
         part: scope.number,
         row: Row::from_le_bytes(*row),

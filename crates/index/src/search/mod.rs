@@ -1,29 +1,24 @@
 //! The top k over several snapshots at once.
 //!
-//! A search `scan`s each snapshot's one-bit codes in rounds, the most promising first, until the
-//! `stop` rule's budget is spent. Each code gives an estimate and a lower bound, and the rows whose
+//! A search `scan`s each snapshot's one-bit codes in rounds, the nearest leaves first, until the
+//! `stop` rule ends it. Each code gives an estimate and a lower bound, and the rows whose
 //! bounds could beat the worst hit are `rerank`ed by their full codes. An answer depends only on the
 //! snapshots and the query.
 
 mod blocks;
 mod calibrate;
-mod exhaustive;
-mod frontier;
 mod hits;
 mod lookahead;
 mod matches;
-mod own;
+mod primaries;
 mod rerank;
-mod rivals;
 mod scan;
 mod scope;
 mod score;
 mod searcher;
-mod shard;
 mod stop;
 mod traffic;
-mod unopened;
-mod witnesses;
+mod unscanned;
 mod workers;
 
 use std::sync::Arc;
@@ -93,7 +88,6 @@ pub(crate) struct Part<'a> {
     pub branches: &'a [Arc<Branch>],
     /// How many rows the leaves hold, live or dead.
     pub rows: usize,
-    pub codes_per_leaf: f32,
     pub rule: StopRule,
 }
 
@@ -126,14 +120,9 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
 
 /// Leaves can't rank rows whose distances are under `least` in magnitude.
 fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> Found<'a> {
-    let mut parts: Vec<Part<'a>> =
+    let parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
-    // Leaves follow all the dimensions, so they say little of which records are high in just a few.
-    if parts.first().is_some_and(|it| it.records.anchors().space().is_sparse(query.point)) {
-        parts.iter_mut().for_each(|part| part.rule = StopRule::EXHAUSTIVE);
-    }
-    // Helpers take about as long to wake as this thread does to find out whether the query is hard.
-    let standby = parts.iter().any(scan::may_be_shared).then(workers::stand_by);
+    let standby = parts.iter().any(scan::is_shared).then(workers::stand_by);
     let filter = query.filter.filter(|filter| !filter.is_empty());
     let selections: Option<Vec<Selection>> =
         filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());
@@ -172,7 +161,7 @@ fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> 
     };
     Searcher::with(|searcher| {
         let work = match selections {
-            Some(_) if exhaustive::are_sparse(wanted, &parts) => {
+            Some(_) if primaries::are_sparse(wanted, &parts) => {
                 searcher.score_matches(task, workers())
             }
             _ => searcher.scan(task),

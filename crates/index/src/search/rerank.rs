@@ -7,7 +7,6 @@ use rustc_hash::FxHashSet;
 use super::Part;
 use super::matches::MatchTask;
 use super::score::{Share, Wanted};
-use super::witnesses;
 use super::workers::{SHARES, Workers};
 use crate::filter::Selection;
 use crate::records::Row;
@@ -76,7 +75,7 @@ pub(super) struct Reranker {
     point: Vec<f32>,
     /// The parts and rows that have been scored, or passed over for good.
     seen: FxHashSet<(u32, Row)>,
-    /// The witnesses so far, nearest first. The first `k` are the hits.
+    /// The `k` nearest rows so far, nearest first.
     best: Vec<Scored>,
     k: usize,
     /// How many codes have been scored, and their bytes.
@@ -102,16 +101,7 @@ impl Reranker {
     }
 
     pub fn best(&self) -> &[Scored] {
-        &self.best[..self.k.min(self.best.len())]
-    }
-
-    pub fn witnesses(&self) -> &[Scored] {
         &self.best
-    }
-
-    /// The distance that a new witness must beat.
-    fn witness_limit(&self) -> f32 {
-        self.best.get(witnesses::count(self.k) - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
     /// The distance to beat.
@@ -119,15 +109,15 @@ impl Reranker {
         self.best.get(self.k - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
-    /// Scores the candidates whose estimates make them witnesses, unless they can't be hits.
+    /// Scores the candidates whose estimates make them hits.
     pub fn rerank_likely(
         &mut self,
         parts: &[Part<'_>],
         candidates: &[Candidate],
         workers: &mut Workers,
     ) {
-        let reach = |it: &Reranker| (WIDEST_MARGIN, it.witness_limit());
-        self.enqueue(candidates, self.witness_limit());
+        let reach = |it: &Reranker| (WIDEST_MARGIN, it.limit());
+        self.enqueue(candidates, self.limit());
         self.score_in_batches(parts, 2 * self.k, reach, workers);
     }
 
@@ -211,7 +201,7 @@ impl Reranker {
             workers.share();
         }
         let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
-        let limit = self.witness_limit();
+        let limit = self.limit();
         workers.run(&mut self.shares[..used], |number, share| {
             let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
             share.score(parts, &self.point, rows, limit);
@@ -261,7 +251,7 @@ impl Reranker {
 
     /// Collects what the first `used` shares have scored.
     fn gather(&mut self, used: usize) {
-        let most = witnesses::count(self.k);
+        let most = self.k;
         for share in &mut self.shares[..used] {
             self.scored += std::mem::take(&mut share.count);
             self.bytes += std::mem::take(&mut share.bytes);

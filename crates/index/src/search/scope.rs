@@ -9,7 +9,7 @@ use super::Part;
 use super::lookahead::Lookahead;
 use super::traffic::{Stage, Traffic};
 use crate::filter::Selection;
-use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe};
+use crate::leaves::{Leaf, LeafPosition, PreparedQuery};
 
 /// What every thread of a search knows of one part.
 #[derive(Clone, Copy)]
@@ -17,12 +17,8 @@ pub(super) struct Scope<'a> {
     pub part: Part<'a>,
     /// Its position among the parts.
     pub number: u32,
-    /// [`super::stop::Progress::share`].
-    pub share: f32,
     pub query: &'a PreparedQuery,
     pub selection: Option<&'a Selection>,
-    /// How many standard errors a row's lower bound lies under its estimate.
-    pub margin: f32,
     /// Set once the search has met a damaged leaf or branch.
     pub has_met_damage: &'a AtomicBool,
     pub traffic: &'a Traffic,
@@ -39,25 +35,8 @@ impl<'a> Scope<'a> {
         position.of(self.part.branches)
     }
 
-    /// Measures the leaves in some of its `lanes`.
-    pub fn measure(&self, lanes: &LeafLanes, some: &[u32]) -> Vec<Probe> {
-        self.count_measured(some.len());
-        lanes.measure(self.part.branches, self.query, some)
-    }
-
     pub fn count_measured(&self, leaves: usize) {
         self.traffic.add(Stage::Measure, leaves * (size_of::<Leaf>() + self.query.width()));
-    }
-
-    pub fn squared_distance(&self, probe: &Probe) -> f32 {
-        self.query.squared_distance(&self.leaf(probe.position).centroid.shape, probe.distance)
-    }
-
-    /// Whether a leaf could hold a record that lies right at the query, as any could whose squared
-    /// distance is within `own_distance`.
-    #[inline]
-    pub fn may_hold_query(&self, probe: &Probe, own_distance: f32) -> bool {
-        self.squared_distance(probe) <= own_distance
     }
 
     /// Calls for a repair, and for this search to do without the leaves.
@@ -70,7 +49,7 @@ impl<'a> Scope<'a> {
     #[inline]
     pub fn leaves(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
         let trust = self.part.records.trust();
-        Lookahead::new(self.existing(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
+        Lookahead::new(self.unchecked(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
             .inspect(move |leaf| {
                 if !leaf.is_intact(trust) {
                     self.note_damage();
@@ -87,17 +66,20 @@ impl<'a> Scope<'a> {
     ) {
         self.part.watch(paging, positions.len(), |is_paging| {
             if is_paging {
-                let blobs = self.existing(positions).flat_map(|leaf| &leaf.blobs);
-                fetch_all(blobs.map(|blob| &blob[..]), 0);
+                self.fetch(positions);
             }
             work();
         });
     }
 
-    /// A damaged branch can make a position with no leaf look used.
+    /// Asks the disk for some leaves.
+    pub fn fetch(&self, positions: &[LeafPosition]) {
+        let blobs = self.unchecked(positions).flat_map(|leaf| &leaf.blobs);
+        fetch_all(blobs.map(|blob| &blob[..]), 0);
+    }
+
     #[inline]
-    fn existing(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
-        let branches = self.part.branches;
-        positions.iter().filter_map(|at| branches[at.branch as usize].leaves.get(at.leaf as usize))
+    fn unchecked(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
+        positions.iter().map(|&position| self.leaf(position))
     }
 }

@@ -1,6 +1,5 @@
-//! The search loop: scan, rerank, and ask the stop rule for the next budget.
+//! The search loop: scan and rerank in turn, until no leaf is left that could hold a hit.
 
-use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
@@ -8,12 +7,10 @@ use rustc_hash::FxHashSet;
 
 use super::blocks::Harvest;
 use super::rerank::{Reranker, Scored};
-use super::scan::{Scan, ScanMemory, margin};
+use super::scan::{self, Round, Scan, Shards};
 use super::scope::Scope;
 use super::score::Wanted;
-use super::stop::{FLOOR, Progress};
 use super::traffic::{Stage, Traffic};
-use super::witnesses::Witnesses;
 use super::workers::Workers;
 use super::{Part, Work, hits};
 use crate::blob_store::Trust;
@@ -21,8 +18,8 @@ use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::Row;
 
-/// After its first round a search has most of its hits, whose payloads can load while it goes on.
-const MOST_HITS_KNOWN: usize = FLOOR as usize / 2;
+/// After so many codes a search has most of its hits, whose payloads can load while it goes on.
+const MOST_HITS_KNOWN: usize = 1024;
 
 /// How many candidates' memory a searcher keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
@@ -46,7 +43,7 @@ pub(super) struct Task<'a> {
 #[derive(Default)]
 pub(super) struct Searcher {
     query: PreparedQuery,
-    memories: Vec<ScanMemory>,
+    shards: Shards,
     harvest: Harvest,
     reranker: Reranker,
 }
@@ -74,30 +71,29 @@ impl Searcher {
     /// Searches the leaves, as far as each part's stop rule says. If the leaves prove damaged, it scores
     /// every row instead.
     pub fn scan(&mut self, task: Task<'_>) -> Work {
-        let Task { parts, point, k, selections, .. } = task;
+        let Task { parts, point, selections, .. } = task;
         self.start(task);
-        let Searcher { query, memories, harvest, reranker } = self;
+        let Searcher { query, shards, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
-        let rows: usize = parts.iter().map(|part| part.rows).sum();
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
         let traffic = Traffic::default();
         let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
             part,
             number,
-            share: part.rows as f32 / rows as f32,
             query,
             selection: selections.map(|selections| &selections[number as usize]),
-            margin: margin(part.rows, 0),
             has_met_damage: &has_met_damage,
             traffic: &traffic,
         });
         let mut workers = Workers::default();
-        let start =
-            |scope| Scan::start(scope, memories.pop().unwrap_or_default(), &mut workers, harvest);
+        if parts.iter().any(scan::is_shared) {
+            workers.share();
+        }
+        let start = |scope| Scan::start(scope, &mut workers);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
         let (mut reranked, mut is_going) = (0, true);
-        let (mut expected, mut witnesses) = (FxHashSet::default(), Witnesses::default());
+        let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
@@ -106,22 +102,19 @@ impl Searcher {
                 let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
                 hits::expect(&Vec::from_iter(rows), &mut workers);
             }
-            witnesses.update(reranker.witnesses(), |part| {
-                scans.iter().find(|scan| scan.scope().number == part).map_or(0.0, Scan::met_at)
-            });
-            scans.iter_mut().for_each(|scan| scan.set_limit(reranker.limit()));
-            let budgets = budgets(&mut scans, k, &witnesses, &mut workers);
-            for (scan, budget) in scans.iter_mut().zip(budgets) {
-                is_going |= scan.advance(budget, &mut workers, harvest);
-                if let Some(matches) = scan.unscored_matches.take() {
-                    reranker.score_matches(parts, scan.scope().number, matches, &mut workers);
+            for scan in &mut scans {
+                match scan.advance(reranker.limit(), shards, &mut workers, harvest) {
+                    Round::Scanned => is_going = true,
+                    Round::LeftMatches(matches) => {
+                        reranker.score_matches(parts, scan.scope.number, matches, &mut workers);
+                    }
+                    Round::Done => {}
                 }
             }
         }
-        let leaves: usize = scans.iter().map(Scan::leaves).sum();
-        let largest = scans.iter().max_by_key(|scan| scan.scope().part.rows);
-        let most_risk = largest.map_or(0.0, Scan::most_risk);
-        memories.extend(scans.into_iter().rev().map(Scan::into_memory));
+        let leaves: usize = scans.iter().map(|scan| scan.leaves).sum();
+        let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
+        let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
         reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
         // A page that failed just now may be of a leaf that had passed its check.
         if has_met_damage.into_inner() || trust != Trust::current() {
@@ -182,26 +175,6 @@ impl Searcher {
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
         self.harvest.candidates.clear();
         self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
-        (self.harvest.scanned, self.harvest.matched) = (0, 0);
+        self.harvest.scanned = 0;
     }
-}
-
-/// How many codes each of the `scans` is to reach, as the search now stands.
-fn budgets(
-    scans: &mut [Scan<'_>],
-    k: usize,
-    witnesses: &Witnesses,
-    workers: &mut Workers,
-) -> Vec<f32> {
-    let progress = |scan: &mut Scan<'_>| match scan.committed_budget() {
-        Some(budget) => Break(budget),
-        None => Continue(scan.progress(k, witnesses, workers)),
-    };
-    let all = Vec::from_iter(scans.iter_mut().map(progress));
-    let plausible = all.iter().filter_map(|now| Some(now.continue_value()?.plausible)).sum();
-    let budget = |(scan, now): (&Scan<'_>, _)| match now {
-        Break(budget) => budget,
-        Continue(now) => scan.scope().part.rule.budget(&Progress { plausible, ..now }),
-    };
-    scans.iter().zip(all).map(budget).collect()
 }

@@ -5,12 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// What a search reads bytes for.
 #[derive(Clone, Copy, Debug)]
 pub enum Stage {
-    /// The branches' codes of their leaves' centroids.
-    Rank,
-    /// The centroids of the best leaves.
+    /// The leaves' centroids.
     Measure,
-    /// The codes of their blocks' centroids.
-    Open,
     /// The rows that are tested against a filter.
     Filter,
     /// The records' one-bit codes.
@@ -21,8 +17,7 @@ pub enum Stage {
 
 impl Stage {
     /// In the order of [`super::Work::bytes`].
-    pub const ALL: [Stage; 6] =
-        [Stage::Rank, Stage::Measure, Stage::Open, Stage::Filter, Stage::Scan, Stage::Rerank];
+    pub const ALL: [Stage; 4] = [Stage::Measure, Stage::Filter, Stage::Scan, Stage::Rerank];
 }
 
 /// One search's bytes so far, by stage. Threads share it, so they add to it once for each batch.

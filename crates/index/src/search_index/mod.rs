@@ -30,7 +30,7 @@ struct Saved {
 /// 0.2.0 would take for ordinary leaves.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 9, oldest_format: 8 };
 const CALIBRATION: Saved =
-    Saved { id: BlobId { kind: 64, number: 1 }, format: 4, oldest_format: 4 };
+    Saved { id: BlobId { kind: 64, number: 1 }, format: 5, oldest_format: 5 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.
@@ -211,22 +211,9 @@ impl SearchIndex {
 
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
-        let is_large_and_sound = || records.count() > LARGE_ROWS && !self.needs_rebuild(records);
-        let rule = match self.calibrated(records) {
-            Some(calibrated) => calibrated.rule,
-            None if is_large_and_sound() => StopRule::CAUTIOUS,
-            None => StopRule::EXHAUSTIVE,
-        };
-        Part {
-            records,
-            branches: &self.tree.branches,
-            rows: self.tree.totals.primaries,
-            codes_per_leaf: self.tree.codes_per_leaf(),
-            rule: match self.tree.predates_residual_lists() {
-                true => rule.without_residual_lists(),
-                false => rule,
-            },
-        }
+        let rule = self.calibrated(records).map_or(StopRule::USUAL, |it| it.rule);
+        let rows = self.tree.totals.primaries;
+        Part { records, branches: &self.tree.branches, rows, rule: rule.among(rows) }
     }
 }
 
@@ -292,7 +279,7 @@ mod tests {
     }
 
     #[test]
-    fn rows_that_an_older_release_added_are_scanned_whole_until_a_rebuild() {
+    fn rows_that_an_older_release_added_call_for_a_rebuild() {
         let (disk, space) = (MemoryDisk::new(1), Space::new(64, Metric::L2, 1).unwrap());
         let open = || Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
         let original = |number: u32| Original {
@@ -310,9 +297,9 @@ mod tests {
             LEAVES.write(&(tree.totals, drift), change.store).unwrap();
             change.commit(&[]).unwrap();
         };
-        let scans_everything = |index: &Index| {
+        let needs_rebuild = |index: &Index| {
             let snapshot = index.snapshot();
-            snapshot.search_index.part(&snapshot.records).rule == StopRule::EXHAUSTIVE
+            snapshot.search_index.needs_rebuild(&snapshot.records)
         };
         let settled = || {
             let mut index = open();
@@ -323,9 +310,9 @@ mod tests {
         };
         add_as_an_older_release(open(), 0..3000);
         add_as_an_older_release(settled(), 0..0);
-        assert!(!scans_everything(&open()));
+        assert!(!needs_rebuild(&open()));
         add_as_an_older_release(open(), 3000..3010);
-        assert!(scans_everything(&open()));
-        assert!(!scans_everything(&settled()) && !scans_everything(&open()));
+        assert!(needs_rebuild(&open()));
+        assert!(!needs_rebuild(&settled()) && !needs_rebuild(&open()));
     }
 }

@@ -30,7 +30,19 @@ fn new_topics_that_arrive_in_small_batches_are_found() {
         model.assert_recall(&queries);
         // The sources are seeded alike, so these are on the old topics.
         let old = Source::new().blob(100, DIM);
-        assert!(model.assert_recall(&source.around(&old, 100, 0.9)) < 6000, "{metric}");
+        model.assert_recall(&source.around(&old, 100, 0.9));
+    }
+}
+
+#[test]
+fn new_topics_do_not_widen_the_leaves_of_old_ones() {
+    for (metric, batch) in [(Metric::Cosine, 1), (Metric::L2, 70), (Metric::Dot, 500)] {
+        let mut source = Source::new();
+        let mut model = settled(&mut source, metric, DIM, 0.4);
+        let topics = source.blob(15, DIM);
+        source.around(&topics, 900, 0.4).chunks(batch).for_each(|rows| model.add(rows));
+        let old = Source::new().blob(100, DIM);
+        assert!(model.assert_recall(&source.around(&old, 100, 0.4)) < 6000, "{metric}");
     }
 }
 
@@ -144,7 +156,7 @@ fn blends(
 }
 
 /// Checks queries for a trait that 35 rows have with this `strength`. Each has enough of a subject for that
-/// one's rows to be nearly as good. Copies of an unrelated index make the rows too many to scan in any doubt.
+/// one's rows to be nearly as good. Copies of an unrelated index make the rows as many as a full tablet has.
 fn assert_recall_of_rare_traits(strength: f32, noise: f32) {
     const ROWS: usize = 60_000;
     let mut source = Source::new();
@@ -165,9 +177,7 @@ fn a_rare_weak_trait_is_found_among_many_rows_of_narrow_subjects() {
     assert_recall_of_rare_traits(0.45, 0.35);
 }
 
-/// A known bug: the index isn't easy and the hits aren't remote, so these queries look like typed text.
 #[test]
-#[should_panic(expected = "recall is only")]
 fn a_rare_weak_trait_is_found_among_many_rows_of_small_wide_subjects() {
     assert_recall_of_rare_traits(0.7, 0.9);
 }

@@ -2,6 +2,8 @@
 
 mod damage;
 mod drift;
+mod mixtures;
+mod scattered;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -202,13 +204,14 @@ fn assert_recall(metric: Metric, vectors: &[Vec<f32>]) -> usize {
 }
 
 #[test]
-fn topics_are_found_by_scanning_a_small_share() {
+fn topics_are_found_and_those_that_lie_apart_by_scanning_a_small_share() {
     for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
         let mut source = Source::new();
         assert_recall(metric, &source.topics(20_000));
         // Those are too small for leaves of their own, which these have.
         let topics = source.blob(100, DIM);
-        assert!(assert_recall(metric, &source.around(&topics, 20_000, 0.9)) < 4000, "{metric}");
+        assert_recall(metric, &source.around(&topics, 20_000, 0.9));
+        assert!(assert_recall(metric, &source.around(&topics, 20_000, 0.4)) < 4000, "{metric}");
     }
 }
 

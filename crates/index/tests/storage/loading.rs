@@ -59,22 +59,31 @@ fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
     (ids, most)
 }
 
+/// The ids that [`ask`] should find. The cells lie far apart, so each point's are in its own.
+fn true_ids() -> Vec<String> {
+    let nearest = |cell: u16| {
+        let points = points(cell, 0..CELL_ROWS + 1);
+        let point = |number: usize| &points[number * DIM..][..DIM];
+        let mut numbers = Vec::from_iter(0..CELL_ROWS);
+        numbers.sort_by_key(|&it| space().distance(point(CELL_ROWS), point(it)).to_bits());
+        numbers.into_iter().take(10).map(move |it| (usize::from(cell) * CELL_ROWS + it).to_string())
+    };
+    (0..CELLS).step_by(32).flat_map(nearest).collect()
+}
+
 #[test]
-fn a_first_load_is_scanned_whole_until_its_leaves_are_rebuilt() {
-    let mut index = loaded(MemoryDisk::new(1), CELLS);
-    let (truth, scanned) = ask(&index.snapshot());
-    assert!(scanned >= ROWS);
+fn a_first_load_is_searched_quickly_and_rightly_before_during_and_after_its_rebuild() {
+    let (mut index, truth) = (loaded(MemoryDisk::new(1), CELLS), true_ids());
     let assert_quick_and_right = |snapshot: Snapshot| {
         let (ids, scanned) = ask(&snapshot);
         let right = ids.iter().filter(|id| truth.contains(id)).count();
         assert!(scanned < ROWS / 2 && right * 100 >= truth.len() * 97, "{scanned}, {right}");
     };
 
-    while ask(&index.snapshot()).1 >= ROWS {
-        index.maintain().unwrap();
+    while !index.snapshot().is_settled() {
+        assert_quick_and_right(index.snapshot());
+        (0..20).for_each(|_| index.maintain().unwrap());
     }
-    assert!(!index.snapshot().is_settled());
-    assert_quick_and_right(index.snapshot());
     settle(&mut index).unwrap();
     assert!(index.snapshot().is_settled());
     assert_quick_and_right(index.snapshot());

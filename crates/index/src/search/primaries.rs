@@ -1,4 +1,4 @@
-//! Scanning every primary copy once, for a search that ranking would take through much of the index.
+//! Scanning the primary copies in some leaves, and judging whether to score a filter's matches instead.
 
 use std::ops::Range;
 
@@ -10,22 +10,18 @@ use super::blocks::{self, Harvest, OpenList};
 use super::lookahead::Lookahead;
 use super::scope::Scope;
 use super::traffic::Stage;
-use crate::leaves::{Branch, Leaf, LeafPosition};
+use crate::filter::Selection;
+use crate::leaves::{Leaf, LeafPosition};
 
 /// How many leaves lie between the one whose rows are tested and the one whose rows are fetched.
 const LEAVES_AHEAD: usize = 1;
 
-/// The time that ranking takes for each code that it chooses, that testing a row takes, and that scoring
-/// a match does, as multiples of the time to scan a code.
-const RANKING_COST: f32 = 0.8;
+/// The time that testing a row takes, and that scoring a match does, as multiples of the time to scan a code.
 const ROW_COST: f32 = 0.15;
 const MATCH_COST: f32 = 7.0;
 
-/// Scoring so many matches takes as long as a hard query with no filter. A budget may yet grow, and the
-/// slowest searches are those that rank for long and then score the matches anyway. So for no more matches
-/// a budget is taken to grow this many times.
+/// Scoring more matches than this is worth measuring the leaves first, which may rule most of them out.
 const AFFORDABLE_MATCHES: f32 = 50_000.0;
-const BUDGET_GROWTH: f32 = 3.5;
 
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
 const FEW_MATCHES: usize = 1500;
@@ -33,7 +29,7 @@ const FEW_MATCHES: usize = 1500;
 /// If no more than one row in this many matches, even an easy query scans as much as the matches' codes take.
 const SPARSE_ONE_IN: usize = 64;
 
-/// Whether a filter has so few `matches` in some `parts` that their leaves aren't worth ranking.
+/// Whether a filter has so few `matches` in some `parts` that their leaves aren't worth measuring.
 pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
     let rows: usize = parts.iter().map(|part| part.rows).sum();
     let is_affordable = matches as f32 <= AFFORDABLE_MATCHES
@@ -41,46 +37,12 @@ pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
     matches <= FEW_MATCHES || is_affordable && matches <= rows / SPARSE_ONE_IN
 }
 
-/// A way to go on with a search of one part.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Method {
-    /// Choosing codes by rank.
-    Ranked,
-    /// Scanning every primary copy.
-    Exhaustive,
-    /// Scoring the full codes of all a filter's matches.
-    Matches,
-}
-
-/// The quickest way to do as well as choosing `budget` codes by rank would.
-pub(super) fn quickest(scope: &Scope<'_>, budget: f32) -> Method {
-    let rows = scope.part.rows as f32;
-    let share = scope.selection.map_or(1.0, |selection| selection.at_most() as f32 / rows);
+/// Whether scoring all of a `part`'s `matches` is quicker than scanning this `share` of its leaves.
+pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f32) -> bool {
+    let passing = (matches.at_most() as f32 / part.rows as f32).min(1.0);
     // Only a block that has a match is read.
-    let cost = 1.0 - (1.0 - share.min(1.0)).powi(LANES as i32) + ROW_COST;
-    let (ranked, exhaustive) = (budget * (cost + RANKING_COST), rows * cost);
-    let matches = share * rows;
-    let feared = if matches <= AFFORDABLE_MATCHES { BUDGET_GROWTH * ranked } else { ranked };
-    if scope.selection.is_some()
-        && matches * MATCH_COST < feared.min(exhaustive)
-        && scope.part.records.are_codes_in_memory()
-    {
-        Method::Matches
-    } else if exhaustive < ranked {
-        Method::Exhaustive
-    } else {
-        Method::Ranked
-    }
-}
-
-/// All the leaves that aren't residual lists.
-pub(super) fn leaves(scope: &Scope<'_>) -> Vec<LeafPosition> {
-    let (branches, mut all) = (scope.part.branches, Vec::new());
-    for branch in Branch::positions(branches, false) {
-        let leaves = 0..branches[branch as usize].leaves.len() as u32;
-        all.extend(leaves.map(|leaf| LeafPosition { branch, leaf }));
-    }
-    all
+    let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
+    passing * MATCH_COST < share * cost && part.records.are_codes_in_memory()
 }
 
 /// Scans the primary copies of the selected rows in some leaves.

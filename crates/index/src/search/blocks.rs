@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
 use cellsync_kernels::{Isa, prefetch, prefetch_ends, prefetch_start};
+use itertools::izip;
 
 use super::lookahead::Lookahead;
 use super::rerank::{Candidate, WIDEST_MARGIN};
@@ -12,8 +13,11 @@ use super::traffic::Stage;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};
 use crate::records::Row;
 
-/// How many blocks ahead of the one that is scanned another is fetched.
-const BLOCKS_AHEAD: usize = 4;
+/// The most blocks in a [`Span`].
+const SPAN_BLOCKS: usize = 4;
+
+/// How many spans ahead of the one that is scanned another is fetched.
+const SPANS_AHEAD: usize = 2;
 
 /// The codes of a posting list, and what turns them into distances from the query.
 #[derive(Clone, Copy, Debug)]
@@ -34,39 +38,25 @@ impl<'a> OpenList<'a> {
         OpenList { codes: list.blocks, rows: list.rows, block_bytes, terms, tight }
     }
 
-    /// A block, if there is one.
+    /// Its spans that may have a hit, going by a word of `lanes` for each of its first blocks.
     #[inline]
-    pub fn block(&self, at: u32) -> Option<Block<'_>> {
-        let (at, bytes) = (at as usize, self.block_bytes as usize);
-        let rows = self.rows.get(at * LANES..).filter(|rows| !rows.is_empty())?;
-        let rows = &rows[..rows.len().min(LANES)];
-        let codes = self.codes.get(at * bytes..(at + 1) * bytes)?;
-        Some(Block { codes, rows, list: self, lanes: u16::MAX >> (LANES - rows.len()) })
+    pub fn spans(&'a self, lanes: &'a [u16]) -> impl Iterator<Item = Span<'a>> {
+        let block_bytes = self.block_bytes as usize;
+        let codes = self.codes[..lanes.len() * block_bytes].chunks(SPAN_BLOCKS * block_bytes);
+        izip!(codes, self.rows.chunks(SPAN_BLOCKS * LANES), lanes.chunks(SPAN_BLOCKS))
+            .filter(|(_, _, lanes)| lanes.iter().any(|&lanes| lanes != 0))
+            .map(|(codes, rows, lanes)| Span { codes, rows, lanes, list: self })
     }
 }
 
-/// Up to [`LANES`] codes that are to be scanned.
+/// Some blocks in a row that are to be scanned.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Block<'a> {
+pub(super) struct Span<'a> {
     codes: &'a [u8],
     rows: &'a [[u8; 4]],
+    /// For each block, a bit for each lane that may be a hit.
+    lanes: &'a [u16],
     list: &'a OpenList<'a>,
-    /// A bit for each lane that may be a hit.
-    lanes: u16,
-}
-
-impl Block<'_> {
-    /// How many codes it has.
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.rows.len()
-    }
-
-    /// The block narrowed to some `lanes`, if there are any.
-    #[inline]
-    pub fn only(self, lanes: u16) -> Option<Self> {
-        (lanes != 0).then_some(Block { lanes, ..self })
-    }
 }
 
 /// What scanning has given.
@@ -85,29 +75,31 @@ impl Harvest {
     }
 }
 
-/// Adds a candidate for each row of `blocks` whose lower bound is within `limit`.
+/// Adds a candidate for each row of `spans` whose lower bound is within `limit`.
 pub(super) fn scan<'a>(
     scope: &Scope<'_>,
-    blocks: impl Iterator<Item = Block<'a>>,
+    spans: impl Iterator<Item = Span<'a>>,
     limit: f32,
     harvest: &mut Harvest,
 ) {
-    let mut blocks = Lookahead::new(blocks, |block| prefetch_ends(block.codes));
-    blocks.upcoming(BLOCKS_AHEAD).for_each(|block| prefetch(block.codes));
-    let Some(current) = blocks.peek(0).copied().map(Cell::new) else { return };
-    let mut sink = WithinLimit { block: &current, found: Vec::with_capacity(64) };
+    let mut spans = Lookahead::new(spans, |span| prefetch_ends(span.codes));
+    spans.upcoming(SPANS_AHEAD).for_each(|span| prefetch(span.codes));
+    let Some(current) = spans.peek(0).copied().map(Cell::new) else { return };
+    let block = Cell::new(0);
+    let mut sink = WithinLimit { span: &current, block: &block, found: Vec::with_capacity(64) };
     let (margin, mut local, mut bytes) = (scope.part.rule.margin, LocalTable::default(), 0);
-    while let Some(&Block { list: OpenList { tight, terms, .. }, .. }) = blocks.peek(0) {
+    while let Some(&Span { list: OpenList { tight, terms, .. }, .. }) = spans.peek(0) {
         let table = scope.query.table(*tight, terms, &mut local);
         let runs = std::iter::from_fn(|| {
             let address = |tight: Option<&Centroid>| tight.map(std::ptr::from_ref);
-            blocks.peek(0).filter(|block| address(block.list.tight) == address(*tight))?;
-            let next = blocks.peek(BLOCKS_AHEAD).map_or(&[][..], |next| next.codes);
-            let block = blocks.next()?;
-            current.set(block);
-            bytes += block.codes.len();
-            harvest.scanned += block.len();
-            Some(Run { blocks: block.codes, next, terms: block.list.terms.bounds(margin, limit) })
+            spans.peek(0).filter(|span| address(span.list.tight) == address(*tight))?;
+            let next = spans.peek(SPANS_AHEAD).map_or(&[][..], |next| next.codes);
+            let span = spans.next()?;
+            current.set(span);
+            block.set(0);
+            bytes += span.codes.len();
+            harvest.scanned += span.rows.len();
+            Some(Run { blocks: span.codes, next, terms: span.list.terms.bounds(margin, limit) })
         });
         signs::scan(Isa::best(), table, runs, &mut sink);
     }
@@ -125,19 +117,25 @@ pub(super) fn scan<'a>(
 /// Keeps the bound, the standard error and the row of each code that is within the limit. Few
 /// blocks have one, so rows are not loaded until then, nor read until the scan has ended.
 struct WithinLimit<'a, 'b> {
-    /// The block that is being scanned.
-    block: &'b Cell<Block<'a>>,
+    /// The span that is being scanned, and which of its blocks is.
+    span: &'b Cell<Span<'a>>,
+    block: &'b Cell<usize>,
     found: Vec<(f32, f32, &'a [u8; 4])>,
 }
 
 impl Sink for WithinLimit<'_, '_> {
     #[inline(always)]
     fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
-        let block = self.block.get();
-        for lane in lanes(within & block.lanes) {
-            let error = Factors::read(factors, lane).scale * block.list.terms.error;
-            prefetch_start(&block.rows[lane..]);
-            self.found.push((bounds[lane], error, &block.rows[lane]));
+        let block = self.block.replace(self.block.get() + 1);
+        if within == 0 {
+            return;
+        }
+        let span = self.span.get();
+        for lane in lanes(within & span.lanes[block]) {
+            let error = Factors::read(factors, lane).scale * span.list.terms.error;
+            let row = &span.rows[block * LANES + lane];
+            prefetch_start(row);
+            self.found.push((bounds[lane], error, row));
         }
     }
 }

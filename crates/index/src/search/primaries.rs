@@ -39,10 +39,8 @@ pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
 
 /// Whether scoring all of a `part`'s `matches` is quicker than scanning this `share` of its leaves.
 pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f32) -> bool {
-    let passing = (matches.at_most() as f32 / part.rows as f32).min(1.0);
-    // Only a block that has a match is read.
-    let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
-    passing * MATCH_COST < share * cost && part.records.are_codes_in_memory()
+    let passing = matches.at_most() as f32 / part.rows as f32;
+    passing * MATCH_COST < share * (1.0 + ROW_COST) && part.records.are_codes_in_memory()
 }
 
 /// Scans the primary copies of the selected rows in some leaves.
@@ -56,10 +54,7 @@ pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harve
     scope
         .traffic
         .add(Stage::Measure, leaves.len() * size_of::<Leaf>() + lists.len() * query.width());
-    let blocks = lists.iter().flat_map(|(list, lanes)| {
-        (0..).zip(*lanes).filter_map(|(at, &lanes)| list.block(at)?.only(lanes))
-    });
-    blocks::scan(scope, blocks, limit, harvest);
+    blocks::scan(scope, lists.iter().flat_map(|(list, lanes)| list.spans(lanes)), limit, harvest);
 }
 
 /// The lists of some leaves that have primary copies of selected rows. Each comes with a range of `lanes`,

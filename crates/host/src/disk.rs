@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::LostPages;
 use crate::real::system::UNREADABLE;
 
 /// The least that the page cache reads, and so loses to one bad sector.
@@ -115,6 +116,8 @@ pub trait File: Debug + Send + Sync {
     ///
     /// A page that the disk refuses to read shows as zeros, so they need a checksum.
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
+    /// Has such pages counted in `lost`. Call it once, before any bytes are lent.
+    fn count_lost_pages(&self, _lost: &LostPages) {}
     /// Says how large the file will grow, so that one mapping can serve it until then.
     fn expect_size(&self, _bytes: u64) {}
     /// Stops counting against the process's limit of open files, until the next write. Call it

@@ -6,6 +6,7 @@
 mod disk;
 pub mod files;
 pub mod litter;
+mod lost_pages;
 mod memory;
 mod paging;
 mod read_only;
@@ -18,6 +19,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
+pub use lost_pages::LostPages;
 pub use memory::{Counters, Fault, MemoryDisk, unix_path};
 pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::hints::heap_bytes;

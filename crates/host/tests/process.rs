@@ -120,3 +120,28 @@ fn a_fault_in_another_mapping_of_the_process_still_ends_it() {
     let theirs = unsafe { memmap2::MmapOptions::new().len(1 << 20).map(&file).unwrap() };
     std::hint::black_box(theirs[1 << 19]);
 }
+
+#[test]
+fn what_an_app_prints_after_closing_its_streams_reaches_no_file() {
+    let Some(dir) = folder_of_child() else {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("old"), "saved").unwrap();
+        let mut app =
+            child("what_an_app_prints_after_closing_its_streams_reaches_no_file", dir.path());
+        assert!(app.output().unwrap().status.success());
+        let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
+        return assert_eq!(["old", "new"].map(read), ["saved", ""]);
+    };
+    for is_new in [false, true] {
+        // SAFETY: nothing else in this process uses the streams, and it ends below.
+        (0..3).for_each(|stream| _ = unsafe { libc::close(stream) });
+        let _file = match is_new {
+            true => RealDisk.create(&dir.join("new")).unwrap(),
+            false => RealDisk.open(&dir.join("old")).unwrap(),
+        };
+        // SAFETY: the bytes are as long as it says.
+        (0..3).for_each(|stream| _ = unsafe { libc::write(stream, c"log".as_ptr().cast(), 3) });
+    }
+    // SAFETY: it ends the process.
+    unsafe { libc::_exit(0) }
+}

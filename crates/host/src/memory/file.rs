@@ -12,7 +12,7 @@ use rand::RngExt;
 use super::lent::Lender;
 use super::tree::SharedInode;
 use super::{MemoryDisk, State, dead};
-use crate::{Advice, File};
+use crate::{Advice, File, LostPages};
 
 pub(super) struct MemoryFile {
     disk: MemoryDisk,
@@ -127,6 +127,10 @@ impl File for MemoryFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(self.inode.lock().lend(range.start as usize..range.end as usize, self.lender.clone()))
+    }
+
+    fn count_lost_pages(&self, lost: &LostPages) {
+        self.lender.lost_pages.get_or_init(|| lost.clone());
     }
 
     fn close_descriptor(&self) {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -48,7 +47,7 @@ pub(super) struct Inode {
 
 fn lose_page(loan: &Loan, start: usize) {
     if loan.damage(start..start + PAGE_BYTES, |_| 0) {
-        loan.lender.has_bad_sectors.store(true, Relaxed);
+        loan.lender.lose_page(start);
     }
 }
 
@@ -112,6 +111,14 @@ impl Inode {
         }
     }
 
+    /// Turns some of the pages that it has lent into zeros, and stays whole itself.
+    pub fn blank_lent_pages(&self, rng: &mut ChaCha8Rng) {
+        let keep = survival_odds(rng);
+        for start in (0..self.cached.len()).step_by(PAGE_BYTES).filter(|_| !rng.random_bool(keep)) {
+            self.loans.iter().for_each(|loan| lose_page(&loan, start));
+        }
+    }
+
     pub fn mend_pages(&mut self) {
         self.bad_pages.clear();
     }
@@ -143,7 +150,8 @@ impl Inode {
 
     pub fn lend(&mut self, range: Range<usize>, lender: Arc<Lender>) -> Bytes {
         let (bytes, loan) = self.loans.lend(&self.cached, range.clone(), lender);
-        self.bad_pages_in(range).for_each(|start| lose_page(&loan, start));
+        let blank = loan.lender.blank_pages.lock().clone();
+        self.bad_pages_in(range).chain(blank).for_each(|start| lose_page(&loan, start));
         bytes
     }
 

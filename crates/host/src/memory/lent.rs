@@ -2,12 +2,16 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::LostPages;
 
 const ALIGNMENT: usize = 64;
 
@@ -15,6 +19,18 @@ const ALIGNMENT: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Lender {
     pub has_bad_sectors: AtomicBool,
+    pub lost_pages: OnceLock<LostPages>,
+    /// Where each page starts that it has lent as zeros. As in a real mapping, they stay so.
+    pub blank_pages: Mutex<BTreeSet<usize>>,
+}
+
+impl Lender {
+    pub fn lose_page(&self, start: usize) {
+        self.has_bad_sectors.store(true, Relaxed);
+        if self.blank_pages.lock().insert(start) {
+            self.lost_pages.get().inspect(|lost| lost.note());
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -45,7 +61,7 @@ impl AsRef<[u8]> for Borrowed {
     fn as_ref(&self) -> &[u8] {
         let memory = &self.0.memory[self.0.padding..];
         // SAFETY: an `AtomicU8` is laid out as a `u8`. Only injected damage changes the bytes, just
-        // as a real disk's does under a mapping, and tests inject it between calls.
+        // as a real disk's does under a mapping, and only while no other thread reads them.
         unsafe { std::slice::from_raw_parts(memory.as_ptr().cast(), memory.len()) }
     }
 }

@@ -32,6 +32,8 @@ pub enum Fault {
     Error,
     /// Like [`Fault::Error`], but it waits for a sync.
     SyncError,
+    /// The call succeeds, and a [read error that passes](MemoryDisk::blank_mapped_pages) follows it.
+    PassingReadError,
 }
 
 /// What a [`MemoryDisk`] has been asked to do.
@@ -76,6 +78,10 @@ impl State {
         self.end_life();
     }
 
+    fn blank_mapped_pages(&mut self) {
+        self.tree.files.values().for_each(|inode| inode.lock().blank_lent_pages(&mut self.rng));
+    }
+
     fn free_bytes(&self) -> u64 {
         self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(self.tree.used_bytes()))
     }
@@ -101,6 +107,11 @@ impl State {
         };
         let Some((_, fault)) = self.injected.take_if(is_due) else { return wholly(self) };
         self.counters.faults += 1;
+        if fault == Fault::PassingReadError {
+            let outcome = wholly(self);
+            self.blank_mapped_pages();
+            return outcome;
+        }
         // A sync that a kill interrupts leaves its pages dirty.
         if !(is_sync && fault == Fault::Kill) {
             partly(self);
@@ -108,7 +119,7 @@ impl State {
         match fault {
             Fault::PowerLoss => self.lose_power(),
             Fault::Kill => self.end_life(),
-            Fault::Error | Fault::SyncError => return Err(io::Error::other("input/output error")),
+            _ => return Err(io::Error::other("input/output error")),
         }
         self.halted = true;
         Err(dead())
@@ -234,6 +245,12 @@ impl MemoryDisk {
     /// Lets a file's unreadable pages be read again, as when a loose contact closes.
     pub fn mend_sectors(&self, path: &Path) -> io::Result<()> {
         self.0.lock().tree.file(path).map(|inode| inode.lock().mend_pages())
+    }
+
+    /// A read error that passes at once: some mapped pages turn into zeros, and the files stay whole.
+    /// No other thread may be reading them.
+    pub fn blank_mapped_pages(&self) {
+        self.0.lock().blank_mapped_pages();
     }
 
     /// Has the next `count` reads of any file fail, as through a loose contact.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::system::{self, FileExt, Mapping, hints, page_size};
 use crate::disk::overwrites_lent_bytes;
 use crate::files::{if_found, insist, is_unusable};
-use crate::{Advice, File, fetch, is_unreadable, unreadable};
+use crate::{Advice, File, LostPages, fetch, is_unreadable, unreadable};
 
 /// Warming reads a range afresh if its uncached parts would take more requests than this.
 const MOST_WARMING_REQUESTS: usize = 8;
@@ -39,6 +39,7 @@ struct View {
     known_size: u64,
     /// No byte from here on has been lent.
     lent_end: u64,
+    lost_pages: LostPages,
 }
 
 impl View {
@@ -118,7 +119,7 @@ impl RealFile {
     fn add_mapping(&self, view: &mut View, range: Range<u64>) -> io::Result<Bytes> {
         let len = usize::try_from(range.end - range.start).map_err(io::Error::other);
         let file = if_found(self.reader())?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let mapping = Arc::new(Mapping::new(&file, range.start, len?)?);
+        let mapping = Arc::new(Mapping::new(&file, range.start, len?, view.lost_pages.clone())?);
         view.all.retain(|mapping| mapping.strong_count() > 0);
         view.all.push(Arc::downgrade(&mapping));
         Ok(Bytes::from_owner(SharedMapping(mapping)))
@@ -225,6 +226,10 @@ impl File for RealFile {
         view.lent_end = view.lent_end.max(range.end);
         // A slice allocates nothing. A small allocation for each blob would pin pages of the heap.
         Ok(view.newest.slice(range.start as usize..range.end as usize))
+    }
+
+    fn count_lost_pages(&self, lost: &LostPages) {
+        self.view.lock().lost_pages = lost.clone();
     }
 
     fn expect_size(&self, bytes: u64) {

@@ -33,7 +33,7 @@ impl FolderLock {
         static WATCH_FORKS: Once = Once::new();
         WATCH_FORKS.call_once(watch_forks);
         let mut folders = folders();
-        let folder = fs::File::open(dir)?;
+        let folder = super::open(dir, false)?;
         // The standard library's `try_lock` always fails on Android.
         flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
         let lock = FolderLock { descriptor: folder.as_raw_fd(), process: process::id() };

@@ -11,33 +11,37 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::{fs, io, iter, mem};
 
 use memmap2::{Mmap, MmapOptions};
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
+use crate::LostPages;
+
 /// A read-only mapping of part of a file.
 pub struct Mapping {
     memory: Mmap,
     slot: &'static Slot,
+    /// The slot points into it.
+    _lost_pages: LostPages,
 }
 
 impl Mapping {
     /// A mapping may reach past its file's end, and the file may be cut while the mapping lasts.
     pub const IS_BOUND_TO_FILE_SIZE: bool = false;
 
-    pub fn new(file: &fs::File, offset: u64, len: usize) -> io::Result<Mapping> {
+    pub fn new(file: &fs::File, offset: u64, len: usize, lost: LostPages) -> io::Result<Mapping> {
         HANDLER.get_or_init(install_handler);
         // SAFETY: a file's handle refuses to change the bytes that it has lent, and the folder's
         // lock keeps other writers away. A read past the file's end is caught by the handler.
         let memory = unsafe { MmapOptions::new().offset(offset).len(len).map(file)? };
         // Under memory pressure, a fault should read the one page that it needs.
         memory.advise(memmap2::Advice::Random)?;
-        Ok(Mapping { slot: Slot::claim(&memory), memory })
+        Ok(Mapping { slot: Slot::claim(&memory, &lost), memory, _lost_pages: lost })
     }
 
     /// Whether any page has been replaced by zeros.
@@ -67,6 +71,7 @@ struct Slot {
     start: AtomicUsize,
     len: AtomicUsize,
     has_failed: AtomicBool,
+    lost_pages: AtomicPtr<AtomicUsize>,
     next: OnceLock<&'static Slot>,
 }
 
@@ -80,7 +85,7 @@ static FIRST_SLOT: OnceLock<&'static Slot> = OnceLock::new();
 static FREE_SLOTS: Mutex<FreeSlots> = Mutex::new(FreeSlots { free: Vec::new(), end: &FIRST_SLOT });
 
 impl Slot {
-    fn claim(memory: &[u8]) -> &'static Slot {
+    fn claim(memory: &[u8], lost: &LostPages) -> &'static Slot {
         let FreeSlots { free, end } = &mut *FREE_SLOTS.lock();
         let slot = free.pop().unwrap_or_else(|| {
             let slot = *end.get_or_init(|| Box::leak(Box::default()));
@@ -88,6 +93,7 @@ impl Slot {
             slot
         });
         slot.has_failed.store(false, SeqCst);
+        slot.lost_pages.store(Arc::as_ptr(&lost.0).cast_mut(), SeqCst);
         slot.set(memory.as_ptr().addr(), memory.len());
         slot
     }
@@ -181,10 +187,15 @@ extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, context: *
         && let Some(slot) = slot_of(address.addr())
     {
         slot.has_failed.store(true, SeqCst);
+        // SAFETY: the mapping owns the count, and the faulting thread keeps the mapping alive.
+        let lost_pages = unsafe { &*slot.lost_pages.load(SeqCst) };
+        // Before, for a thread that reads the zeros at once. After, for one that has just checked the page.
+        lost_pages.fetch_add(1, SeqCst);
         let page = address.map_addr(|address| address / page_bytes * page_bytes);
         let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         // SAFETY: the page is inside a mapping of ours, which the faulting thread keeps alive.
         if unsafe { libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) } == page {
+            lost_pages.fetch_add(1, SeqCst);
             UNREADABLE_PAGES.fetch_add(1, SeqCst);
             return;
         }

@@ -12,6 +12,7 @@ mod page_faults;
 
 pub use std::fs::{read_dir, remove_file, rename};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 pub use std::os::unix::fs::FileExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -62,12 +63,38 @@ pub fn block_sigpipe() {
     }
 }
 
+/// Opens `/dev/null` in the place of each standard stream that the app has closed. The next file or
+/// socket would get that descriptor, and with it whatever the app prints. Moving a file to another
+/// descriptor afterwards would leave a moment for that.
+fn occupy_closed_streams() -> io::Result<()> {
+    use rustix::io::fcntl_getfd;
+    while fcntl_getfd(io::stdin())
+        .and(fcntl_getfd(io::stdout()))
+        .and(fcntl_getfd(io::stderr()))
+        .is_err()
+    {
+        let null =
+            fs::File::options().read(true).write(true).open("/dev/null").map_err(|error| {
+                io::Error::other(format!(
+                    "a standard stream is closed, and /dev/null can't take its place: {error}"
+                ))
+            })?;
+        if null.as_raw_fd() > libc::STDERR_FILENO {
+            break;
+        }
+        std::mem::forget(null);
+    }
+    Ok(())
+}
+
 pub fn open(path: &Path, to_write: bool) -> io::Result<fs::File> {
+    occupy_closed_streams()?;
     fs::File::options().read(true).write(to_write).open(path)
 }
 
 /// Creates a file that only its owner can read. It fails if the name is taken.
 pub fn create_private(path: &Path) -> io::Result<fs::File> {
+    occupy_closed_streams()?;
     fs::File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
 }
 
@@ -110,7 +137,7 @@ fn open_up(path: &Path) -> io::Result<()> {
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    fs::File::open(dir)?.sync_all()
+    open(dir, false)?.sync_all()
 }
 
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {

@@ -31,6 +31,7 @@ use windows_sys::Win32::System::Memory::{
 };
 
 use super::{FileExt, page_size};
+use crate::LostPages;
 
 /// Every view starts at a multiple of this, in memory and in its file.
 const GRANULE_BYTES: usize = 64 << 10;
@@ -54,7 +55,12 @@ impl Mapping {
     pub const IS_BOUND_TO_FILE_SIZE: bool = true;
 
     /// `offset` must be where a granule starts.
-    pub fn new(file: &Arc<fs::File>, offset: u64, len: usize) -> io::Result<Mapping> {
+    pub fn new(
+        file: &Arc<fs::File>,
+        offset: u64,
+        len: usize,
+        lost: LostPages,
+    ) -> io::Result<Mapping> {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
         let (file, offset) = (file.clone(), usize::try_from(offset).map_err(io::Error::other)?);
@@ -63,7 +69,7 @@ impl Mapping {
         let mut mappings = MAPPINGS.lock();
         let view = section.map(offset..offset + len, FILE_MAP_READ, None)?;
         let addresses = view.0.clone();
-        let views = Views { of_file: vec![view], copies: Vec::new(), offset, section, file };
+        let views = Views { of_file: vec![view], copies: Vec::new(), offset, section, file, lost };
         mappings.insert(addresses.start, views);
         Ok(Mapping { addresses })
     }
@@ -142,6 +148,7 @@ struct Views {
     section: Section,
     /// A removed file lasts until its last handle is closed.
     file: Arc<fs::File>,
+    lost: LostPages,
 }
 
 impl Views {
@@ -189,6 +196,7 @@ impl Views {
         for (page, offset) in bytes.chunks_mut(page_size()).zip(range.step_by(page_size())) {
             if self.file.read_exact_at(page, offset as u64).is_err() {
                 page.fill(0);
+                self.lost.note();
                 UNREADABLE_PAGES.fetch_add(1, SeqCst);
             }
         }

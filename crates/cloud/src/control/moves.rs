@@ -45,9 +45,42 @@ impl Control {
         is_awaited.then(|| Edit::Move(name.into(), MoveEdit::Arrived(region.into())))
     }
 
-    /// The edit that ends a device's move, if it has one.
+    /// The edit that ends a device's move, if it has one. An order to drop the old regions stays, for
+    /// a tablet that is upgraded before it has arrived.
     pub fn end_of_move(&self, name: &str) -> Option<Edit> {
-        self.moves.contains_key(name).then(|| Edit::Move(name.into(), MoveEdit::End))
+        (!self.moves.get(name)?.drop_first).then(|| Edit::Move(name.into(), MoveEdit::End))
+    }
+
+    /// A request's `edits`, with those that keep each changed device's move right.
+    ///
+    /// Every release must replay an edit alike, so what [`Control::follow_reassignment`] lacks is
+    /// logged beside it.
+    pub fn keeping_moves(&self, edits: Vec<Edit>) -> Vec<Edit> {
+        let with_move = |edit: Edit| {
+            let Edit::Device(name, new) = &edit else { return vec![edit] };
+            let await_all = Edit::Move(name.clone(), MoveEdit::DropFirst);
+            if self.drops_first(name) {
+                // Only its arrival shows that the tablet has heard the order.
+                vec![edit, await_all]
+            } else if self.begins_move_with_kept_regions(name, new) {
+                // The device's edit takes over which regions are awaited, but not the order to drop.
+                vec![await_all, edit]
+            } else {
+                vec![edit]
+            }
+        };
+        edits.into_iter().flat_map(with_move).collect()
+    }
+
+    /// Whether a device is to leave some regions and keep others, which it may not have received yet.
+    fn begins_move_with_kept_regions(&self, name: &str, new: &Device) -> bool {
+        let is_first = self.history.is_some() && !self.moves.contains_key(name);
+        self.devices.get(name).filter(|old| is_first && old.secret == new.secret).is_some_and(
+            |old| {
+                let kept = old.regions.iter().filter(|region| new.reads(region)).count();
+                (1..old.regions.len()).contains(&kept)
+            },
+        )
     }
 
     /// Takes in that a device is about to become `new`.

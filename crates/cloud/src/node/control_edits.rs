@@ -50,7 +50,7 @@ impl Cloud {
         let verdict = ticket.map(|ticket| Verdict { request: ticket.request, version: Some(0) });
         let entry = |control: &Control| {
             Ok(Entry {
-                edits: decide(control)?,
+                edits: control.keeping_moves(decide(control)?),
                 author,
                 verdict,
                 deletion: None,

@@ -186,7 +186,7 @@ async fn an_old_region_is_served_until_the_device_holds_all_its_new_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drop_first_ends_the_old_regions_at_once_and_lasts_for_one_move() {
+async fn drop_first_ends_the_old_regions_at_once_and_lasts_until_the_device_has_arrived() {
     let node = Cluster::lone().await;
     let (device, holds) = device_behind_in_north(&node).await;
     let south = device.move_to(&node, "south").await;
@@ -198,16 +198,22 @@ async fn drop_first_ends_the_old_regions_at_once_and_lasts_for_one_move() {
     assert!(!is_served(&device, &node, &holds).await);
 
     let west = device.move_to(&node, "west").await;
-    assert!(!west.poll(&node, &Poll::default()).await.standing.drop_first);
+    assert!(west.poll(&node, &Poll::default()).await.standing.drop_first);
+    west.poll(&node, &west.poll_after_step(&node).await).await;
+    let south = device.move_to(&node, "south").await;
+    assert!(!south.poll(&node, &Poll::default()).await.standing.drop_first);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_token_or_a_shorter_list_of_regions_leaves_no_old_region_served() {
+async fn a_new_token_or_the_arrival_at_a_shorter_list_leaves_no_old_region_served() {
     let replace = json!({"devices": [{"name": "t", "regions": ["south"], "replace": true}]});
     let node = Cluster::lone().await;
     let (mut device, holds) = device_behind_in_north(&node).await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south", "north"]})).await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    assert!(is_served(&device, &node, &holds).await);
+    let south = device.at("south");
+    south.poll(&node, &south.poll_after_step(&node).await).await;
     assert!(!is_served(&device, &node, &holds).await);
 
     node.ok("PUT /v1/devices/t", json!({"regions": ["north"]})).await;

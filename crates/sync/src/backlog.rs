@@ -121,7 +121,7 @@ impl<T: Tablet> Syncer<T> {
         goal: &Goal,
         budget: &Budget,
     ) -> Option<Batch> {
-        let queue = self.next_queue(uploads, goal, &backlog.in_flight())?;
+        let queue = self.next_queue(uploads, goal, &backlog.in_flight(), budget)?;
         // An add that overtook a delete might be copied by the back office before that arrives.
         if *queue.destination() != backlog.destination || !queue.has_final_writes() {
             return None;

@@ -43,12 +43,21 @@ pub struct Backoff {
     paused: Duration,
     /// How many failures there have been that a retry is unlikely to help.
     lasting: usize,
+    /// Whether one of them was the device's own.
+    has_failed_locally: bool,
 }
 
 impl Backoff {
     /// Starts the pauses again from the shortest.
     pub fn reset(&mut self) {
         *self = Backoff::default();
+    }
+
+    /// Notes that a turn at a region has gone well, or has carried bytes. After a fault of the device's
+    /// own a step begins afresh, and may go well up to the same place. So then only one that
+    /// `has_arrived` at a version counts.
+    pub fn note_turn(&mut self, has_arrived: bool) {
+        if has_arrived || !self.has_failed_locally { self.reset() } else { self.note_answer() }
     }
 
     /// Notes that the link works, though whatever else has failed may fail again.
@@ -63,6 +72,7 @@ impl Backoff {
 
     /// The pause to make after `failure`.
     pub fn after(&mut self, host: &Host, failure: &Failure) -> Duration {
+        self.has_failed_locally |= matches!(failure, Failure::Local(_));
         let doubled = FIRST_PAUSE * (1 << self.cuts.saturating_add(self.failures).min(10));
         let (divisor, longest) = match failure {
             _ if failure.is_refusal() => (REFUSAL_DIVISOR, LONGEST_PAUSE),

@@ -158,8 +158,13 @@ impl BatchPlan {
     }
 }
 
-/// The longest that a [`Question`] is.
-const QUESTION_BYTES: usize = 16 + cellsync_protocol::MAX_NAME_BYTES;
+/// The longest that a [`Question`] is, without its region's name and with it.
+const BARE_QUESTION_BYTES: usize = 16;
+const QUESTION_BYTES: usize = BARE_QUESTION_BYTES + cellsync_protocol::MAX_NAME_BYTES;
+
+pub fn question_bytes(question: &Question) -> usize {
+    BARE_QUESTION_BYTES + question.home.as_ref().map_or(0, String::len)
+}
 
 /// Adds the questions that the head lacks.
 fn ask(head: &mut UploadHead, questions: impl Iterator<Item = Question>) {

@@ -30,6 +30,11 @@ impl Budget {
         self.left().is_none_or(|left| left >= bytes)
     }
 
+    /// A third of what is left, or `most` if that is less.
+    pub fn third_up_to(&self, most: usize) -> usize {
+        self.left().map_or(most, |left| (left / 3).min(most as u64) as usize)
+    }
+
     /// The longest reply that a download may ask for, beside a request of `request_bytes`.
     pub fn download_limit(&self, request_bytes: u64) -> Option<u64> {
         let left = self.left()?.saturating_sub(request_bytes);

@@ -93,9 +93,9 @@ impl<T: Tablet> Syncer<T> {
     ) -> Option<HeldReply<T::Region>> {
         let interrupted = self.link.interrupted.notified();
         let regions = self.tablet.regions();
-        let (cursor, poll) = self.next_poll(region).await.ok()?;
-        let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
         let budget = Budget::default();
+        let (cursor, poll) = self.next_poll(region, &budget).await.ok()?;
+        let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
         let reply = tokio::select! {
             biased;
             () = interrupted => return None,
@@ -126,13 +126,14 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Takes a turn at a region: more of its unfinished step, or else a poll and the step that it names.
-    /// If it `is_awaited`, the caller has another region to see to.
+    /// If it `is_awaited`, the caller has another region to see to. It waits for none that the caller has `given_up`.
     pub(crate) async fn download(
         &self,
         region: &Arc<T::Region>,
         held: Option<HeldReply<T::Region>>,
         budget: &Budget,
         is_awaited: bool,
+        given_up: &[Arc<str>],
     ) -> Attempt<Outcome> {
         let asked = Instant::now();
         let lane = Some(self.downloads.clone().lock_owned().await);
@@ -142,7 +143,7 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_followed(region) {
             return Ok(Outcome::default());
         }
-        if self.gives_way_to_first_records(&mut turn, region) {
+        if self.gives_way_to_first_records(&mut turn, region, given_up) {
             return Ok(Outcome { must_wait: true, ..Outcome::default() });
         }
         turn.lane().wait(self.link.ready_for_downloads()).await;
@@ -165,9 +166,14 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Whether a region has its first records, while another is still getting its own.
-    fn gives_way_to_first_records(&self, turn: &mut Turn<T::Region>, region: &T::Region) -> bool {
+    fn gives_way_to_first_records(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &T::Region,
+        given_up: &[Arc<str>],
+    ) -> bool {
         matches!(turn.first_records(region), FirstRecords::At(_))
-            && self.followed().iter().any(|other| {
+            && self.followed().iter().filter(|it| !given_up.contains(it.name())).any(|other| {
                 turn.first_records(other) == FirstRecords::Coming && !self.has_download_error(other)
             })
     }
@@ -229,7 +235,7 @@ impl<T: Tablet> Syncer<T> {
         let (cursor, answer) = match held.filter(still_fits) {
             Some(held) => (held.cursor, held.answer),
             None => {
-                let poll = self.poll_from(region, &cursor).await?;
+                let poll = self.poll_from(region, &cursor, &turn.budget).await?;
                 (cursor, self.poll(region, &poll, PollKind::Plain, &turn.budget).await?)
             }
         };
@@ -338,20 +344,26 @@ impl<T: Tablet> Syncer<T> {
     /// Polls only so that the fleet page shows how far the device has got.
     pub(crate) async fn show_versions(&self, budget: &Budget) -> Attempt<()> {
         for region in self.tablet.regions().assigned() {
-            self.poll(region, &self.next_poll(region).await?.1, PollKind::Plain, budget).await?;
+            self.poll(region, &self.next_poll(region, budget).await?.1, PollKind::Plain, budget)
+                .await?;
         }
         Ok(())
     }
 
-    async fn next_poll(&self, region: &Arc<T::Region>) -> Attempt<(Cursor, Poll)> {
+    async fn next_poll(&self, region: &Arc<T::Region>, budget: &Budget) -> Attempt<(Cursor, Poll)> {
         let cursor = self.offload(region, |_, region| region.cursor()).await?;
-        let poll = self.poll_from(region, &cursor).await?;
+        let poll = self.poll_from(region, &cursor, budget).await?;
         Ok((cursor, poll))
     }
 
-    async fn poll_from(&self, region: &Arc<T::Region>, cursor: &Cursor) -> Attempt<Poll> {
+    async fn poll_from(
+        &self,
+        region: &Arc<T::Region>,
+        cursor: &Cursor,
+        budget: &Budget,
+    ) -> Attempt<Poll> {
         let health = self.offload(region, |tablet, _| tablet.health()).await?;
-        Ok(self.poll_with(region, cursor, health))
+        Ok(self.poll_with(region, cursor, health, budget))
     }
 
     pub(crate) fn poll_with(
@@ -359,13 +371,18 @@ impl<T: Tablet> Syncer<T> {
         region: &T::Region,
         cursor: &Cursor,
         mut health: Health,
+        budget: &Budget,
     ) -> Poll {
         health.download = region.first_download();
         health.last_error = self.last_error().or(health.last_error);
         if let Some(error) = &mut health.last_error {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
         }
-        cursor.poll(self.host.random(), health, self.witnesses())
+        cursor.poll(
+            self.host.random(),
+            health,
+            self.witnesses_for(|it| it == &**region.name(), budget),
+        )
     }
 
     /// The version that a region is catching up to, unless it has reached that.

@@ -32,6 +32,7 @@ mod transport;
 mod turns;
 mod upload;
 mod urls;
+mod witnesses;
 
 pub use decide::Cursor;
 pub use error::{Error, LocalError};

@@ -93,7 +93,7 @@ impl<T: Tablet> Syncer<T> {
         let (cursor, health) =
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
         let cursor = cursor.unwrap_or_default();
-        let poll = self.poll_with(region, &cursor, health.unwrap_or_default());
+        let poll = self.poll_with(region, &cursor, health.unwrap_or_default(), budget);
         let pending = cursor.pending.as_ref().map(|step| step.target.version);
         let kind = pending.map_or(PollKind::Plain, |pending| PollKind::Beside { pending });
         let Answer::Reply(reply) = self.poll(region, &poll, kind, budget).await.ok()? else {

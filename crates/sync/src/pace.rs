@@ -38,6 +38,8 @@ const LEAST_FRAME_BYTES: usize = 512;
 const USUAL_FRAME_BYTES: usize = 14_000;
 /// Until the link has carried an upload. An app's whole life may be too short for a longer frame.
 const FIRST_FRAME_BYTES: usize = 4 << 10;
+/// More than the most questions that a request may have take.
+const MOST_QUESTION_BYTES: usize = 32 << 10;
 /// Streams are rested once this much speaks against them.
 const DOUBTS_TO_REST: u32 = 2 * Doubt::Strong as u32;
 /// Their first rest, and their longest. Each further doubt doubles it.
@@ -83,6 +85,8 @@ pub struct Pace {
     pub speed: Speed,
     /// Apart from the speed, which seems very low on a link with a long round trip.
     frame_bytes: Option<usize>,
+    /// The room for the questions of a request with no frames.
+    question_bytes: usize,
     round_trip: Duration,
     /// The mean time that the cloud says it takes from an upload's last byte to its reply.
     logging_time: Option<Duration>,
@@ -101,6 +105,7 @@ impl Default for Pace {
         Pace {
             speed: Speed { bytes_per_second: FIRST_SPEED },
             frame_bytes: None,
+            question_bytes: MOST_QUESTION_BYTES,
             round_trip: Duration::ZERO,
             logging_time: None,
             is_cloud_busy: false,
@@ -138,6 +143,15 @@ impl Pace {
     pub fn frame_bytes(&self) -> usize {
         let most = (self.speed.bytes_in(UPLOAD_TIME) * 2 / 5).max(USUAL_FRAME_BYTES);
         self.frame_bytes.unwrap_or(FIRST_FRAME_BYTES).min(most).min(LONGEST_UPLOAD_BYTES * 2 / 5)
+    }
+
+    /// A request with no frames is of use only if all of it arrives, so it too must fit between cuts.
+    pub fn question_bytes(&self) -> usize {
+        self.question_bytes
+    }
+
+    pub fn set_question_bytes(&mut self, bytes: usize) {
+        self.question_bytes = bytes.clamp(LEAST_FRAME_BYTES, MOST_QUESTION_BYTES);
     }
 
     /// When the reply to a request of `bytes` should begin, counted from its start. The cloud

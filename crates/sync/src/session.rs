@@ -10,8 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::backoff::{Backoff, jitter};
-use crate::budget::Budget;
+use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::download::Outcome;
+use crate::link::Polls;
 use crate::queue::Goal;
 use crate::syncer::{Activity, WAIT_PAUSE};
 use crate::turns::Turns;
@@ -22,6 +23,8 @@ use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The most that a sync waits at its end to tell the cloud how far it has got.
 const LAST_POLL_TIME: Duration = Duration::from_secs(1);
+/// The least budget on which a sync must get somewhere.
+const LEAST_BUDGET_BYTES: u64 = 10_000;
 
 /// How far a sync has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,8 @@ struct Session<'a, T: Tablet> {
     syncer: &'a Syncer<T>,
     options: &'a SyncOptions,
     start: Traffic,
+    /// [`Link::polls`](crate::link::Link::polls) at the start.
+    polls: Polls,
     budget: Budget,
     /// The writes that had been made at the start.
     goal: Goal,
@@ -90,7 +95,8 @@ impl<T: Tablet> Syncer<T> {
             self.surveyed.lock().make_due();
         }
         let (start, budget) = (self.traffic(), Budget::new(options.max_bytes));
-        let session = Session { syncer: self, options, start, budget, goal };
+        let session =
+            Session { syncer: self, options, start, polls: self.link.polls(), budget, goal };
         let versions_before = self.versions();
         let outcome = tokio::select! {
             biased;
@@ -99,6 +105,10 @@ impl<T: Tablet> Syncer<T> {
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
+        let outcome = outcome.map_err(|error| match error {
+            Error::Budget => session.why_no_budget_like_it_will_do().unwrap_or(error),
+            error => error,
+        });
         let has_news = match outcome {
             Ok(()) => self.versions() != versions_before,
             Err(Error::Budget) => self.followed().iter().any(|it| it.first_download().is_some()),
@@ -153,6 +163,23 @@ impl<T: Tablet> Session<'_, T> {
         Ok(())
     }
 
+    /// A sync succeeds only once it has polled every region itself. So if fewer polls have taken its
+    /// whole budget, no repeat of it ever will.
+    fn why_no_budget_like_it_will_do(&self) -> Option<Error> {
+        let allowed = self.options.max_bytes.filter(|&bytes| bytes >= LEAST_BUDGET_BYTES)?;
+        let (now, regions) = (self.syncer.link.polls(), self.syncer.followed().len() as u64);
+        let bytes = now.bytes - self.polls.bytes;
+        let each = bytes.checked_div(now.count - self.polls.count)?;
+        let Traffic { sent, received } = self.traffic();
+        let has_only_polled = sent + received <= bytes + each;
+        (has_only_polled && regions * each + MESSAGE_BYTES > allowed).then(|| {
+            let enough = regions * (each + each / 4) + LEAST_BUDGET_BYTES;
+            Error::Invalid(format!(
+                "max_bytes is {allowed}, which is too few to ask about all {regions} regions: allow {enough}"
+            ))
+        })
+    }
+
     fn is_drained(&self) -> bool {
         !self.syncer.has_uploads(&self.goal)
     }
@@ -186,10 +213,10 @@ impl<T: Tablet> Session<'_, T> {
             let Some(region) = turns.among(&due) else {
                 return turns.outcome(syncer.tablet.regions().assigned().iter());
             };
-            let received = syncer.traffic().received;
-            match syncer.download(region, None, budget, due.len() > 1).await {
+            let (received, version) = (syncer.traffic().received, region.version());
+            match syncer.download(region, None, budget, due.len() > 1, &turns.given_up()).await {
                 Ok(Outcome { head, in_step, must_wait }) => {
-                    turns.note_progress(&**region);
+                    turns.note_turn(&**region, in_step.is_some() || region.version() > version);
                     turns.pass();
                     if let Some(head) = head {
                         heads.entry(region.name().clone()).or_insert(head);
@@ -208,7 +235,7 @@ impl<T: Tablet> Session<'_, T> {
                 }
                 Err(failure) => {
                     if failure.is_after_progress(syncer.traffic().received - received) {
-                        turns.note_progress(&**region);
+                        turns.note_turn(&**region, false);
                     }
                     turns.note_failure(&**region, failure).await;
                 }

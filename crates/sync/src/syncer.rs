@@ -275,13 +275,13 @@ impl<T: Tablet> Syncer<T> {
                 sleep(rate.take(self.poll_interval, Instant::now())).await;
                 held = self.hold_poll(region, settings).await;
             }
-            let received = self.traffic().received;
-            let outcome = self.download(region, held, &Budget::default(), false).await;
+            let (received, version) = (self.traffic().received, region.version());
+            let outcome = self.download(region, held, &Budget::default(), false, &[]).await;
             settings = outcome.as_ref().ok().and_then(|outcome| outcome.in_step.clone());
             match outcome {
                 _ if !is_current() => {}
                 Ok(outcome) => {
-                    backoff.reset();
+                    backoff.note_turn(outcome.in_step.is_some() || region.version() > version);
                     shared_backoff.take();
                     if outcome.must_wait {
                         sleep(jitter(&self.host, WAIT_PAUSE.min(self.poll_interval))).await;
@@ -289,7 +289,7 @@ impl<T: Tablet> Syncer<T> {
                 }
                 Err(failure) => {
                     if failure.is_after_progress(self.traffic().received - received) {
-                        backoff.reset();
+                        backoff.note_turn(false);
                     }
                     let Some(symptom) =
                         failure.costly_symptom().filter(|_| backoff.keeps_failing())

@@ -40,9 +40,13 @@ impl<'a> Turns<'a> {
         self.place.iter_mut().for_each(|place| *place += 1);
     }
 
-    /// Starts a region's pauses again from the shortest.
-    pub fn note_progress(&mut self, region: &impl Region) {
-        self.backoffs.remove(region.name());
+    /// See [`Backoff::note_turn`].
+    pub fn note_turn(&mut self, region: &impl Region, has_arrived: bool) {
+        self.backoffs.entry(region.name().clone()).or_default().note_turn(has_arrived);
+    }
+
+    pub fn given_up(&self) -> Vec<Arc<str>> {
+        self.given_up.keys().cloned().collect()
     }
 
     /// Passes the turn on after a pause, or gives the region up if its failure would last.

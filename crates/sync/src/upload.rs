@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{UploadHead, UploadReply, Witness, seal};
+use cellsync_protocol::v2::{Question, UploadHead, UploadReply, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId, WireError, routes};
 use tokio::time::Instant;
 
 use crate::backlog::{self, Backlog};
-use crate::batch::{Batch, BatchPlan, Destination, WriteSet, to_announce};
+use crate::batch::{Batch, BatchPlan, Destination, WriteSet, question_bytes, to_announce};
 use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::failure::{Attempt, Failure};
 use crate::inquiry::{Answer, Inquiry};
@@ -50,6 +50,22 @@ impl Uploads {
         (self.backlog, self.survey) = (None, None);
         self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
         self.note_arrivals(statuses);
+    }
+
+    /// The first of some questions: as many as suit the link, and leave `budget` room for the reply.
+    fn fitting(&self, questions: Vec<Question>, budget: &Budget) -> Vec<Question> {
+        let (room, mut taken) = (budget.third_up_to(self.pace.question_bytes()), 0);
+        let has_room = |question: &Question| {
+            let has_room = taken <= room;
+            taken += question_bytes(question);
+            has_room
+        };
+        questions.into_iter().take(MAX_UPLOAD_STREAMS).take_while(has_room).collect()
+    }
+
+    /// The streams that the next upload announces, and whether those are all that need it.
+    fn to_announce<'a>(&self, streams: &'a [Stream], budget: &Budget) -> (Vec<&'a Stream>, bool) {
+        to_announce(streams, &self.announced, budget.third_up_to(self.pace.upload_bytes()))
     }
 
     /// Learns from a request with no frames what had arrived of the last upload.
@@ -125,10 +141,6 @@ impl<T: Tablet> Syncer<T> {
         })
     }
 
-    pub(crate) fn witnesses(&self) -> Vec<Witness> {
-        self.tablet.witnesses().into_iter().take(MAX_UPLOAD_STREAMS).collect()
-    }
-
     /// Sees one request through: a survey, a question about the last upload, or the next writes.
     pub(crate) async fn upload(&self, goal: &Goal, budget: &Budget) -> Attempt<Uploaded> {
         let mut lane = self.uploads.lock().await;
@@ -157,7 +169,7 @@ impl<T: Tablet> Syncer<T> {
             let activity = Activity::Upload(backlog.destination.clone());
             return (activity, self.stream_until_answer(uploads, backlog, goal, budget).await);
         }
-        let Some(queue) = self.next_queue(uploads, goal, &WriteSet::default()) else {
+        let Some(queue) = self.next_queue(uploads, goal, &WriteSet::default(), budget) else {
             return asked(Ok(()));
         };
         uploads
@@ -182,9 +194,10 @@ impl<T: Tablet> Syncer<T> {
         uploads: &Uploads,
         goal: &Goal,
         in_flight: &WriteSet,
+        budget: &Budget,
     ) -> Option<Queue> {
         let mut streams = self.tablet.streams();
-        let (_, all) = to_announce(&streams, &uploads.announced, uploads.pace.upload_bytes());
+        let (_, all) = uploads.to_announce(&streams, budget);
         streams.iter_mut().for_each(|stream| in_flight.remove_from(stream));
         Queue::next(self.sendable(streams, goal), &uploads.setbacks, all)
     }
@@ -193,7 +206,7 @@ impl<T: Tablet> Syncer<T> {
         let Some(Unanswered { destination, carried, .. }) = &uploads.unanswered else {
             return Ok(());
         };
-        let questions = carried.questions().take(MAX_UPLOAD_STREAMS).collect();
+        let questions = carried.questions().collect();
         let head = UploadHead { questions, ..Default::default() };
         let destination = destination.clone();
         let answer = self.ask(uploads, &destination, head, budget).await;
@@ -206,7 +219,7 @@ impl<T: Tablet> Syncer<T> {
         self.take_answer(uploads, (reply, statuses)).await.map(drop)
     }
 
-    /// Sends a request with no frames.
+    /// Sends a request with no frames, and with as many of its questions as fit.
     pub(crate) async fn ask(
         &self,
         uploads: &mut Uploads,
@@ -214,9 +227,21 @@ impl<T: Tablet> Syncer<T> {
         head: UploadHead,
         budget: &Budget,
     ) -> Attempt<Answer> {
+        let head = UploadHead { questions: uploads.fitting(head.questions, budget), ..head };
         let (head, started) = (UploadHead { nonce: self.host.random(), ..head }, Instant::now());
         let (body, inquiry) = (seal(&head).into(), Inquiry::of(&head));
+        let (room, taken) = (
+            uploads.pace.question_bytes(),
+            head.questions.iter().map(question_bytes).sum::<usize>(),
+        );
+        // This holds unless something answers, also if this future is dropped.
+        uploads.pace.set_question_bytes(taken / 2);
         let answer = self.request(uploads, destination, body, &inquiry, budget).await;
+        match answer {
+            Ok(_) => uploads.pace.set_question_bytes(room.max(taken + taken / 2)),
+            Err(Failure::Cut(_) | Failure::Stalled | Failure::Status { message: None, .. }) => {}
+            Err(_) => uploads.pace.set_question_bytes(room),
+        }
         let answer =
             answer.inspect_err(|failure| self.note_refusal(uploads, destination, failure))?;
         uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
@@ -233,7 +258,7 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<Uploaded> {
         if queue.needs_finalizing() && self.surveyed.lock().may_finalize {
             self.change_writes(T::finalize).await?;
-            let Some(renewed) = self.next_queue(uploads, goal, &WriteSet::default()) else {
+            let Some(renewed) = self.next_queue(uploads, goal, &WriteSet::default(), budget) else {
                 return Ok(Uploaded::Nothing);
             };
             queue = renewed;
@@ -341,7 +366,7 @@ impl<T: Tablet> Syncer<T> {
         let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let (streams, destination) = (self.tablet.streams(), queue.destination().clone());
-        let (announced, _) = to_announce(&streams, &uploads.announced, uploads.pace.upload_bytes());
+        let (announced, _) = uploads.to_announce(&streams, budget);
         let plan = BatchPlan {
             nonce: self.host.random(),
             can_wait: goal.can_wait,

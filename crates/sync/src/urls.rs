@@ -73,12 +73,14 @@ pub struct Urls {
     cuts: usize,
     /// Whether a hint has led here, and nothing has been answered since.
     is_on_trial: bool,
+    /// The number of a visit, and for how long its dropped requests have waited since its last reply.
+    silence: (usize, Duration),
 }
 
 impl Urls {
     pub fn new(all: Vec<String>) -> Urls {
         let all = all.into_iter().map(|url| Known { url, ..Known::default() }).collect();
-        Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false }
+        Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false, silence: Default::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -103,6 +105,14 @@ impl Urls {
             (self.home, self.cuts, self.is_on_trial) = (Some(place), 0, false);
             self.all[place].was_cut_on_trial = false;
         }
+    }
+
+    /// For how long dropped requests have waited in vain, unless the visit is over.
+    pub fn silence_of(&mut self, visit: &Visit) -> Option<&mut Duration> {
+        if self.silence.0 != self.visit {
+            self.silence = (self.visit, Duration::ZERO);
+        }
+        (visit.number == self.visit).then_some(&mut self.silence.1)
     }
 
     /// Moves on, once for all the requests of a visit.

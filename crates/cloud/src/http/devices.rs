@@ -24,8 +24,9 @@ use crate::control::{Control, Device, Edit, MoveEdit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};
 
-/// More than a poll takes with a witness for each region. This much is read before the token is known to be good.
-const POLL_BYTES: usize = 16 << 10;
+/// More than the longest poll of release 0.3.0, which has 256 witnesses. This much is read
+/// before the token is known to be good.
+const POLL_BYTES: usize = 64 << 10;
 
 pub(super) async fn enroll(
     State(cloud): Shared,

@@ -7,10 +7,13 @@ mod corrections;
 mod counts;
 mod keys;
 mod left;
+mod long_past;
+mod moves;
 mod outages;
 mod passed;
 mod reused;
 mod room;
+mod stuck;
 mod unreadable;
 
 use std::collections::BTreeMap;

@@ -316,7 +316,7 @@ impl Link {
         }
     }
 
-    fn allowed_delay(&self, purpose: Purpose) -> Duration {
+    pub(super) fn allowed_delay(&self, purpose: Purpose) -> Duration {
         self.allowance(purpose).at_least(LEAST_ALLOWANCE)
     }
 }

@@ -1,6 +1,7 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
 mod failover;
+mod silence;
 mod stream;
 mod window;
 
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use cellsync_protocol::{Token, WireError, routes};
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
+use silence::Wait;
 pub use stream::{Event, UploadStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -59,10 +61,19 @@ pub struct Link {
     moves: AtomicU32,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
+    polls: Mutex<Polls>,
     /// Wakes whoever watches those counts.
     pub moved: Notify,
     /// Ends the held polls. Whatever has failed another request may have failed them in silence.
     pub interrupted: Notify,
+}
+
+/// The polls that have been answered without being held.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Polls {
+    pub count: u64,
+    /// Of their bodies, and those of their replies.
+    pub bytes: u64,
 }
 
 /// What a request is for.
@@ -163,6 +174,7 @@ impl Link {
             reconnects: 0.into(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
+            polls: Mutex::default(),
             moved: Notify::new(),
             interrupted: Notify::new(),
         }
@@ -196,6 +208,10 @@ impl Link {
         Traffic { sent: self.sent_bytes.load(Relaxed), received: self.received_bytes.load(Relaxed) }
     }
 
+    pub fn polls(&self) -> Polls {
+        *self.polls.lock()
+    }
+
     /// Goes to a URL that takes uploads now, or else says how long that will be.
     pub fn ready_for_uploads(&self) -> Duration {
         self.upload_urls.lock().skip_resting()
@@ -221,7 +237,16 @@ impl Link {
         read: impl Fn(&[u8]) -> Result<M, WireError>,
     ) -> Attempt<M> {
         let (mut bytes, purpose) = (MessageBytes::default(), request.purpose);
-        self.download(request, |chunk| bytes.push(chunk)).await?;
+        let sent = request.body_bytes();
+        let push = |chunk: &[u8]| {
+            if let Purpose::Poll { hold: None } = purpose {
+                let mut counts = self.polls.lock();
+                counts.count += u64::from(chunk.is_empty());
+                counts.bytes += if chunk.is_empty() { sent } else { chunk.len() as u64 };
+            }
+            bytes.push(chunk)
+        };
+        self.download(request, push).await?;
         let message = if purpose.hold().is_some() { bytes.after_zeros() } else { bytes.whole() };
         Ok(read(message).inspect_err(|_| self.rotate(purpose))?)
     }
@@ -309,7 +334,11 @@ impl Link {
             }
             None => {
                 let deadline = patience + STALL_FACTOR * request.purpose.sending_time();
-                timeout(deadline, self.send_until_answered(visit, request, patience)).await
+                let wait = Wait::begin(self, request.purpose, visit);
+                let reply =
+                    timeout(deadline, self.send_until_answered(visit, request, patience)).await;
+                wait.end();
+                reply
             }
         };
         let mut reply = reply.map_err(|_| Failure::Stalled)??;

@@ -17,6 +17,7 @@ use http::{Method, header};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::silence::Wait;
 use super::window::Window;
 use super::{Link, Purpose};
 use crate::budget::Budget;
@@ -185,11 +186,14 @@ impl Driver {
         let request = head.header(header::CONTENT_TYPE, CONTENT_TYPE).body(pieces.boxed());
         let request = request.map_err(io::Error::other).map_err(Failure::Cut)?;
         let due = self.heard + OPENING_TIME;
+        let wait = Wait::begin(link, Purpose::STREAM, visit);
         let reply = tokio::select! {
             biased;
-            reply = link.transport.send_stream(request) => reply.map_err(Failure::Cut)?,
-            end = until_silent(link, visit, due, false) => return Err(end),
+            reply = link.transport.send_stream(request) => reply.map_err(|it| Failure::Cut(it).into()),
+            end = until_silent(link, visit, due, false) => Err(end),
         };
+        wait.end();
+        let reply = reply?;
         link.prober.note_load(reply.headers());
         let mut reply = Reply::new(reply, link.patience(), None);
         (self.heard, self.hint) = (Instant::now(), Purpose::STREAM.hint(&reply).map(str::to_owned));

@@ -1,0 +1,65 @@
+//! Moves that are overtaken by another order.
+
+use cellsync::{Error, SyncOptions};
+use serde_json::json;
+
+use crate::site::{MINUTE, Site, Tablet};
+
+/// A tablet of `r`. The regions `b` and `c` each take many small syncs.
+async fn tablet_about_to_move() -> (Site, Tablet) {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("b", 1000..2000).await;
+    site.insert("c", 2000..3000).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    (site, tablet)
+}
+
+async fn sync_a_little(tablet: &Tablet) {
+    let options = SyncOptions { max_bytes: Some(10_000), ..SyncOptions::within(MINUTE) };
+    assert!(matches!(tablet.engine.sync(options).await, Err(Error::Budget)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_later_order_cancels_drop_first() {
+    for order in ["move", "new token", "revocation and new token"] {
+        let (site, mut tablet) = tablet_about_to_move().await;
+        site.call("PUT", "devices/t", json!({"regions": ["b"], "drop_first": true})).await;
+        if order.contains("revocation") {
+            site.call("DELETE", "devices/t", json!({})).await;
+        }
+        if order == "move" {
+            site.call("PUT", "devices/t", json!({"regions": ["b", "c"]})).await;
+        } else {
+            let token = site.token("t", &[]).await;
+            tablet = tablet.restart(|_, options| options.token = Some(token));
+        }
+        sync_a_little(&tablet).await;
+        assert!(!tablet.found().contains(&7), "{order}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_in_two_steps_keeps_the_old_regions_deletes_coming() {
+    let (site, tablet) = tablet_about_to_move().await;
+    for regions in [json!(["r", "b"]), json!(["b"])] {
+        site.call("PUT", "devices/t", json!({"regions": regions})).await;
+    }
+    site.delete(&["r7"]).await;
+    for _ in 0..8 {
+        sync_a_little(&tablet).await;
+    }
+    assert!(!tablet.found().contains(&7) && tablet.found().contains(&8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_lets_go_of_an_old_region_that_its_new_token_cannot_follow() {
+    let (site, tablet) = tablet_about_to_move().await;
+    let token = site.token("t", &["b"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    site.delete(&["r7"]).await;
+    for _ in 0..8 {
+        sync_a_little(&tablet).await;
+    }
+    assert!(!tablet.found().contains(&7));
+}

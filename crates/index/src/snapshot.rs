@@ -1,7 +1,7 @@
 //! One commit of an index, as readers see it.
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, CellSum, Key, Member, Metric};
+use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record};
 use cellsync_kernels::{Isa, dense};
 
 use crate::ReserveHandle;
@@ -47,6 +47,23 @@ impl Snapshot {
     /// damaged. Damage hides no record that a search could return, but may show its cell as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.records.members()
+    }
+
+    /// What `read` makes of each `chosen` member and its record, in no order. It leaves out a record
+    /// that is damaged.
+    pub fn map_members<T>(
+        &self,
+        chosen: impl Fn(Member) -> bool,
+        read: impl Fn(Member, Record<'_>) -> T,
+    ) -> Vec<T> {
+        let mut members =
+            Vec::from_iter(self.records.members_with_rows().filter(|it| chosen(it.0)));
+        members.sort_unstable_by_key(|&(_, row)| row);
+        let (mut rest, mut made) = (members.iter(), Vec::with_capacity(members.len()));
+        self.records.visit(members.iter().map(|&(_, row)| row), |row, record| {
+            made.extend(rest.find(|it| it.1 == row).map(|it| read(it.0, record)));
+        });
+        made
     }
 
     /// The record with this id.

@@ -46,6 +46,7 @@ pub enum Kind {
     KeyedRecords = 26,
     UploadLength = 27,
     Heartbeat = 28,
+    Proof = 29,
 }
 
 impl Kind {

@@ -84,6 +84,13 @@ pub enum Resource {
         /// Rising.
         keys: Vec<Key>,
     },
+    /// A [`Proof`].
+    Proof {
+        /// Of this version.
+        version: u64,
+        /// By rising cell.
+        picks: Vec<Pick>,
+    },
 }
 message!(Resource);
 
@@ -132,6 +139,7 @@ impl Resource {
             | Resource::Anchors { version, .. }
             | Resource::Members { version, .. }
             | Resource::Records { version, .. }
+            | Resource::Proof { version, .. }
             | Resource::Sketch { version, .. }
             | Resource::Cells { version, .. }
             | Resource::Keyed { target: Held { version, .. }, .. } => Some(version),
@@ -216,6 +224,24 @@ pub struct CellRecords<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordLists<'a>(#[serde(borrow)] pub Vec<CellRecords<'a>>);
 message!(RecordLists<'_>);
+
+/// A hash of the records picked, which no choice of records can make two lists share. There is
+/// none from a source that makes no proofs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof(pub Option<Digest>);
+message!(Proof);
+
+impl Proof {
+    /// What stands for one record in a proof.
+    pub fn hash(record: &Record<'_>) -> Digest {
+        Digest::of_value(record)
+    }
+
+    /// The proof of the records with these hashes, in the order of their picks.
+    pub fn of(hashes: impl IntoIterator<Item = Digest>) -> Proof {
+        Proof(Some(Digest::of(&Vec::from_iter(hashes.into_iter().flat_map(|hash| hash.0)))))
+    }
+}
 
 /// The records with the keys asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

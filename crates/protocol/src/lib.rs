@@ -35,7 +35,7 @@ pub use envelope::{
 pub use export::{exported_payload, may_be_object_as_text};
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, CellSet, KeyedRecords, MAX_FETCH_RECORDS, MemberLists,
-    MemberSet, Pick, RecordLists, Resource, Table, records_name,
+    MemberSet, Pick, Proof, RecordLists, Resource, Table, records_name,
 };
 pub use floats::PackedVectors;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};

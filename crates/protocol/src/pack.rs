@@ -25,7 +25,8 @@ pub struct CellDelta<'a> {
     pub cell: Cell,
     /// How far the cell's new version lies before [`Pack::to`].
     pub age: u64,
-    /// Records that it had and has lost.
+    /// Records that it had and has lost. A key can't tell apart two ids that share it, so a pack that
+    /// removes one of those removes them all, and inserts the others again.
     pub removed: Vec<Key>,
     /// Records that it has gained. One with an empty code has the
     /// code of the record with its id that this pack removes.
@@ -63,7 +64,7 @@ impl<'a> Pack<'a> {
         struct Net<'a> {
             version: u64,
             removed: Vec<Key>,
-            inserted: BTreeMap<Key, Record<'a>>,
+            inserted: BTreeMap<Key, Vec<Record<'a>>>,
         }
 
         let (from, mut to) = (packs.first()?.from, packs.first()?.from);
@@ -76,16 +77,24 @@ impl<'a> Pack<'a> {
             for delta in &pack.cells {
                 let net = cells.entry(delta.cell).or_default();
                 net.version = to.checked_sub(delta.age)?;
-                let older = delta.removed.iter().filter(|key| net.inserted.remove(key).is_none());
-                net.removed.extend(older);
-                net.inserted.extend(delta.inserted.iter().map(|record| (record.key(), *record)));
+                for key in &delta.removed {
+                    if net.inserted.get_mut(key).and_then(Vec::pop).is_none() {
+                        net.removed.push(*key);
+                    }
+                }
+                for record in &delta.inserted {
+                    net.inserted
+                        .entry(record.key())
+                        .or_insert_with(|| Vec::with_capacity(1))
+                        .push(*record);
+                }
             }
         }
         let cells = cells.into_iter().map(|(cell, net)| CellDelta {
             cell,
             age: to.saturating_sub(net.version),
             removed: net.removed,
-            inserted: net.inserted.into_values().collect(),
+            inserted: net.inserted.into_values().flatten().collect(),
         });
         let (new_anchors, dropped_anchors) = Pack::net_anchors(packs);
         Some(Pack { from, to, new_anchors, dropped_anchors, moves: None, cells: cells.collect() })

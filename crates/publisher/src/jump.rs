@@ -43,15 +43,20 @@ impl Publication {
 }
 
 /// The pack that does to `held` what `packs` do, of which the last begins an epoch. Two ids with
-/// one key may be mixed up, and then the device finds that its cells differ and compares them.
+/// one key may get each other's moves, and then the device finds that its cells differ and compares them.
 pub(super) fn compose<'a>(mut held: Vec<TrackedRecord>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
-    let mut inserted = BTreeMap::<Key, (Cell, Record)>::new();
+    let mut inserted = BTreeMap::<(Key, &str), (Cell, Record)>::new();
     for pack in packs {
-        for key in pack.cells.iter().flat_map(|delta| &delta.removed) {
-            if inserted.remove(key).is_none()
-                && let Ok(place) = held.binary_search_by_key(key, |record| record.key)
-            {
-                held[place].now = None;
+        for &key in pack.cells.iter().flat_map(|delta| &delta.removed) {
+            let newer = inserted.range((key, "")..).next().filter(|(name, _)| name.0 == key);
+            if let Some((&name, _)) = newer {
+                inserted.remove(&name);
+                continue;
+            }
+            let start = held.partition_point(|record| record.key < key);
+            let mut older = held[start..].iter_mut().take_while(|record| record.key == key);
+            if let Some(record) = older.find(|record| record.now.is_some()) {
+                record.now = None;
             }
         }
         if let Some(moves) = &pack.moves {
@@ -59,7 +64,7 @@ pub(super) fn compose<'a>(mut held: Vec<TrackedRecord>, packs: &[Pack<'a>]) -> O
             let mut shift = |cell: &mut Cell| *cell = moves.next_from(*cell).unwrap_or(*cell);
             let mut newer = inserted.iter_mut().peekable();
             for record in &mut held {
-                while let Some((_, (cell, _))) = newer.next_if(|(key, _)| **key < record.key) {
+                while let Some((_, (cell, _))) = newer.next_if(|(name, _)| name.0 < record.key) {
                     shift(cell);
                 }
                 record.now.iter_mut().for_each(&mut shift);
@@ -67,8 +72,9 @@ pub(super) fn compose<'a>(mut held: Vec<TrackedRecord>, packs: &[Pack<'a>]) -> O
             newer.for_each(|(_, (cell, _))| shift(cell));
         }
         for delta in &pack.cells {
-            inserted
-                .extend(delta.inserted.iter().map(|record| (record.key(), (delta.cell, *record))));
+            for &record in &delta.inserted {
+                inserted.insert((record.key(), record.id), (delta.cell, record));
+            }
         }
     }
 

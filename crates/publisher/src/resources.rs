@@ -11,7 +11,7 @@ use cellsync_codec::{AnchorId, Cell, Key, Member, Record};
 use cellsync_protocol::v1::Receipts;
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
-    Pick, RecordLists, Resource, Table, records_name, seal, v2,
+    Pick, Proof, RecordLists, Resource, Table, records_name, seal, v2,
 };
 use cellsync_region::history::RawRecord;
 use cellsync_store::{Error, Result};
@@ -45,15 +45,17 @@ impl Publication {
             .await
     }
 
-    /// The [`records_name`] of a request for records.
-    pub async fn name_of(&self, resource: &Resource) -> Result<Digest> {
+    /// The [`records_name`] of a request for records, and a tag that changes whenever they do. The
+    /// name alone needn't, as other records may have the same sums.
+    pub async fn name_and_tag_of(&self, resource: &Resource) -> Result<(Digest, Digest)> {
         let Resource::Records { version, picks } = resource else {
             return Err(Error::invalid("only records are downloaded by name"));
         };
-        self.in_version(
-            *version,
-            |_, metadata| async move { Ok(records_name(&metadata.table, picks)) },
-        )
+        self.in_version(*version, |_, metadata| async move {
+            let states = picks.iter().map(|pick| metadata.table.get(usize::from(pick.cell)));
+            let tag = Digest::of_value(&(picks, Vec::from_iter(states)));
+            Ok((records_name(&metadata.table, picks), tag))
+        })
         .await
     }
 
@@ -161,6 +163,7 @@ impl Publication {
             Resource::Anchors { ids, .. } => anchors(&metadata, ids)?,
             Resource::Members { cells, .. } => self.members(&snapshot, &metadata, cells).await?,
             Resource::Records { picks, .. } => self.records(&snapshot, &metadata, picks).await?,
+            Resource::Proof { picks, .. } => self.proof(&snapshot, &metadata, picks).await?,
             Resource::Sketch { set, symbols, .. } => {
                 self.sketch(&snapshot, &metadata, set, symbols.clone()).boxed().await?
             }
@@ -187,9 +190,7 @@ impl Publication {
         metadata: &RegionMetadata,
         cells: &[Cell],
     ) -> Result<Vec<u8>> {
-        if count_members(metadata, cells)? > MAX_MEMBERS && cells.len() > 1 {
-            return Err(Error::Invalid(format!("the cells have more than {MAX_MEMBERS} members")));
-        }
+        check_few_members(metadata, cells)?;
         let list = |cell, members: Vec<(Member, Record)>| {
             Ok(CellMembers {
                 cell,
@@ -216,12 +217,9 @@ impl Publication {
         let all: Arc<[Pick]> = picks.into();
         let choose = move |cell, members: Vec<(Member, Record)>| {
             let mut chosen = Vec::new();
-            for span in &all[all.partition_point(|pick| pick.cell < cell)].positions {
-                let outside = || Error::Invalid(format!("cell {cell} has no records {span:?}"));
-                let members =
-                    members.get(span.start as usize..span.end as usize).ok_or_else(outside)?;
-                members.iter().for_each(|(_, record)| encode_onto(&mut chosen, record));
-            }
+            picked(&all, cell, &members)?
+                .iter()
+                .for_each(|record| encode_onto(&mut chosen, record));
             Ok(chosen)
         };
         let chosen = self.each_cell(snapshot, metadata, &cells, choose).await?;
@@ -232,6 +230,25 @@ impl Publication {
             Ok(seal(&RecordLists(lists.collect::<Result<_>>()?)))
         };
         self.shared.offload(seal).await
+    }
+
+    async fn proof(
+        &self,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
+        picks: &[Pick],
+    ) -> Result<Vec<u8>> {
+        let cells: Vec<Cell> = picks.iter().map(|pick| pick.cell).collect();
+        check_few_members(metadata, &cells)?;
+        if !picks.iter().all(|pick| pick.positions.is_sorted_by(|a, b| a.end <= b.start)) {
+            return Err(Error::invalid("the positions in a cell must rise"));
+        }
+        let all: Arc<[Pick]> = picks.into();
+        let hash = move |cell, members: Vec<(Member, Record)>| {
+            Ok(Vec::from_iter(picked(&all, cell, &members)?.iter().map(Proof::hash)))
+        };
+        let hashes = self.each_cell(snapshot, metadata, &cells, hash).await?;
+        Ok(self.shared.offload(move || seal(&Proof::of(hashes.into_iter().flatten()))).await)
     }
 
     /// What `take` makes of each cell's members and records, in `Member` order. It reads a few
@@ -333,6 +350,28 @@ fn anchors(metadata: &RegionMetadata, ids: &[AnchorId]) -> Result<Vec<u8>> {
         None => Err(Error::Invalid(format!("the version has no anchor {id}"))),
     };
     Ok(seal(&AnchorList(ids.iter().map(anchor).collect::<Result<_>>()?)))
+}
+
+/// Those of a cell's `members` that its pick names.
+fn picked<'a>(
+    picks: &[Pick],
+    cell: Cell,
+    members: &[(Member, Record<'a>)],
+) -> Result<Vec<Record<'a>>> {
+    let mut records = Vec::new();
+    for span in &picks[picks.partition_point(|pick| pick.cell < cell)].positions {
+        let outside = || Error::Invalid(format!("cell {cell} has no records {span:?}"));
+        let members = members.get(span.start as usize..span.end as usize).ok_or_else(outside)?;
+        records.extend(members.iter().map(|&(_, record)| record));
+    }
+    Ok(records)
+}
+
+fn check_few_members(metadata: &RegionMetadata, cells: &[Cell]) -> Result<()> {
+    if count_members(metadata, cells)? > MAX_MEMBERS && cells.len() > 1 {
+        return Err(Error::Invalid(format!("the cells have more than {MAX_MEMBERS} members")));
+    }
+    Ok(())
 }
 
 /// Checks that `cells` exist and rise.

@@ -99,7 +99,7 @@ pub(crate) fn of_records(
 }
 
 /// The same records, at most `len` at a time, wherever their cells end.
-fn cut(picks: &[Pick], len: usize) -> impl Iterator<Item = Vec<Pick>> {
+pub(crate) fn cut(picks: &[Pick], len: usize) -> impl Iterator<Item = Vec<Pick>> {
     let spans = picks.iter().flat_map(|pick| repeat(pick.cell).zip(pick.positions.iter().cloned()));
     let mut spans = spans.peekable();
     std::iter::from_fn(move || {

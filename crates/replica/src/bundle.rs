@@ -13,7 +13,7 @@ use cellsync_host::fetch;
 use cellsync_index::Snapshot;
 use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
-    RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
+    Proof, RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
 };
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use serde::{Deserialize, Serialize};
@@ -205,6 +205,13 @@ impl Bundle {
             }
             Resource::Records { picks, .. } => {
                 seal(&RecordLists(picks.iter().map(|p| self.picked(p)).collect::<Result<_>>()?))
+            }
+            Resource::Proof { picks, .. } => {
+                let mut hashes = Vec::new();
+                for pick in picks {
+                    hashes.extend(self.picked(pick)?.records.iter().map(Proof::hash));
+                }
+                seal(&Proof::of(hashes))
             }
             _ => return Err(Error::Gone),
         })

@@ -13,6 +13,7 @@ use cellsync_protocol::{
 use itertools::Itertools;
 
 use crate::batches::{self, whole_cells};
+use crate::proofs::Prover;
 use crate::reconcile::TheirSet;
 use crate::spare::Spare;
 use crate::staging::Staging;
@@ -71,6 +72,8 @@ pub(crate) struct Placement {
     held: Claims,
     /// The records of earlier downloads.
     pub spare: Claims,
+    /// The cells that keep nothing, whatever their digests say.
+    emptied: BTreeSet<Cell>,
 }
 
 impl Placement {
@@ -83,23 +86,23 @@ impl Placement {
             .collect();
         let unsettled = base.members().filter(|member| differs[usize::from(member.cell)]);
         let held = Claims::new(unsettled.map(|member| member.digest).collect());
-        Placement { differs, held, spare }
+        Placement { differs, held, spare, emptied: BTreeSet::new() }
     }
 
     /// Whether every record of the snapshot stays where it is.
     pub fn is_settled(&self) -> bool {
-        self.held.digests.is_empty()
+        self.held.digests.is_empty() && self.emptied.is_empty()
     }
 
     /// Whether the target lacks any of the snapshot's records.
     pub fn drops_any(&self) -> bool {
-        self.held.cells.contains(&None)
+        self.held.cells.contains(&None) || !self.emptied.is_empty()
     }
 
     /// The cell that a record of the snapshot belongs in, or none if the target doesn't have it.
     pub fn cell_of(&self, member: Member) -> Option<Cell> {
         if self.differs.get(usize::from(member.cell)) != Some(&true) {
-            return Some(member.cell);
+            return Some(member.cell).filter(|cell| !self.emptied.contains(cell));
         }
         self.held.cell_of(member.digest)
     }
@@ -132,9 +135,11 @@ impl Plan {
         records.filter_map(move |record| Some((unused.take(record.digest())?, record)))
     }
 
-    /// Compares `base` with `target`. If `epochs_differ`, any record may have changed cell.
+    /// Compares `base`, whose cells have `cell_versions`, with `target`. If `epochs_differ`, any record
+    /// may have changed cell.
     pub async fn make(
         base: &Snapshot,
+        cell_versions: &[u64],
         epochs_differ: bool,
         target: &Manifest,
         staging: &Staging,
@@ -197,10 +202,31 @@ impl Plan {
         }
         picks.sort_by_key(|pick| pick.cell);
 
-        let mut plan = Plan { table, anchors, placement, spares: Vec::new(), wanted: picks };
+        let mut plan = Plan { table, anchors, placement, spares, wanted: picks };
+        let may_differ = |cell: Cell| {
+            let cell = usize::from(cell);
+            let is_unchanged = cell_versions.get(cell) == Some(&plan.table.cells[cell].version);
+            epochs_differ || plan.placement.differs[cell] || !is_unchanged
+        };
+        let prover = Prover { plan: &plan, base, version, staging, source };
+        let false_cells = prover.false_cells(may_differ).await?;
+        plan.fetch_whole(false_cells);
+        let spares = std::mem::take(&mut plan.spares);
         plan.spares = spares.into_iter().filter(|spare| plan.uses(spare)).collect();
         staging.spares.retain(&plan.spares)?;
         Ok(plan)
+    }
+
+    /// Keeps nothing in `cells`, and wants all of their records.
+    fn fetch_whole(&mut self, cells: BTreeSet<Cell>) {
+        self.wanted.retain(|pick| !cells.contains(&pick.cell));
+        self.wanted.extend(whole_cells(&self.table).filter(|pick| cells.contains(&pick.cell)));
+        self.wanted.sort_by_key(|pick| pick.cell);
+        let Placement { held, spare, emptied, .. } = &mut self.placement;
+        for claim in held.cells.iter_mut().chain(&mut spare.cells) {
+            claim.take_if(|cell| cells.contains(cell));
+        }
+        *emptied = cells;
     }
 
     fn uses(&self, spare: &Spare) -> bool {

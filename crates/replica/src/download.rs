@@ -58,6 +58,7 @@ pub(crate) enum Progress {
     /// The snapshot is let go once it has been compared, as it pins files that upkeep has replaced.
     Begun {
         base: Box<Snapshot>,
+        cell_versions: Vec<u64>,
         epochs_differ: bool,
     },
     Planned(Batches),
@@ -286,7 +287,11 @@ impl Download {
             let _ = self.staging.make_spare();
         }
         let Some(download) = &mut self.first.download else { return Ok(None) };
-        let first = download.next(source).await?;
+        let Some(first) = download.next(source).await? else {
+            // They come with the rest.
+            (self.first.download, self.first.version) = (None, None);
+            return Ok(None);
+        };
         let (step, staging) = (download.step.clone(), download.staging.clone());
         if step.target != self.step.target {
             Arc::make_mut(&mut self.first.ahead).extend(&first.keys);
@@ -302,8 +307,15 @@ impl Download {
     /// Fetches the records of the next part, and says whether it is the last.
     async fn fetch_batches(&mut self, source: &dyn Source) -> Result<bool> {
         let version = self.step.target.version;
-        if let Progress::Begun { base, epochs_differ } = &self.progress {
-            let plan = Plan::make(base, *epochs_differ, &self.step.target, &self.staging, source);
+        if let Progress::Begun { base, cell_versions, epochs_differ } = &self.progress {
+            let plan = Plan::make(
+                base,
+                cell_versions,
+                *epochs_differ,
+                &self.step.target,
+                &self.staging,
+                source,
+            );
             let plan = Arc::new(plan.await?);
             let bytes = self.step.target.count.saturating_mul(plan.table.mean_record_bytes.into());
             // With nothing to fetch, it has been restarted while it waited, and doesn't wait twice.

@@ -90,18 +90,19 @@ impl FirstDownload {
     }
 
     /// Downloads the next part. Parts double in size. It can be cancelled and called again.
-    pub async fn next(&mut self, source: &dyn Source) -> Result<FirstPart> {
+    /// There is none if the sketch doesn't show what differs, as when two records' hashes collide.
+    pub async fn next(&mut self, source: &dyn Source) -> Result<Option<FirstPart>> {
         if self.lacking.is_none() {
             self.compare(source).await?;
         }
-        let all = self.lacking.as_ref().map_or(0, Vec::len);
+        let Some(all) = self.lacking.as_ref().map(Vec::len) else { return Ok(None) };
         let end = all.min(self.handed_out + self.handed_out.clamp(1, MAX_PART_RECORDS));
         while self.fetched < end {
             let rest = &self.lacking.as_deref().unwrap_or_default()[self.fetched..];
             self.fetch(rest[..rest.len().min(MAX_NAMED)].to_vec(), source).await?;
         }
         self.handed_out = self.fetched;
-        Ok(FirstPart { is_final: self.fetched == all, ..take(&mut self.next) })
+        Ok(Some(FirstPart { is_final: self.fetched == all, ..take(&mut self.next) }))
     }
 
     /// Finds which records to remove, and which to fetch.
@@ -110,8 +111,9 @@ impl FirstDownload {
         let theirs = TheirSet { version, set, staging: &self.staging, source };
         let most_differing = self.step.target.count.saturating_add(self.held.len() as u64);
         let difference = theirs.whole_difference(|| self.held.iter().copied(), most_differing);
+        let Some(difference) = difference.await? else { return Ok(()) };
         let (surplus, lacking): (Vec<Member>, _) =
-            difference.await?.into_iter().partition(|it| self.held.binary_search(it).is_ok());
+            difference.into_iter().partition(|it| self.held.binary_search(it).is_ok());
         let lacking = BTreeSet::from_iter(lacking.iter().map(|member| member.key));
         // An overwritten record stays until the part that replaces it.
         self.next.keys =

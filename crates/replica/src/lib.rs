@@ -15,6 +15,7 @@ mod compare;
 mod download;
 mod error;
 mod first;
+mod proofs;
 mod provenance;
 mod read_ahead;
 mod reconcile;

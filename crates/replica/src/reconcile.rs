@@ -28,6 +28,11 @@ fn symbols_for(differing: u64) -> u64 {
     (differing.min(u32::MAX.into()) * 3 / 2).max(LEAST_SYMBOLS).next_power_of_two()
 }
 
+/// So many differing members take far fewer symbols than this, unless their hashes collide.
+fn ample_symbols(differing: u64) -> u64 {
+    (4 * symbols_for(differing)).max(MAX_FETCH_SYMBOLS.into())
+}
+
 impl TheirSet<'_> {
     /// The members that only this set has, or only `ours`, of which `least` are expected. There are
     /// none if finding them would take more than `most_bytes`.
@@ -37,7 +42,7 @@ impl TheirSet<'_> {
         least: u64,
         most_bytes: u64,
     ) -> Result<Option<BTreeSet<Member>>> {
-        let most_symbols = (most_bytes / Symbol::BYTES as u64).min(u32::MAX.into());
+        let mut most_symbols = (most_bytes / Symbol::BYTES as u64).min(u32::MAX.into());
         let (mut difference, mut start, mut goal) = (Difference::default(), 0, symbols_for(least));
         while goal <= most_symbols {
             let end = goal.min(start + u64::from(MAX_FETCH_SYMBOLS));
@@ -53,6 +58,8 @@ impl TheirSet<'_> {
             if let Some(members) = difference.members() {
                 return Ok(Some(members.iter().copied().collect()));
             }
+            most_symbols =
+                most_symbols.min(ample_symbols(ours.members.saturating_add(theirs.members)));
             start = end;
             let next_end = end + end.min(MAX_FETCH_SYMBOLS.into());
             goal = goal.max(next_end).max(symbols_for(ours.members.abs_diff(theirs.members)));
@@ -65,11 +72,8 @@ impl TheirSet<'_> {
         &self,
         ours: impl Fn() -> I,
         most: u64,
-    ) -> Result<BTreeSet<Member>> {
-        // No true sketch comes near this.
-        let most_symbols = (4 * symbols_for(most)).max(MAX_FETCH_SYMBOLS.into());
-        let difference = self.difference(ours, 0, most_symbols * Symbol::BYTES as u64).await?;
-        Ok(difference.ok_or(WireError::Malformed("its sketch is of no set of records"))?)
+    ) -> Result<Option<BTreeSet<Member>>> {
+        self.difference(ours, 0, ample_symbols(most) * Symbol::BYTES as u64).await
     }
 
     /// The members of each cell of this set, given `ours` in order and the `difference` from them.

@@ -204,7 +204,8 @@ impl Replica {
         if from.is_none() && self.overtakings < MAX_OVERTAKINGS {
             first.begin(&base, &step, &staging);
         }
-        let progress = Progress::Begun { base: Box::new(base), epochs_differ };
+        let cell_versions = self.note.cell_versions.clone();
+        let progress = Progress::Begun { base: Box::new(base), cell_versions, epochs_differ };
         Ok(Download { step, staging, from, progress, arrived: Arc::default(), first })
     }
 

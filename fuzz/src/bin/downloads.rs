@@ -80,6 +80,7 @@ impl Source for Edited<'_> {
             Resource::Records { .. } => {
                 (5, seal(&RecordLists(vec![CellRecords { cell: 0, records: records() }])))
             }
+            Resource::Proof { .. } => (4, seal(&Proof::of(records().iter().map(Proof::hash)))),
             _ => unreachable!("a replica asks this source for nothing else"),
         };
         sink(&resealed(&sealed, if kind == self.0 % 6 { self.1 } else { &[] }))

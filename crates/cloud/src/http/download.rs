@@ -70,16 +70,15 @@ pub(super) async fn records(
     asked: HeaderMap,
 ) -> Answer<Response> {
     let (region, name) = named(&access, path)?;
-    let bytes = async {
-        let resource = asked.get(routes::RESOURCE_HEADER).map_or(&[][..], |value| value.as_bytes());
-        let resource = Resource::from_header(resource).map_err(ApiError::invalid)?;
-        // Otherwise one device could make a proxy keep the wrong records for all the others.
-        if cloud.served(access.control(), &region)?.publication.name_of(&resource).await? != name {
-            return Err(ApiError::gone("the version has other records than those named"));
-        }
-        read(&cloud, &access, &region, &resource, None, async { None }).await
-    };
-    cacheable(&asked, name, bytes).await
+    let resource = asked.get(routes::RESOURCE_HEADER).map_or(&[][..], |value| value.as_bytes());
+    let resource = Resource::from_header(resource).map_err(ApiError::invalid)?;
+    let served = cloud.served(access.control(), &region)?;
+    let (true_name, tag) = served.publication.name_and_tag_of(&resource).await?;
+    // Otherwise one device could make a proxy keep the wrong records for all the others.
+    if true_name != name {
+        return Err(ApiError::gone("the version has other records than those named"));
+    }
+    cacheable(&asked, tag, read(&cloud, &access, &region, &resource, None, async { None })).await
 }
 
 /// The region and the digest in a path that the device may read.
@@ -101,13 +100,13 @@ fn check_reads(access: &Access, region: &str) -> Answer<()> {
     }
 }
 
-/// Answers a `GET` of bytes that `name` stands for. They are not read if the caller has them.
+/// Answers a `GET` of bytes that `tag` stands for. They are not read if the caller has them.
 async fn cacheable(
     asked: &HeaderMap,
-    name: Digest,
+    tag: Digest,
     bytes: impl Future<Output = Answer<Bytes>>,
 ) -> Answer<Response> {
-    let tag: ETag = format!("\"{name}\"").parse().expect("hexadecimal digits make a tag");
+    let tag: ETag = format!("\"{tag}\"").parse().expect("hexadecimal digits make a tag");
     // A proxy may keep them, but must ask each time, so that the token is checked. nginx keeps
     // nothing that says `no-cache`, and has a header of its own for that: an expiry in the past.
     // Before version 1.23 it heeds that only if it comes first.
@@ -173,6 +172,7 @@ async fn read(
         resource,
         Resource::Members { .. }
             | Resource::Records { .. }
+            | Resource::Proof { .. }
             | Resource::Sketch { .. }
             | Resource::Cells { .. }
             | Resource::Keyed { .. }

@@ -217,6 +217,11 @@ impl Records {
 
     /// The place of every row that a search can return, in order. An unreadable cell shows as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
+        self.members_with_rows().map(|(member, _)| member)
+    }
+
+    /// The same, each with its row.
+    pub fn members_with_rows(&self) -> impl Iterator<Item = (Member, Row)> {
         let cells = self.cells.by_stripe();
         if cells.contains(&None) {
             self.note_damage();
@@ -224,7 +229,8 @@ impl Records {
         self.live_entries_from(Key(0)).map(move |entry| {
             let stripe = cells.get((entry.row / STRIPE_ROWS) as usize).copied().flatten();
             let cell = stripe.and_then(|stripe| stripe.get((entry.row % STRIPE_ROWS) as usize));
-            Member { key: Key(entry.key), digest: entry.digest, cell: cell.copied().unwrap_or(0) }
+            let cell = cell.copied().unwrap_or(0);
+            (Member { key: Key(entry.key), digest: entry.digest, cell }, entry.row)
         })
     }
 

@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
+use super::collisions::make_digests_distinct;
 use super::fingerprints::Fingerprints;
 use super::route::Arrivals;
 use crate::metadata::{Router, points, project};
@@ -240,13 +241,14 @@ impl Group {
         let originals = self.fresh.iter().map(|one| decode(&one.original));
         let originals: Vec<Original> = originals.collect::<Result<_>>()?;
         let fingerprints =
-            Fingerprints::new(originals.into_iter().zip(fresh.chunks(space.width())));
-        let records = self.settled.iter().map(|(_, coded)| decode::<Coded>(coded));
-        let codes = records.map(|coded| Ok(fingerprints.for_encoder(coded?.record)));
-        let codes: Vec<_> = codes.collect::<Result<_>>()?;
+            Fingerprints::new(originals.iter().copied().zip(fresh.chunks(space.width())));
+        let records = self.settled.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record));
+        let records: Vec<Record> = records.collect::<Result<_>>()?;
+        let codes = Vec::from_iter(records.iter().map(|&record| fingerprints.for_encoder(record)));
         let settled = Vec::from_iter(codes.iter().map(AsRef::as_ref));
         let mut encoded = encode_group_within(anchors, first_free, &settled, &fresh, budget);
         fingerprints.publish(&mut encoded.codes);
+        make_digests_distinct(&records, &originals, &mut encoded.codes);
         self.encoded = Some(encoded);
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod batch_check;
 mod candidates;
 mod changes;
+mod collisions;
 mod encode;
 mod fingerprints;
 mod ground_truth;
@@ -263,6 +264,7 @@ impl<'a> Draft<'a> {
         )?;
         let is_new_version = self.version > self.snapshot.manifest.version;
         if is_new_version {
+            Box::pin(self.resend_records_with_removed_keys()).await?;
             self.drop_unused_anchors().await?;
             self.add_version()?;
         }

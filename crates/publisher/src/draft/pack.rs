@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, Key};
-use cellsync_protocol::{Anchor, CellDelta, Moves, Pack, seal};
+use cellsync_protocol::{Anchor, CellDelta, Digest, Moves, Pack, seal};
 use cellsync_store::Result;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::snapshot::{Coded, IdHash, Savings};
 use crate::storage::decode;
@@ -18,8 +17,8 @@ pub struct PackDraft {
     /// None once the pack has grown too large to be worth keeping.
     room_bytes: Option<usize>,
     /// Each with the hash of its code.
-    removed: BTreeMap<u128, u64>,
-    inserted: BTreeMap<u128, (Bytes, u64)>,
+    removed: BTreeMap<u128, Digest>,
+    inserted: BTreeMap<u128, (Bytes, Digest)>,
     /// Cells that gained a record and lost it again, and so have a new version all the same.
     unchanged: BTreeSet<Cell>,
     new_anchors: BTreeMap<AnchorId, Bytes>,
@@ -35,7 +34,7 @@ impl PackDraft {
 
     pub fn insert(&mut self, key: u128, coded: &Bytes, code: &[u8]) {
         if self.has_room(coded.len()) {
-            self.inserted.insert(key, (coded.clone(), xxh3_64(code)));
+            self.inserted.insert(key, (coded.clone(), Digest::of(code)));
         }
     }
 
@@ -46,8 +45,19 @@ impl PackDraft {
         if self.inserted.remove(&key).is_some() {
             self.unchanged.insert(IdHash::split(key).0);
         } else {
-            self.removed.insert(key, xxh3_64(code));
+            self.removed.insert(key, Digest::of(code));
         }
+    }
+
+    /// The rising [`IdHash`]es of the records that it removes.
+    pub fn removed_ids(&self) -> Vec<u128> {
+        let mut ids = Vec::from_iter(self.removed.keys().map(|&key| IdHash::split(key).1.0));
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn inserts(&self, key: u128) -> bool {
+        self.inserted.contains_key(&key)
     }
 
     pub fn add_anchor(&mut self, id: AnchorId, anchor: &Bytes) {
@@ -80,17 +90,19 @@ impl PackDraft {
         for (cell, id) in self.removed.keys().map(|&key| IdHash::split(key)) {
             cells.entry(cell).or_default().removed.push(id.key());
         }
-        let mut same_codes = Vec::new();
+        let (mut same_codes, mut new_codes) = (BTreeSet::new(), BTreeSet::new());
         for (key, (coded, code)) in &self.inserted {
             let (cell, id) = IdHash::split(*key);
             let record = decode::<Coded>(coded)?.record;
             cells.entry(cell).or_default().inserted.push(record);
             if self.removed.get(key) == Some(code) {
-                same_codes.push(id.key());
+                same_codes.insert(id.key());
                 self.savings.known_codes += record.code.len() as u64;
+            } else {
+                new_codes.insert(id.key());
             }
         }
-        same_codes.sort_unstable();
+        let same_codes = same_codes.difference(&new_codes).copied().collect();
         let pack = Pack {
             from,
             to,

@@ -80,7 +80,7 @@ impl Publication {
 
     /// The members of each of `cells` that match a filter, in no order of cells.
     ///
-    /// They are cached by the cell's content. So a device's next request, or one for a later
+    /// They are cached by the cell's state. So a device's next request, or one for a later
     /// version, reads only the cells that have changed, and a request that timed out has gained ground.
     async fn members_by_cell(
         &self,
@@ -90,8 +90,7 @@ impl Publication {
         filter: &str,
     ) -> Result<Vec<Members>> {
         let (cache, filter_name) = (&self.blobs.cache, Digest::of(filter.as_bytes()));
-        let name =
-            |cell: Cell| (&self.name, filter_name, cell, metadata.table[usize::from(cell)].sum);
+        let name = |cell: Cell| (&self.name, filter_name, cell, metadata.table[usize::from(cell)]);
         let filter: Arc<Filter> = Arc::new(serde_json::from_str(filter).map_err(Error::invalid)?);
         let take = &move |_, members: Vec<(Member, Record)>| {
             let matches = members.into_iter().filter(|&(_, record)| filter.accepts(record));

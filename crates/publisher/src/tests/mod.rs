@@ -2,6 +2,7 @@
 
 mod arrival_order;
 mod bulk_load;
+mod collisions;
 mod damage;
 mod histories;
 mod memory;

@@ -179,6 +179,14 @@ impl Origin {
             Resource::Cells { cells, .. } => seal(&CellList::encode(&Vec::from_iter(
                 self.members(cells).iter().map(|it| it.cell),
             ))),
+            Resource::Proof { picks, .. } => seal(&Proof::of(picks.iter().flat_map(|pick| {
+                let all = self.cell(pick.cell);
+                pick.positions
+                    .iter()
+                    .cloned()
+                    .flatten()
+                    .map(move |at| Proof::hash(&all[at as usize]))
+            }))),
             Resource::Records { picks, .. } => {
                 let list = |pick: &Pick| {
                     let all = self.cell(pick.cell);

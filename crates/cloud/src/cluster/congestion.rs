@@ -2,7 +2,8 @@
 //!
 //! A full link drops or queues packets of every connection, so messages to most other nodes are
 //! delayed, again and again. A node that is slow or stuck delays only the messages sent to it. A ping
-//! with no answer counts for nothing, since its node may be gone. See journal/a-full-network.md.
+//! with no answer counts for nothing, since its node may be gone. Nor does the time for which either
+//! node wasn't running. See journal/a-full-network.md.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,17 +15,49 @@ use tokio::time::Instant;
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
 /// How much each ping may raise the usual round trip, so that a longer route becomes usual in time.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
+/// A running node notes that it is several times within this.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The round trip of a ping that meets no queue and no loss.
 #[derive(Default)]
 pub(super) struct UsualRoundTrip(Option<Duration>);
 
 impl UsualRoundTrip {
-    /// Learns from a ping that `took` so long, and says whether the ping was delayed.
-    pub fn is_exceeded_by(&mut self, took: Duration) -> bool {
+    /// Learns from a ping that `took` so long, and says whether it was delayed by more than its nodes `paused`.
+    pub fn is_exceeded_by(&mut self, took: Duration, paused: Duration) -> bool {
         let usual = self.0.map_or(took, |usual| took.min(usual + ROUND_TRIP_DRIFT));
         self.0 = Some(usual);
-        took >= usual + RETRANSMISSION_TIME
+        took >= usual + paused + RETRANSMISSION_TIME
+    }
+}
+
+/// The times for which this node's tasks haven't run.
+#[derive(Default)]
+pub(super) struct Pauses {
+    last_ran: Option<Instant>,
+    /// The last few, each with its end.
+    recent: VecDeque<(Instant, Duration)>,
+}
+
+impl Pauses {
+    const KEPT: usize = 16;
+
+    pub fn note_running(&mut self) {
+        if let Some(pause) = self.current() {
+            self.recent.push_front((Instant::now(), pause));
+            self.recent.truncate(Pauses::KEPT);
+        }
+        self.last_ran = Some(Instant::now());
+    }
+
+    /// The length of those that reach into the last `time`.
+    pub fn within(&self, time: Duration) -> Duration {
+        let ended = self.recent.iter().filter(|(end, _)| end.elapsed() <= time);
+        ended.map(|&(_, pause)| pause).chain(self.current()).sum()
+    }
+
+    fn current(&self) -> Option<Duration> {
+        self.last_ran.map(|at| at.elapsed()).filter(|&pause| pause >= LEAST_PAUSE)
     }
 }
 
@@ -33,6 +66,7 @@ impl UsualRoundTrip {
 pub(super) struct Congestion {
     /// When each delay was seen, and the key of its node. The oldest is first.
     delays: VecDeque<(Instant, Digest)>,
+    pub pauses: Pauses,
     pub is_link_full: bool,
 }
 

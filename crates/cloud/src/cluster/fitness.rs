@@ -24,8 +24,15 @@ const PROMPT: Duration = Duration::from_millis(40);
 /// Lateness is the median of so many samples, so that one pause of the machine doesn't count.
 const SAMPLES: usize = 5;
 const BEATS_TO_NOTICE: u32 = 3;
-/// A region may be too busy for any node. So only one node in so many stands aside for lateness.
-const NODES_PER_STARVED: usize = 4;
+/// A region may be too busy for any node, and a store slow for each in turn. So only one node in so
+/// many is away at a time.
+const NODES_PER_ABSENT: usize = 4;
+/// A node that has come back counts as away for this long, so that they don't leave in turn.
+const BEATS_TO_SETTLE: u32 = 120;
+/// So many trials in a row must fail beside another node's quick ones.
+const FAILURES_TO_LEAVE: u32 = 2;
+/// A node's trials and their copies take turns with so many names.
+const TRIAL_NAMES: usize = 9;
 /// How long what another node has said of itself holds. A starved node gets few answers in time.
 const BEATS_OF_HEARSAY: u32 = 20;
 /// After a slow trial, so many quick ones count for nothing. The store may be slow at random.
@@ -36,6 +43,8 @@ const TRIALS_IN_DOUBT: u32 = 3;
 #[serde(default)]
 pub(super) struct Condition {
     pub stands_aside: bool,
+    /// It stands aside, or has only lately come back.
+    has_been_away: bool,
     /// It has processor time to spare, and room on its link.
     is_prompt: bool,
     pub is_starved: bool,
@@ -64,6 +73,8 @@ pub(super) struct Fitness {
     overloaded_until: Option<Instant>,
     /// When it last stood aside.
     left: Option<Instant>,
+    /// When it last came back.
+    returned: Option<Instant>,
     /// The size of the last trial, unless that was quick enough.
     failed_bytes: Option<u64>,
     /// The size of the last trial if it was quick, and until when that holds.
@@ -111,6 +122,7 @@ impl Cluster {
 
     /// Notes a measure that has no gaps. One sample for each beat misses pauses that keep in step.
     pub fn note_mean_lateness(&self, mean: Duration) {
+        self.congestion.lock().pauses.note_running();
         if mean >= STARVED {
             self.note_overload();
         }
@@ -126,10 +138,12 @@ impl Cluster {
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
             stands_aside: fitness.aside_for.is_some(),
+            has_been_away: fitness.aside_for.is_some()
+                || fitness.returned.is_some_and(|at| at.elapsed() < self.beats(BEATS_TO_SETTLE)),
             is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved() && !is_link_full,
             is_starved: fitness.is_starved(),
             is_link_full,
-            has_trouble: self.store.trouble().is_some(),
+            has_trouble: self.store.trouble().is_some() || fitness.failed_bytes.is_some(),
             quick_bytes: quick.map(|(bytes, _)| bytes),
         }
     }
@@ -186,7 +200,9 @@ impl Cluster {
     }
 
     async fn watch_store(&self) {
-        let path = Path::from_iter(["probes", self.path.filename().expect("a run has a name")]);
+        let run = self.path.filename().expect("a run has a name");
+        let path = |number| Path::from_iter(["probes", &format!("{run}-{number}")]);
+        let (mut paths, mut failures) = (Vec::from_iter((0..TRIAL_NAMES).map(path)), 0);
         loop {
             sleep(self.beats(if self.stands_aside() { 4 } else { 1 })).await;
             let (failed, asked) = {
@@ -198,13 +214,15 @@ impl Cluster {
             let failed = failed.filter(|_| self.stands_aside());
             let own = self.store.trouble().max(failed).filter(is_worth_it);
             let Some(bytes) = own.max(asked) else {
-                self.fitness.lock().failed_bytes = None;
+                (self.fitness.lock().failed_bytes, failures) = (None, 0);
                 continue;
             };
             // A stall of the whole store may begin or end during the trial.
             let was_witnessed = self.is_quick_elsewhere(bytes);
             // Only one that could put this node aside is worth copies, which burden a full link.
-            let took = self.store.trial(&path, bytes, was_witnessed).await;
+            let names = if was_witnessed { TRIAL_NAMES } else { 1 };
+            let took = self.store.trial(&paths[..names], bytes).await;
+            paths.rotate_left(1);
             {
                 let (mut fitness, quick) = (self.fitness.lock(), Store::quick_time(bytes));
                 let until = Instant::now() + self.beats(1) + quick;
@@ -217,7 +235,10 @@ impl Cluster {
                 };
                 fitness.failed_bytes = took.is_none().then_some(bytes);
             }
-            if took.is_none() && was_witnessed && self.is_quick_elsewhere(bytes) {
+            let has_failed_alone =
+                took.is_none() && was_witnessed && self.is_quick_elsewhere(bytes);
+            failures = if has_failed_alone { failures + 1 } else { 0 };
+            if failures >= FAILURES_TO_LEAVE {
                 self.stand_aside("its calls of the store fail or hang, and another node's don't");
             } else if took.is_none() && own.is_none() {
                 sleep(self.beats(BEATS_AWAY)).await;
@@ -246,15 +267,18 @@ impl Cluster {
         let prompt = heirs.iter().filter(|(peer, said)| said.is_prompt && is_since(peer)).count();
         let is_slowest = 2 * prompt >= alive.len().max(1);
         if self.stands_aside() {
-            if heirs.is_empty() || (is_mended && !is_slowest) {
+            // Several may have left at the same moment.
+            let ahead = alive.iter().filter(|it| it.stands_aside() && it.info.key < self.info.key);
+            let is_surplus = ahead.count() > alive.len() / NODES_PER_ABSENT;
+            if heirs.is_empty() || is_surplus || (is_mended && !is_slowest) {
+                self.fitness.lock().returned = Some(Instant::now());
                 self.set_aside(None);
                 tracing::info!("this node takes its regions back");
             }
             return;
         }
-        let aside = alive.iter().filter(|peer| peer.stands_aside()).count();
         let passing_over = heirs.iter().filter(|(peer, _)| peer.passes_this_over()).count();
-        if is_slowest && aside <= alive.len() / NODES_PER_STARVED {
+        if is_slowest {
             self.stand_aside("it is far slower than the others");
         } else if 2 * passing_over > alive.len() {
             self.stand_aside("most other nodes get no work done by it");
@@ -262,7 +286,10 @@ impl Cluster {
     }
 
     fn stand_aside(&self, reason: &'static str) {
-        if !self.stands_aside() {
+        let alive = Vec::from_iter(self.peers().into_iter().filter(|peer| peer.is_alive()));
+        let said = alive.iter().filter_map(|peer| peer.liveness.lock().said);
+        let absent = said.filter(|(said, _)| said.stands_aside || said.has_been_away).count();
+        if !self.stands_aside() && absent <= alive.len() / NODES_PER_ABSENT {
             {
                 let mut fitness = self.fitness.lock();
                 fitness.absence.begin(self.beats(BEATS_AWAY));

@@ -57,6 +57,8 @@ struct Report {
     condition: Condition,
     /// Those of the question's relayed requests that the node works on.
     in_hand: Vec<u64>,
+    /// How long the node has just been paused, which may have kept the ping waiting.
+    paused_ms: u64,
     store_ms: u64,
 }
 
@@ -190,7 +192,11 @@ impl Cluster {
         }
         relays.retain(|number| self.in_hand.lock().contains_key(number));
         let (condition, store_ms) = (self.condition(), self.context.steady_unix_ms());
-        (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
+        let paused_ms = self.congestion.lock().pauses.within(self.beats(1)).as_millis() as u64;
+        (
+            status,
+            [(DETAILS, to_header(&Report { condition, in_hand: relays, paused_ms, store_ms }))],
+        )
     }
 
     fn knows_sender(&self, headers: &HeaderMap) -> bool {
@@ -221,13 +227,17 @@ impl Cluster {
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
-            if let Some(Report { condition, in_hand, store_ms }) = report {
+            if let Some(Report { condition, in_hand, paused_ms, store_ms }) = report {
                 self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
-                let is_late = peer.liveness.lock().round_trip.is_exceeded_by(asked.elapsed());
+                let took = asked.elapsed();
+                let paused =
+                    Duration::from_millis(paused_ms) + self.congestion.lock().pauses.within(took);
+                let is_late = peer.liveness.lock().round_trip.is_exceeded_by(took, paused);
                 let is_delayed = is_late
-                    || peer.relays.longest_missing(&question.relays) >= self.beats(BEATS_TO_ARRIVE);
+                    || peer.relays.longest_missing(&question.relays)
+                        >= paused + self.beats(BEATS_TO_ARRIVE);
                 if is_delayed && !condition.is_starved && !self.condition().is_starved {
                     self.congestion.lock().note_delay(peer.info.key);
                 }

@@ -1,14 +1,17 @@
 //! Enrolling and reassigning devices.
 
-use cellsync_index::Filter;
+use cellsync_index::{Filter, RawJson};
 use cellsync_protocol::check_name;
 use cellsync_server::{Counted, counted};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The most regions that one device searches.
 const MAX_DEVICE_REGIONS: usize = 64;
 /// The longest `first` filter. It crosses a device's link with each poll of a first download.
 const MAX_FIRST_BYTES: usize = 8 << 10;
+/// The same before its spaces and needless escapes are dropped.
+const MAX_FIRST_TEXT_BYTES: usize = 32 * MAX_FIRST_BYTES;
 
 /// Says why no device can be given these regions, if so.
 pub fn check_regions(regions: &[String]) -> Result<(), String> {
@@ -24,14 +27,43 @@ pub fn check_regions(regions: &[String]) -> Result<(), String> {
     Ok(())
 }
 
-/// A `first` filter as a device is sent it, or why it can't be. An empty one counts as none.
-pub fn first_filter_json(filter: Option<&Filter>) -> Result<Option<String>, String> {
-    let json = filter.filter(|filter| !filter.is_empty()).map(serde_json::to_string);
-    let json = json.transpose().map_err(|error| error.to_string())?;
-    if json.as_ref().is_some_and(|json| json.len() > MAX_FIRST_BYTES) {
-        return Err(format!("first may have {MAX_FIRST_BYTES} bytes at most"));
+/// A valid `first` filter as JSON, unless it is empty. A parsed one may take forty times the memory.
+#[derive(Clone, Debug)]
+pub struct FirstFilter(Option<String>);
+
+impl From<Filter> for FirstFilter {
+    fn from(filter: Filter) -> FirstFilter {
+        let json = || serde_json::to_string(&filter).expect("a filter is JSON");
+        FirstFilter((!filter.is_empty()).then(json))
     }
-    Ok(json)
+}
+
+impl Serialize for FirstFilter {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        RawJson(self.0.as_deref().unwrap_or("{}").into()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for FirstFilter {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<FirstFilter, D::Error> {
+        let RawJson(text) = RawJson::deserialize(deserializer)?;
+        if text.len() > MAX_FIRST_TEXT_BYTES {
+            return Err(D::Error::custom(first_too_long()));
+        }
+        serde_json::from_str::<Filter>(&text).map(FirstFilter::from).map_err(D::Error::custom)
+    }
+}
+
+/// A `first` filter as a device is sent it, or why it can't be. An empty one counts as none.
+pub fn first_filter_json(filter: Option<&FirstFilter>) -> Result<Option<String>, String> {
+    match filter.and_then(|filter| filter.0.as_ref()) {
+        Some(json) if json.len() > MAX_FIRST_BYTES => Err(first_too_long()),
+        json => Ok(json.cloned()),
+    }
+}
+
+fn first_too_long() -> String {
+    format!("first may have {MAX_FIRST_BYTES} bytes at most")
 }
 
 /// It bounds the parsing alone. A device may have far fewer regions.
@@ -56,7 +88,7 @@ pub struct Enrolment {
     pub replace: bool,
     /// The records of a new region that it downloads before the rest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first: Option<Filter>,
+    pub first: Option<FirstFilter>,
 }
 
 /// Enrols devices: all of them, or none.
@@ -89,7 +121,7 @@ pub struct Assignment {
     pub drop_first: bool,
     /// The records of a new region that it downloads before the rest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first: Option<Filter>,
+    pub first: Option<FirstFilter>,
 }
 
 /// The answer to a revocation.

@@ -26,8 +26,11 @@ pub struct Reassign {
 
 impl Reassign {
     pub async fn run(self) -> Result<()> {
-        let assignment =
-            Assignment { regions: self.regions, drop_first: self.drop_first, first: self.first };
+        let assignment = Assignment {
+            regions: self.regions,
+            drop_first: self.drop_first,
+            first: self.first.map(Into::into),
+        };
         Ok(ask(self.cloud.client()?.reassign(&self.name, &assignment)).await?)
     }
 }

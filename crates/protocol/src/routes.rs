@@ -69,6 +69,8 @@ pub const LOGGING_HEADER: &str = "cellsync-logging-ms";
 
 /// A header of a [`fetch`] of receipts: the digest of the manifest that they must come with.
 pub const TARGET_HEADER: &str = "cellsync-target";
+/// A header of a [`fetch`] of receipts, with any value: the device takes a [`crate::v2::ReceiptPage`].
+pub const PAGED_HEADER: &str = "cellsync-paged";
 
 /// A header of a request for [`records`]: which they are, as [`crate::Resource::to_header`].
 pub const RESOURCE_HEADER: &str = "cellsync-resource";

@@ -1,6 +1,7 @@
 //! Each device's receipts, by the published version that they come with.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use cellsync_codec::Key;
 use cellsync_protocol::v2::{Receipt, Timestamp};
@@ -31,6 +32,47 @@ pub(super) async fn entries(
         return Ok(Vec::new());
     }
     tree.read(blobs, vec![entry(device, after + 1)..=entry(device, through)]).await
+}
+
+/// The keys of those [`entries`].
+pub(super) fn span(device: Key, after: u64, through: u64) -> RangeInclusive<u128> {
+    entry(device, after).saturating_add(1)..=entry(device, through)
+}
+
+/// Whether there are any such [`entries`]. It reads one block of each run at most.
+pub(super) async fn has_entries(
+    blobs: &Blobs,
+    tree: &Tree,
+    device: Key,
+    after: u64,
+    through: u64,
+) -> Result<bool> {
+    // An entry that was removed counts too, as a later one has superseded it.
+    let (_, has_edge) = tree.blocks_around(blobs, span(device, after, through)).await?;
+    Ok(has_edge || !entries(blobs, tree, device, after, through).await?.is_empty())
+}
+
+/// The first of those [`entries`] that fit in `bytes`, and one at least. If more follow, it also gives
+/// the version of the last.
+pub(super) async fn first_entries(
+    blobs: &Blobs,
+    tree: &Tree,
+    span: RangeInclusive<u128>,
+    bytes: usize,
+) -> Result<(Vec<Entry>, Option<u64>)> {
+    let scan = tree.scan(*span.start(), blobs.tuning.blob_bytes);
+    let (mut scan, mut page, mut taken) =
+        (scan.before(span.end().saturating_add(1)), Vec::<Entry>::new(), 0);
+    while let Some(entries) = scan.next(blobs).await? {
+        for entry in entries {
+            taken += entry.1.len();
+            if let Some(&(last, _)) = page.last().filter(|_| taken > bytes) {
+                return Ok((page, Some(last as u64)));
+            }
+            page.push(entry);
+        }
+    }
+    Ok((page, None))
 }
 
 /// The receipts in a device's consecutive `entries`. They are the same before and after [`condense`],

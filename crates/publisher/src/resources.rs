@@ -1,28 +1,28 @@
 //! Serving what is published: downloads to devices, and records as given to the back office.
 
 mod keyed;
+mod receipts;
 mod sketches;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Key, Member, Record};
-use cellsync_protocol::v1::Receipts;
+use cellsync_codec::{AnchorId, Cell, Member, Record};
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
-    Pick, Proof, RecordLists, Resource, Table, records_name, seal, v2,
+    Pick, Proof, RecordLists, Resource, Table, records_name, seal,
 };
 use cellsync_region::history::RawRecord;
 use cellsync_store::{Error, Result};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 
+use super::Publication;
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::{Coded, IdHash, Link, Original, Snapshot};
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
-use super::{Publication, receipts, receipts_v1};
 
 /// The most members that a request for several cells may list.
 const MAX_MEMBERS: u64 = 1 << 19;
@@ -36,7 +36,7 @@ impl Publication {
                 return self.receipts_v1(device, after, through).await;
             }
             Resource::ReceiptsV2 { after, through } => {
-                return self.receipts(device, after, through).await;
+                return self.receipts(device, after, through, usize::MAX).await;
             }
             _ => resource.version().expect("every other resource has one"),
         };
@@ -96,25 +96,6 @@ impl Publication {
                 done => return done,
             }
         }
-    }
-
-    /// A device's receipts of the versions above `after`, up to `through`.
-    async fn receipts(&self, device: &str, after: u64, through: u64) -> Result<Bytes> {
-        let (entries, of_format_1) = self
-            .reading_receipts(through, |snapshot| async move {
-                let (blobs, trees) = (&self.blobs, &snapshot.trees);
-                tokio::try_join!(
-                    biased;
-                    receipts::entries(blobs, &trees.receipts, Key::of(device), after, through),
-                    receipts_v1::read(blobs, &trees.receipts_v1, device, after, through),
-                )
-            })
-            .await?;
-        let of_format_1 = (!of_format_1.is_empty()).then(|| seal(&Receipts(of_format_1)));
-        let seal = move || {
-            Ok(v2::seal(&v2::Receipts { receipts: receipts::in_entries(&entries)?, of_format_1 }))
-        };
-        self.shared.offload(seal).await.map(Bytes::from)
     }
 
     /// Reads a snapshot that has the receipts of a step to the version `through`.

@@ -145,12 +145,13 @@ impl Publication {
         };
         let after = if restored { 0 } else { poll.receipts_through };
         let (blobs, trees) = (&self.blobs, &snapshot.trees);
-        let (receipts, receipts_v1) = tokio::try_join!(
+        let _room = self.room_for_receipts(snapshot, device, after..target.version, 0).await?;
+        let (has_receipts, receipts_v1) = tokio::try_join!(
             biased;
-            receipts::entries(blobs, &trees.receipts, Key::of(device), after, target.version),
+            receipts::has_entries(blobs, &trees.receipts, Key::of(device), after, target.version),
             receipts_v1::due(blobs, &trees.receipts_v1, device, after, target.version),
         )?;
-        let receipts_after = (!receipts.is_empty() || !receipts_v1.is_empty()).then_some(after);
+        let receipts_after = (has_receipts || !receipts_v1.is_empty()).then_some(after);
         if route == Route::Stay && receipts_after.is_none() {
             return Ok(Next::InStep);
         }

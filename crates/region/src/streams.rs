@@ -147,7 +147,11 @@ impl Region {
         if !is_crowded(&head) {
             return Ok(head);
         }
-        if self.next_archives.lock().get(device).is_some_and(|&next| Instant::now() < next) {
+        // A pause is its token's alone, so that a stolen one can't hold up the next.
+        let tokens = Caller::tokens_given();
+        let holder = format!("{device}/{}", tokens.unwrap_or(0));
+        let next_archive = self.next_archives.lock().get(&holder).copied();
+        if next_archive.is_some_and(|next| Instant::now() < next) {
             let head = self.head().await?;
             return if is_crowded(&head) { Err(too_fast()) } else { Ok(head) };
         }
@@ -156,8 +160,7 @@ impl Region {
         streams.extend(recent.iter().cloned());
         // Each further range of a stream takes as much room as a stream.
         let size: usize = streams.values().map(|stream| stream.logged.range_count().max(1)).sum();
-        let most =
-            Caller::tokens_given().map(|tokens| tokens * self.context.tuning.streams_per_token);
+        let most = tokens.map(|tokens| tokens * self.context.tuning.streams_per_token);
         if let Some(most) = most.filter(|&most| size > most) {
             return Err(Error::Overloaded(format!(
                 "{device} has written in over {most} opens: give it a new token, which keeps its captures"
@@ -168,12 +171,12 @@ impl Region {
         // Its content follows from the log up to that slot, so rival writers store the same.
         let path = self.archive_path(device, head.slot);
         self.context.store.put_versioned(&path, &ArchivedStreams(streams)).await?;
-        let pause = (size > UNPACED_STREAMS).then(|| STREAM_PACE * moved.len() as u32);
+        // The streams that a token moves first may be those of the one before.
+        let is_paced = size > UNPACED_STREAMS && next_archive.is_some();
+        let pause = if is_paced { STREAM_PACE * moved.len() as u32 } else { Duration::ZERO };
         let write = Write::Archive { device: device.into(), slot: head.slot, moved };
         let head = self.submit(write).await?.head;
-        self.next_archives
-            .lock()
-            .extend(pause.map(|pause| (device.into(), Instant::now() + pause)));
+        self.next_archives.lock().insert(holder, Instant::now() + pause);
         Ok(head)
     }
 

@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use cellsync_codec::{Key, Record};
 use cellsync_index::Snapshot;
-use cellsync_protocol::v2::{self, Receipt, Receipts};
+use cellsync_protocol::v2::Receipts;
 use cellsync_protocol::{KeyedRecords, Pack, RecordLists, Resource, Route, Step, open};
 use parking_lot::Mutex;
 
 use crate::batches::{self, Batch, commit_len};
 use crate::compare::Plan;
 use crate::first::{FirstDownload, FirstPart, FirstRecords};
+use crate::receipts::ReceiptPages;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
 
@@ -94,7 +95,7 @@ pub struct Part {
     /// Whether it would have been the last, but for those.
     pub(crate) is_overtaken: bool,
     is_last: bool,
-    receipts: Receipts,
+    receipts: ReceiptPages,
 }
 
 #[derive(Debug)]
@@ -132,14 +133,7 @@ impl Part {
                 .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
             Content::Batches { plan, is_first, .. } => *is_first && plan.placement.drops_any(),
         };
-        // An id's new record or delete may end a held capture, which is in no pack.
-        let may_end = |receipt: &Receipt| match receipt {
-            Receipt::Winner { timestamp, vector, .. } => {
-                vector.is_none() || timestamp.is_of_cloud()
-            }
-            Receipt::Lost { .. } | Receipt::Cleared { .. } => true,
-        };
-        removes || self.receipts.receipts.iter().any(may_end)
+        removes || self.receipts.may_end_captures
     }
 
     /// The keys of the records that it inserts under ids that start with `prefix`.
@@ -164,9 +158,15 @@ impl Part {
         }
     }
 
-    /// The step's receipts, in the last part.
-    pub fn receipts(&self) -> &Receipts {
-        &self.receipts
+    /// The step's receipts, in the last part. Those of a key that the device neither has written nor
+    /// `knows` otherwise may be left out, unless they describe a live record.
+    pub fn receipts_for(&self, knows: impl Fn(Key) -> bool) -> Result<Receipts> {
+        self.receipts.for_device(knows)
+    }
+
+    /// The same, with none left out.
+    pub fn receipts(&self) -> Receipts {
+        self.receipts_for(|_| true).expect("each page was opened as it arrived")
     }
 
     /// Frees its space on the disk. What was staged for later parts before a restart stays.
@@ -241,10 +241,9 @@ impl Download {
         let is_last = has_all && self.first.ahead.is_empty();
         let receipts = match self.step.receipts_after {
             Some(after) if is_last => {
-                let resource = Resource::ReceiptsV2 { after, through: self.step.target.version };
-                v2::open(&self.staging.fetch(source, &resource).await?)?
+                ReceiptPages::fetch(&self.staging, source, after, self.step.target.version).await?
             }
-            _ => Receipts::default(),
+            _ => ReceiptPages::default(),
         };
         let content = match &mut self.progress {
             Progress::Planned(batches) => batches.hand_out(),
@@ -274,7 +273,7 @@ impl Download {
             ahead: self.first.ahead.clone(),
             is_overtaken: false,
             is_last: false,
-            receipts: Receipts::default(),
+            receipts: ReceiptPages::default(),
         }
     }
 

@@ -18,6 +18,7 @@ mod first;
 mod proofs;
 mod provenance;
 mod read_ahead;
+mod receipts;
 mod reconcile;
 mod replica;
 mod source;

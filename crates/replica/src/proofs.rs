@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellsync_codec::{Cell, Member, Record};
 use cellsync_index::Snapshot;
 use cellsync_protocol::{Digest, Pick, Proof, Resource, open};
+use futures::future::try_join;
 
-use crate::batches::{count, cut, whole_cells};
+use crate::batches::{count, cut, of_records, whole_cells};
 use crate::compare::Plan;
 use crate::staging::Staging;
 use crate::{Result, Source};
@@ -31,7 +32,11 @@ impl Prover<'_> {
     pub async fn false_cells(&self, may_differ: impl Fn(Cell) -> bool) -> Result<BTreeSet<Cell>> {
         let passes = self.passes(self.kept(may_differ));
         // All are staged first, so that a cut link has no record hashed twice.
-        for picks in passes.iter().flat_map(|pass| cut(pass, usize::MAX)).collect::<Vec<_>>() {
+        let requests = Vec::from_iter(passes.iter().flat_map(|pass| cut(pass, usize::MAX)));
+        if let Some(picks) = requests.first() {
+            self.stage_beside_records(picks).await?;
+        }
+        for picks in requests {
             if self.fetch(&picks).await?.0.is_none() {
                 return Ok(BTreeSet::new());
             }
@@ -50,6 +55,18 @@ impl Prover<'_> {
             false_cells.extend(has_surplus.map(|(cell, _)| cell));
         }
         Ok(false_cells)
+    }
+
+    /// Stages a proof together with the plan's first records, so that it costs a short visit no round trip.
+    async fn stage_beside_records(&self, picks: &[Pick]) -> Result<()> {
+        let Prover { plan, version, staging, source, .. } = *self;
+        let proof = Resource::Proof { version, picks: picks.to_vec() };
+        let batch = of_records(version, &plan.table, &plan.wanted).next();
+        if let Some(batch) = batch.filter(|_| source.overlaps_requests() && !staging.has(&proof)) {
+            let records = staging.fetch_named(source, &batch.resource, batch.name);
+            try_join(staging.fetch(source, &proof), records).await?;
+        }
+        Ok(())
     }
 
     /// The target's records in the `chosen` cells that the plan doesn't fetch.

@@ -44,6 +44,11 @@ pub trait Source: Send + Sync {
         false
     }
 
+    /// Whether a second request beside one that is under way saves a round trip.
+    fn overlaps_requests(&self) -> bool {
+        false
+    }
+
     /// Checked envelopes that together hold just the records asked for, if it has them on the disk
     /// already. They then needn't be staged.
     fn envelopes(&self, _resource: &Resource) -> Option<Vec<Bytes>> {

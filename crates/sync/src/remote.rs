@@ -76,6 +76,11 @@ impl<R: Region> Source for Remote<'_, R> {
         true
     }
 
+    /// A download sets aside nearly all of a limited budget.
+    fn overlaps_requests(&self) -> bool {
+        self.budget.left().is_none()
+    }
+
     async fn read_receipts(
         &self,
         target: Digest,
@@ -85,6 +90,7 @@ impl<R: Region> Source for Remote<'_, R> {
     ) -> Result<()> {
         let mut request = self.fetch(resource, offset);
         request.headers.push((routes::TARGET_HEADER, target.to_string()));
+        request.headers.push((routes::PAGED_HEADER, "1".into()));
         self.download(request, sink).await.map_err(source_error)?
     }
 

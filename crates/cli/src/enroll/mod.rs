@@ -50,6 +50,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let Args { name, regions, replace, first, from, out, dry_run, cloud } = self;
         let cloud = cloud.client()?;
+        let first = first.map(Into::into);
         let asked = Enrolment { name: name.unwrap_or_default(), regions, replace, first };
         if let Some((roster, out)) = from.zip(out) {
             return bulk::enroll(&cloud, &roster, &asked, &out, dry_run).await;

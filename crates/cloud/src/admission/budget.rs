@@ -1,4 +1,4 @@
-//! The memory that writes, or downloads, may hold on a node, shared fairly between regions.
+//! The memory that requests of one kind may hold on a node, shared fairly between regions.
 //!
 //! A region may take more only while it holds less than is still free. So one busy region can use
 //! half, two a third each, and there is always room for the next. What its caller holds counts against
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::concurrency::Counts;
@@ -43,6 +44,16 @@ struct Held {
     /// When the limit was last set, and to what.
     limit: Option<(Instant, usize)>,
     round: Option<Round>,
+    /// In the order of their arrival.
+    waiters: Vec<Waiter>,
+}
+
+/// A request that waits for room.
+struct Waiter {
+    caller: String,
+    region: String,
+    bytes: usize,
+    sender: oneshot::Sender<Reservation>,
 }
 
 /// Confirmations since `began`.
@@ -88,11 +99,43 @@ impl Budget {
         bytes: usize,
     ) -> Option<Reservation> {
         let mut held = self.held.lock();
-        (bytes <= QUERY_BYTES || self.has_room(&held, caller, region)).then(|| {
-            held.change(caller, region, 0, bytes);
-            let (caller, region) = (caller.into(), region.into());
-            Reservation { budget: self.clone(), caller, region, reserved: bytes, bytes }
-        })
+        (bytes <= QUERY_BYTES || self.has_room(&held, caller, region))
+            .then(|| self.grant(&mut held, caller.into(), region.into(), bytes))
+    }
+
+    /// The same, but it waits for room. Those who have their share hold up nobody else meanwhile.
+    pub async fn reserve(
+        self: &Arc<Self>,
+        caller: &str,
+        region: &str,
+        bytes: usize,
+    ) -> Reservation {
+        let (sender, granted) = oneshot::channel();
+        {
+            let mut held = self.held.lock();
+            if self.has_room(&held, caller, region) {
+                return self.grant(&mut held, caller.into(), region.into(), bytes);
+            }
+            held.waiters.retain(|waiter| !waiter.sender.is_closed());
+            held.waiters.push(Waiter {
+                caller: caller.into(),
+                region: region.into(),
+                bytes,
+                sender,
+            });
+        }
+        granted.await.expect("a waiter stays until it is served or has left")
+    }
+
+    fn grant(
+        self: &Arc<Self>,
+        held: &mut Held,
+        caller: String,
+        region: String,
+        bytes: usize,
+    ) -> Reservation {
+        held.change(&caller, &region, 0, bytes);
+        Reservation { budget: self.clone(), caller, region, reserved: bytes, bytes }
     }
 
     /// Whether such a request would be let in now.
@@ -171,7 +214,20 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.held.lock().change(&self.caller, &self.region, self.bytes, 0);
+        let (budget, mut granted) = (&self.budget, Vec::new());
+        let mut held = budget.held.lock();
+        held.change(&self.caller, &self.region, self.bytes, 0);
+        for waiter in std::mem::take(&mut held.waiters) {
+            if !budget.has_room(&held, &waiter.caller, &waiter.region) {
+                held.waiters.push(waiter);
+            } else if !waiter.sender.is_closed() {
+                let Waiter { caller, region, bytes, sender } = waiter;
+                granted.push((sender, budget.grant(&mut held, caller, region, bytes)));
+            }
+        }
+        // One that nobody takes is dropped, which needs the lock.
+        drop(held);
+        granted.into_iter().for_each(|(sender, reservation)| drop(sender.send(reservation)));
     }
 }
 

@@ -3,7 +3,9 @@
 //! | Limit on | Type | Past it, a request |
 //! | --- | --- | --- |
 //! | memory for writes and downloads | [`Budget`], [`DownloadCache`] | is refused |
+//! | memory that a request's work holds | [`Budget::reserve`] | waits |
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
+//! | one token's downloads that are being put together | [`Turns`] | waits |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | processor time | [`LoadShedder`] | is refused |
@@ -18,6 +20,7 @@ mod download_cache;
 mod exchange;
 mod handshakes;
 mod shedder;
+mod turns;
 
 pub(crate) use budget::{Budget, Reservation};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
@@ -26,3 +29,4 @@ pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use handshakes::HandshakeQueue;
 pub(crate) use shedder::{LoadShedder, Urgency};
+pub(crate) use turns::Turns;

@@ -1,7 +1,6 @@
 //! Which records each device downloads before the rest of a new region.
 
-use cellsync_admin::first_filter_json;
-use cellsync_index::Filter;
+use cellsync_admin::{FirstFilter, first_filter_json};
 
 use super::{Control, Edit};
 use crate::{Error, Result};
@@ -13,7 +12,11 @@ impl Control {
     }
 
     /// The edit that gives a device this filter or none, unless it has that already.
-    pub fn set_first_filter(&self, name: &str, filter: Option<&Filter>) -> Result<Option<Edit>> {
+    pub fn set_first_filter(
+        &self,
+        name: &str,
+        filter: Option<&FirstFilter>,
+    ) -> Result<Option<Edit>> {
         let json = first_filter_json(filter).map_err(Error::Invalid)?;
         Ok(self.first_filter_edit(name, json.as_ref()))
     }

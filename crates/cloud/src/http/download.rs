@@ -10,20 +10,32 @@ use axum_extra::headers::{
 };
 use bytes::Bytes;
 use cellsync_protocol::v2::codes;
-use cellsync_protocol::{Digest, Resource, open, routes};
+use cellsync_protocol::{Digest, MemberSet, Resource, open, routes};
+use cellsync_region::caller::Caller;
 use cellsync_server::{ApiError, Path, Query, read_body};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use super::auth::Access;
+use super::auth::{Access, token_revoked};
 use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared};
 use crate::node::Cloud;
 
+/// How many downloads a node puts together at once for one token.
+const TURNS_OF_TOKEN: usize = 4;
+
 #[derive(Deserialize)]
 pub(super) struct Span {
     offset: usize,
     limit: Option<usize>,
+}
+
+/// How a device wants its receipts.
+#[derive(Clone, Copy, Default, Serialize)]
+struct ReceiptTerms {
+    /// The manifest that they must come with.
+    target: Option<Digest>,
+    is_paged: bool,
 }
 
 pub(super) async fn fetch(
@@ -42,7 +54,8 @@ pub(super) async fn fetch(
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
     let target = parts.headers.get(routes::TARGET_HEADER);
     let target = target.and_then(|digest| digest.to_str().ok()?.parse().ok());
-    let bytes = read(&cloud, &access, &region, &resource, target, from_writer).await?;
+    let terms = ReceiptTerms { target, is_paged: parts.headers.contains_key(routes::PAGED_HEADER) };
+    let bytes = read(&cloud, &access, &region, &resource, terms, from_writer).await?;
     if offset > bytes.len() {
         return Err(ApiError::gone("the offset is past the end of the download"));
     }
@@ -60,7 +73,12 @@ pub(super) async fn pack(
 ) -> Answer<Response> {
     let (region, digest) = named(&access, path)?;
     let pack = Resource::Pack(digest);
-    cacheable(&asked, digest, read(&cloud, &access, &region, &pack, None, async { None })).await
+    cacheable(
+        &asked,
+        digest,
+        read(&cloud, &access, &region, &pack, Default::default(), async { None }),
+    )
+    .await
 }
 
 pub(super) async fn records(
@@ -78,7 +96,12 @@ pub(super) async fn records(
     if true_name != name {
         return Err(ApiError::gone("the version has other records than those named"));
     }
-    cacheable(&asked, tag, read(&cloud, &access, &region, &resource, None, async { None })).await
+    cacheable(
+        &asked,
+        tag,
+        read(&cloud, &access, &region, &resource, Default::default(), async { None }),
+    )
+    .await
 }
 
 /// The region and the digest in a path that the device may read.
@@ -147,20 +170,16 @@ fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
 }
 
 /// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from
-/// the store. Receipts must be those of the manifest `target`, if that is given.
+/// the store.
 async fn read(
     cloud: &Cloud,
     access: &Access,
     region: &str,
     resource: &Resource,
-    target: Option<Digest>,
+    terms: ReceiptTerms,
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
-    let receipts_through = match *resource {
-        Resource::Receipts { through, .. } | Resource::ReceiptsV2 { through, .. } => Some(through),
-        _ => None,
-    };
-    let owner = receipts_through.map(|_| (&access.device, target));
+    let owner = receipts_through(resource).map(|_| (&access.device, terms));
     let (download_cache, name) =
         (&cloud.download_cache, Digest::of_value(&(region, owner, resource)));
     if let Some(bytes) = download_cache.get(name) {
@@ -183,14 +202,53 @@ async fn read(
     let bytes = match from_writer.await {
         Some(answer) => relayed(answer)?,
         None => {
-            let served = cloud.served(access.control(), region)?;
-            if let Some(through) = receipts_through
-                && !served.publication.has_version(through, target).await?
-            {
-                return Err(ApiError::gone("that version is of another history"));
+            let caller = Caller::current().expect("a download needs a token");
+            tokio::select! {
+                biased;
+                bytes = Box::pin(make(cloud, access, region, resource, terms)) => bytes?,
+                () = caller.until_revoked() => return Err(token_revoked()),
             }
-            served.publication.resource(&access.device, resource).await?
         }
     };
     download_cache.hold(&access.device, region, name, bytes).ok_or_else(full)
+}
+
+/// Puts a resource together, in one of its token's turns.
+async fn make(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    resource: &Resource,
+    terms: ReceiptTerms,
+) -> Answer<Bytes> {
+    let (device, control) = (&access.device, access.control());
+    let _turn = cloud.download_turns.take(&access.account(), TURNS_OF_TOKEN).await;
+    // It isn't refused, since a download keeps its filter once that is withdrawn.
+    let _alone = match resource {
+        Resource::Sketch { set: MemberSet::Matching(filter), .. }
+            if control.first_filter(device) != Some(filter) =>
+        {
+            Some(cloud.context.jobs.unassigned_sketches.acquire().await)
+        }
+        _ => None,
+    };
+    let publication = &cloud.served(control, region)?.publication;
+    if let Some(through) = receipts_through(resource)
+        && !publication.has_version(through, terms.target).await?
+    {
+        return Err(ApiError::gone("that version is of another history"));
+    }
+    Ok(match *resource {
+        Resource::ReceiptsV2 { after, through } if terms.is_paged => {
+            publication.receipt_page(device, after, through).await?
+        }
+        _ => publication.resource(device, resource).await?,
+    })
+}
+
+fn receipts_through(resource: &Resource) -> Option<u64> {
+    match *resource {
+        Resource::Receipts { through, .. } | Resource::ReceiptsV2 { through, .. } => Some(through),
+        _ => None,
+    }
 }

@@ -149,6 +149,10 @@ pub(super) async fn promote(
             return Err(Error::no_region(&region));
         }
         let served = cloud.served(access.control(), &region)?;
+        // Each record is held as it was found, and again in its commit.
+        let record_bytes = served.replay.collection.dim * size_of::<f32>() + OTHER_BYTES;
+        let _room =
+            cloud.work.reserve(&access.account(), &region, 2 * ids.len() * record_bytes).await;
         let Promotion { version, promoted, skipped } = match earlier {
             Some(done) => served.replay.promotion_in(done.slot, done.version, ids).await?,
             None => {

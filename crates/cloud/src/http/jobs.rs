@@ -26,7 +26,7 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::auth::{Access, Need};
 use super::intake::BodyRoom;
@@ -41,15 +41,17 @@ const KEEP_SUCCESS: Duration = Duration::from_secs(600);
 /// A failure is kept only until the client asks again, because a later attempt may well succeed.
 const KEEP_FAILURE: Duration = Duration::from_secs(10);
 const MAX_JOBS: usize = 1024;
+/// Past this, a route's oldest answers go early. A repeat of one of those runs as a job again.
+const MAX_KEPT_BYTES: usize = 32 << 20;
 /// It has room for an import's list of parts.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
 type Outcome = Answer<axum::http::Response<Bytes>>;
 type Job = future::Shared<BoxFuture<'static, Outcome>>;
 
-/// The jobs of one route, by the id of their request.
+/// The jobs of one route, each with the time that it began, by the id of their request.
 #[derive(Clone, Default)]
-pub(super) struct Jobs(Arc<Mutex<BTreeMap<Digest, Job>>>);
+pub(super) struct Jobs(Arc<Mutex<BTreeMap<Digest, (Instant, Job)>>>);
 
 /// The id of the request that a job runs for. Handlers take it as an extension.
 #[derive(Clone, Copy)]
@@ -116,11 +118,11 @@ impl Jobs {
         work: impl Future<Output = Response> + Send + 'static,
     ) -> Answer<Job> {
         let mut jobs = self.0.lock();
-        if let Some(job) = jobs.get(&id) {
+        if let Some((_, job)) = jobs.get(&id) {
             return Ok(job.clone());
         }
         if jobs.len() >= MAX_JOBS {
-            jobs.retain(|_, job| job.peek().is_none());
+            jobs.retain(|_, (_, job)| job.peek().is_none());
         }
         if jobs.len() >= MAX_JOBS {
             return Err(ApiError::overloaded(format!("{MAX_JOBS} such commands are running")));
@@ -128,7 +130,7 @@ impl Jobs {
         let (sender, outcome) = oneshot::channel();
         let job = outcome.map(|sent| sent.unwrap_or_else(|_| Err(stopped().into())));
         let job = job.boxed().shared();
-        jobs.insert(id, job.clone());
+        jobs.insert(id, (Instant::now(), job.clone()));
         cloud.context.spawn(async move {
             let (parts, body) = work.await.into_parts();
             let body = to_bytes(body, usize::MAX).await.map_err(ApiError::internal);
@@ -136,16 +138,37 @@ impl Jobs {
         });
         let (jobs, kept) = (self.clone(), job.clone());
         cloud.context.spawn(async move {
-            sleep(if is_success(&kept.clone().await) { KEEP_SUCCESS } else { KEEP_FAILURE }).await;
-            jobs.forget(id, &kept);
+            let time = if is_success(&kept.clone().await) { KEEP_SUCCESS } else { KEEP_FAILURE };
+            // Only the table keeps the answer alive.
+            let weak = { kept }.downgrade();
+            jobs.forget_oldest_answers();
+            sleep(time).await;
+            if let Some(job) = weak.and_then(|weak| weak.upgrade()) {
+                jobs.forget(id, &job);
+            }
         });
         Ok(job)
+    }
+
+    fn forget_oldest_answers(&self) {
+        let mut jobs = self.0.lock();
+        let mut answers = Vec::from_iter(jobs.iter().filter_map(|(id, (began, job))| {
+            Some((*began, *id, job.peek()?.as_ref().ok()?.body().len()))
+        }));
+        answers.sort_unstable();
+        let mut kept_bytes = 0;
+        for (_, id, bytes) in answers.into_iter().rev() {
+            kept_bytes += bytes;
+            if kept_bytes > MAX_KEPT_BYTES {
+                jobs.remove(&id);
+            }
+        }
     }
 
     /// Removes `job`, but not a later one for the same request.
     fn forget(&self, id: Digest, job: &Job) {
         let mut jobs = self.0.lock();
-        if jobs.get(&id).is_some_and(|known| known.ptr_eq(job)) {
+        if jobs.get(&id).is_some_and(|(_, known)| known.ptr_eq(job)) {
             jobs.remove(&id);
         }
     }

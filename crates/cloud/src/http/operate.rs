@@ -25,7 +25,7 @@ use crate::requests::{Attempt, Scope};
 
 /// A balancer should send nothing to a node that can't reach the store.
 pub(super) async fn health(State(cloud): Shared) -> Response {
-    match cloud.context.store.is_reachable().await {
+    match cloud.reachability.is_reachable(&cloud.context).await {
         true => Json(serde_json::json!({"status": "ok"})).into_response(),
         false => {
             let aside = |reason| ApiError::unavailable(format!("this node stands aside: {reason}"));
@@ -101,10 +101,12 @@ pub(super) async fn audit(
     Query(Page { after, limit }): Query<Page>,
 ) -> Answer<Json<Audit>> {
     let after = after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
+    let _turn = cloud.context.jobs.pages.acquire().await;
     Ok(Json(cloud.audit_page(after.unwrap_or_default(), page_size(limit)?).await?))
 }
 
 pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
+    let _turn = cloud.context.jobs.verifications.acquire().await;
     Ok(Json(cloud.verify().await?))
 }
 

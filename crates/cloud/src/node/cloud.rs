@@ -9,7 +9,7 @@ use cellsync_protocol::{Collection, Digest};
 use cellsync_region::{Head, Region, Write, uploads};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
-use cellsync_store::limits::DeviceRateLimiter;
+use cellsync_store::limits::{DeviceRateLimiter, bounds};
 use cellsync_store::log::Log;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -18,8 +18,9 @@ use tokio::time::Instant;
 use super::Vectors;
 use super::closure::Closure;
 use super::health::HealthRecords;
+use super::reachability::Reachability;
 use super::restore::AwaitedRestore;
-use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, LoadShedder};
+use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, LoadShedder, Turns};
 use crate::audit::AuditLog;
 use crate::cluster::{Cluster, Crowds};
 use crate::control::{Control, Edit};
@@ -34,7 +35,13 @@ pub(crate) struct Cloud {
     pub crowds: Crowds,
     /// For writes.
     pub budget: Arc<Budget>,
+    /// For what requests hold beyond their bodies and replies.
+    pub work: Arc<Budget>,
+    /// The same for other nodes' searches. It is apart, so that no two nodes wait for each other.
+    pub shares: Arc<Budget>,
     pub download_cache: DownloadCache,
+    /// By token.
+    pub download_turns: Turns,
     pub upload_writer: Arc<uploads::Writer>,
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: ConcurrencyLimit,
@@ -44,6 +51,7 @@ pub(crate) struct Cloud {
     pub streams: ConcurrencyLimit,
     pub device_rates: DeviceRateLimiter,
     pub shedder: LoadShedder,
+    pub reachability: Reachability,
     pub health: HealthRecords,
     pub awaited_restore: AwaitedRestore,
     /// The hash of the admin key that the node was started with.
@@ -66,7 +74,10 @@ impl Cloud {
             cluster: Cluster::new(context.clone(), peers),
             crowds: Crowds::new(context.tuning.crowded_region_devices),
             budget: Budget::new(context.tuning.write_buffer_bytes),
+            work: Budget::new(bounds::WORK),
+            shares: Budget::new(bounds::SHARES),
             download_cache: DownloadCache::new(context.tuning.download_buffer_bytes),
+            download_turns: Turns::default(),
             upload_writer: uploads::Writer::new(context.clone()),
             requests: ConcurrencyLimit::default(),
             uploads: ConcurrencyLimit::default(),
@@ -74,6 +85,7 @@ impl Cloud {
             streams: ConcurrencyLimit::default(),
             shedder: LoadShedder::default(),
             device_rates: DeviceRateLimiter::default(),
+            reachability: Reachability::default(),
             health: HealthRecords::new(context.clone()),
             awaited_restore: AwaitedRestore::default(),
             startup_key: Digest::of(key.expose().as_bytes()),

@@ -17,6 +17,7 @@ mod import;
 mod jobs;
 mod once;
 mod overdue;
+mod reachability;
 mod region_deletion;
 mod restore;
 mod revocation;

@@ -1,6 +1,7 @@
 //! Nodes that die, pause and lose touch, and stores that answer ambiguously.
 
 mod every_call;
+mod false_alarms;
 mod full_network;
 mod unfit;
 

@@ -1,6 +1,7 @@
 //! More writes than a node can hold.
 
 mod one_client;
+mod reservations;
 
 use std::cell::Cell;
 

@@ -22,6 +22,9 @@ pub use parse::{
 };
 pub(crate) use selection::Selection;
 
+/// The longest refused filter that is searched for a further cause.
+const EXPLAINED_BYTES: usize = 64 << 10;
+
 /// A JSON object, each field of which must match.
 ///
 /// | Field | Matches a payload whose |
@@ -92,10 +95,15 @@ impl TryFrom<Value> for Filter {
 impl<'de> Deserialize<'de> for Filter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Filter, D::Error> {
         let RawJson(json) = RawJson::deserialize(deserializer)?;
-        Filter::parse(&json).map_err(|error| match serde_json::from_str::<Value>(&json) {
-            // Such as a number that no float holds.
-            Err(cause) => D::Error::custom(format_args!("{error}: {cause}")),
-            Ok(_) => D::Error::custom(error),
+        Filter::parse(&json).map_err(|error| {
+            // A tree takes up to 85 times its text.
+            let tree =
+                (json.len() <= EXPLAINED_BYTES).then(|| serde_json::from_str::<Value>(&json));
+            match tree {
+                // Such as a number that no float holds.
+                Some(Err(cause)) => D::Error::custom(format_args!("{error}: {cause}")),
+                _ => D::Error::custom(error),
+            }
         })
     }
 }

@@ -9,6 +9,7 @@ mod count;
 mod cursor;
 mod groups;
 mod key_counts;
+mod memory;
 mod plan;
 mod request;
 mod rounds;

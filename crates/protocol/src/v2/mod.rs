@@ -20,7 +20,7 @@ use minicbor::{Decode, Encode};
 use crate::envelope::{UNPARSED, body_of, seal_body};
 use crate::{Kind, WireError};
 pub use poll::{Download, Health, Poll, PollReply, ROUND_INTERVAL};
-pub use receipts::{Receipt, Receipts, VectorHash};
+pub use receipts::{Receipt, ReceiptPage, Receipts, VectorHash};
 pub use seq_set::SeqSet;
 pub use standing::{HistoryId, LogPosition, Standing, Witness};
 pub use upload::{Frame, Question, Refusal, Scope, StreamStatus, UploadHead, UploadReply};

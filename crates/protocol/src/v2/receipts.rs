@@ -89,6 +89,24 @@ pub struct Receipts {
     pub of_format_1: Option<Vec<u8>>,
 }
 
+/// [`Receipts`] that may end before their span does. Whole ones have the same bytes in either type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ReceiptPage {
+    /// In order.
+    #[n(0)]
+    pub receipts: Vec<Receipt>,
+    /// Those of the whole span.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub of_format_1: Option<Vec<u8>>,
+    /// The version that `receipts` end with, if later ones of the span have more.
+    #[n(2)]
+    pub more_after: Option<u64>,
+}
+
+impl Message for ReceiptPage {
+    const KIND: Kind = Kind::ReceiptsV2;
+}
+
 impl Message for Receipts {
     const KIND: Kind = Kind::ReceiptsV2;
 }

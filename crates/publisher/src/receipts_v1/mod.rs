@@ -77,6 +77,7 @@ impl Publication {
         through: u64,
     ) -> Result<Bytes> {
         let read = |snapshot: Latest| async move {
+            let _room = self.room_for_receipts(&snapshot, device, after..through, 0).await?;
             read(&self.blobs, &snapshot.trees.receipts_v1, device, after, through).await
         };
         Ok(seal(&Receipts(self.reading_receipts(through, read).await?)).into())

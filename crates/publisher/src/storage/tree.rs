@@ -117,6 +117,27 @@ impl Tree {
         Ok(starts.iter().zip(ends).map(|(&start, end)| start..=end).collect())
     }
 
+    /// The size of the blocks that reading `range` takes, and whether one of them starts or ends there.
+    /// It reads only indexes.
+    pub async fn blocks_around(
+        &self,
+        blobs: &Blobs,
+        range: RangeInclusive<u128>,
+    ) -> Result<(usize, bool)> {
+        let meets =
+            |first, last| first <= *range.end() && *range.start() <= last && !range.is_empty();
+        let runs =
+            Vec::from_iter(self.runs.iter().copied().filter(|run| meets(run.first, run.last)));
+        let (mut bytes, mut has_edge) = (0, false);
+        for index in indexes(blobs, &runs).await? {
+            for block in index.iter().filter(|block| meets(block.first, block.last)) {
+                bytes += block.extent.len as usize;
+                has_edge |= range.contains(&block.first) || range.contains(&block.last);
+            }
+        }
+        Ok((bytes, has_edge))
+    }
+
     pub fn runs(&self) -> &[SortedRun] {
         &self.runs
     }

@@ -8,6 +8,7 @@ mod histories;
 mod memory;
 mod mending;
 mod odd_records;
+mod receipt_pages;
 mod scenarios;
 mod several_regions;
 mod trees;

@@ -18,9 +18,11 @@ pub struct JobLimits {
     pub feed_pages: ByteLimit,
     /// The memory for the bodies of slots that are searched for ids.
     pub log_searches: ByteLimit,
+    /// The memory in which devices' receipts are read.
+    pub receipts: ByteLimit,
     /// Reading a slot for the index of ids.
     pub indexed_slots: Semaphore,
-    /// Putting together a page of a feed or of the status, which takes tens of megabytes.
+    /// Putting together a page of a feed, the audit or the status, which takes tens of megabytes.
     pub pages: Semaphore,
     /// Publishing an import, an epoch or anything else that goes through a whole region.
     pub large_publishes: Semaphore,
@@ -34,6 +36,10 @@ pub struct JobLimits {
     pub merges: Semaphore,
     /// Putting together a download of cells.
     pub downloads: Semaphore,
+    /// Testing a region against a filter that its device hasn't been given, or no longer has.
+    pub unassigned_sketches: Semaphore,
+    /// Verifying the whole store.
+    pub verifications: Semaphore,
     /// Searching a region's search replica.
     pub searches: Semaphore,
     /// Reading a whole region for a search or a preview.
@@ -51,6 +57,7 @@ impl Default for JobLimits {
             parsing: ByteLimit::new(bounds::PARSING),
             feed_pages: ByteLimit::new(bounds::FEED_PAGES),
             log_searches: ByteLimit::new(bounds::LOG_SEARCHES),
+            receipts: ByteLimit::new(bounds::RECEIPTS),
             indexed_slots: Semaphore::new(64),
             pages: Semaphore::new(8),
             large_publishes: Semaphore::new(1),
@@ -59,6 +66,8 @@ impl Default for JobLimits {
             small_publishes: Semaphore::new(4),
             merges: Semaphore::new(64),
             downloads: Semaphore::new(16),
+            unassigned_sketches: Semaphore::new(1),
+            verifications: Semaphore::new(1),
             searches: Semaphore::new(8),
             scans: Semaphore::new(2),
             replica_fills: Semaphore::new(1),

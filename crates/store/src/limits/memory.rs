@@ -14,6 +14,12 @@ pub mod bounds {
     pub const DOWNLOADS: usize = 512 << 20;
     /// Long replies to keys, and filters.
     pub const REPLIES: usize = 512 << 20;
+    /// What promotions, small imports and searches of several regions hold while they wait.
+    pub const WORK: usize = 512 << 20;
+    /// The same for the shares of other nodes' searches.
+    pub const SHARES: usize = 128 << 20;
+    /// Devices' receipts that are being read.
+    pub const RECEIPTS: usize = 256 << 20;
     /// Pages of feeds that are being put together.
     pub const FEED_PAGES: usize = 448 << 20;
     /// The bodies of slots that are searched for ids.

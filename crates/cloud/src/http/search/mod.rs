@@ -30,6 +30,9 @@ use crate::Error;
 use crate::control::Control;
 use crate::node::Cloud;
 
+/// About what a search holds for each region, besides candidates.
+const REGION_BYTES: usize = 2 << 10;
+
 /// A search under way, on any of its nodes.
 struct Search<'a> {
     cloud: &'a Cloud,
@@ -46,7 +49,7 @@ pub(super) async fn search(
 ) -> Answer<Response> {
     let (body, control) = (read_body(body, MAX_SEARCH_BYTES).await?, access.control());
     let (_filter, started) = (hold_filter(&room, control, &body)?, Instant::now());
-    let (page, coverage) = Box::pin(find(&cloud, control, body)).await?;
+    let (page, coverage) = Box::pin(find(&cloud, &access, body)).await?;
     let versions = coverage.iter().filter_map(|(region, coverage)| match coverage {
         Coverage::Version(version) => Some((region, version)),
         Coverage::Failed | Coverage::Absent => None,
@@ -58,9 +61,10 @@ pub(super) async fn search(
 /// The hits for a request's `body`, and how they cover each region.
 async fn find(
     cloud: &Cloud,
-    control: &Control,
+    access: &Access,
     body: Bytes,
 ) -> Answer<(HitPage, BTreeMap<String, Coverage>)> {
+    let control = access.control();
     let (request, named) = parse_request(&body)?;
     refuse_absent(&named, |region| !control.regions.contains(region))?;
     let regions = match &named {
@@ -73,7 +77,10 @@ async fn find(
     };
     let (page, coverage) = if control.collection().is_some() {
         let question = Question { body: body.into(), liked };
-        Search::new(cloud, control, question, request)?.run(regions).await
+        let search = Search::new(cloud, control, question, request)?;
+        let bytes = search.most_bytes(regions.len(), cloud.cluster.nodes_up());
+        let _room = cloud.work.reserve(&access.account(), "", bytes).await;
+        search.run(regions).await
     } else {
         (HitPage::default(), catch_up_all(cloud, control, regions).await.0)
     };
@@ -82,6 +89,11 @@ async fn find(
 }
 
 impl Search<'_> {
+    /// About the most that it holds on this node, when so many `nodes` search so many `regions`.
+    fn most_bytes(&self, regions: usize, nodes: usize) -> usize {
+        self.plan.most_bytes(1 + nodes.min(regions)) + regions * REGION_BYTES
+    }
+
     async fn run(&self, mut regions: Vec<String>) -> (HitPage, BTreeMap<String, Coverage>) {
         let (mut rounds, mut coverage) = (Rounds::new(&self.plan), BTreeMap::new());
         while let Some(round) = rounds.next_round() {

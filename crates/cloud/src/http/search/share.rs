@@ -81,6 +81,7 @@ pub(in crate::http) async fn serve_share(
         postcard::from_bytes(&body).map_err(ApiError::invalid)?;
     let (request, _) = parse_request(&question.body)?;
     let search = Search::new(&cloud, access.control(), question, request)?;
+    let _room = cloud.shares.reserve("", "", search.most_bytes(regions.len(), 1)).await;
     let findings = Box::pin(search.here(&round.unpack(&search.plan), regions)).await;
     postcard::to_stdvec(&findings).map_err(ApiError::internal)
 }

@@ -21,7 +21,7 @@ use super::writer_first;
 use crate::rig::*;
 
 /// Upserts about 10 KB.
-async fn upsert_many(node: &Member) {
+pub(super) async fn upsert_many(node: &Member) {
     let ids = Vec::from_iter((0..200).map(|n| n.to_string()));
     node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
 }
@@ -171,7 +171,7 @@ async fn a_commit_that_hangs_for_no_known_reason_is_taken_back() {
 }
 
 /// Runs `work`, which never ends, with a pause after each of its steps.
-async fn with_pauses(work: impl Future<Output = ()>, pause: watch::Receiver<Duration>) {
+pub(super) async fn with_pauses(work: impl Future<Output = ()>, pause: watch::Receiver<Duration>) {
     let mut work = pin!(work);
     loop {
         let mut is_woken = false;

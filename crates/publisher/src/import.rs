@@ -1,6 +1,8 @@
 //! Staging the parts of an import in the store, each as a run of originals, which a snapshot can
 //! adopt as it lies.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cellsync_admin::{ImportPart, ImportPreview};
 use cellsync_codec::{MAX_ID_BYTES, Space};
@@ -238,15 +240,35 @@ impl Publication {
         Ok(ImportIds(ids))
     }
 
-    /// What importing `parts` would do to the newest version.
-    pub async fn preview_import(&self, parts: &[Digest]) -> Result<ImportPreview> {
+    /// Shows the id of each record of `parts` to `visit`. It reads them whole.
+    pub async fn visit_staged_ids(
+        &self,
+        parts: &[Digest],
+        mut visit: impl FnMut(&str),
+    ) -> Result<()> {
+        let _turn = self.shared.context.jobs.scans.acquire().await;
+        let staged = self.staged(&*self.refresh().await?, parts).await?;
+        let mut parts = read_staged(&self.blobs, &staged);
+        while let Some(originals) = parts.try_next().await? {
+            for (_, original) in originals {
+                visit(decode::<Original>(&original)?.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// What importing `parts` would do to the newest version, and to the captures that are `held`.
+    pub async fn preview_import(&self, parts: &[Digest], held: &[String]) -> Result<ImportPreview> {
         self.check_import(parts, true).await?;
         let (_turn, snapshot) =
             (self.shared.context.jobs.scans.acquire().await, self.refresh().await?);
         let (staged, mut preview) =
             (self.staged(&snapshot, parts).await?, ImportPreview::default());
-        for row in differences(&self.blobs, &snapshot, &staged).await? {
+        let held = BTreeSet::from_iter(held.iter().map(|id| IdHash::of(id)));
+        let rows = differences(&self.blobs, &snapshot, &staged).await?;
+        for (row, id) in rows.into_iter().zip(staged.iter().flat_map(|part| &part.ids)) {
             match row {
+                _ if held.contains(id) => preview.changed += 1,
                 Difference::Added => preview.added += 1,
                 Difference::Vector | Difference::Payload => preview.changed += 1,
                 Difference::Same => preview.unchanged += 1,

@@ -68,7 +68,7 @@ pub struct IdState {
     /// Of the record, unless the winner is a delete.
     #[n(1)]
     pub vector: Option<VectorHash>,
-    /// Of the highest delete. No rollback lowers it, since a delete ends held captures for good.
+    /// Of the highest delete. No rollback lowers it, and only release 0.3.0 goes by it.
     #[n(2)]
     pub tombstone: Option<Timestamp>,
     /// Whether the winner is a held add that the back office has promoted.
@@ -102,9 +102,9 @@ impl IdState {
         wins
     }
 
-    /// Whether the winner or the tombstone is above an `add`.
+    /// Whether the winner is above an `add`.
     pub fn beats(&self, add: Timestamp) -> bool {
-        self.winner > add || self.tombstone > Some(add)
+        self.winner > add
     }
 
     pub fn receipt(self, id: Key) -> Receipt {

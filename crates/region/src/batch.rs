@@ -1,6 +1,7 @@
 //! The back office's upserts, patches and deletes: how they are checked, and how the log stores them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_admin::{Changes, Patch};
@@ -12,7 +13,8 @@ use cellsync_store::{Error, Result};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceTimes, RegionState, Timestamps};
+use super::timestamps::{KnownTime, KnownTimes};
+use super::{RegionState, Timestamps};
 use crate::history::{Change, RawRecord};
 
 /// Checked [`Changes`], encoded.
@@ -28,7 +30,9 @@ pub struct Batch {
     pub patched: Vec<String>,
     /// The start of each id that it upserts or deletes, with the highest time of the device of that
     /// name as read before the commit.
-    pub times: DeviceTimes,
+    pub times: KnownTimes,
+    /// Those ids, each with whether it is upserted.
+    captures: Arc<[(String, bool)]>,
     /// If it has these, the commit makes none.
     kept: Option<Timestamps>,
 }
@@ -48,10 +52,13 @@ impl From<Stored> for Batch {
         // A buffer that grew would take up to twice as much.
         let size = postcard::serialize_with_flavor(&stored, Size::default());
         let bytes = size.and_then(|size| postcard::to_extend(&stored, Vec::with_capacity(size)));
-        let ids = stored.upserts.iter().map(|(id, ..)| id).chain(&stored.deletes);
-        let devices = BTreeSet::from_iter(ids.filter_map(|id| Some(split_capture_id(id)?.0)));
+        let upserts = stored.upserts.iter().map(|(id, ..)| (id, true));
+        let writes = upserts.chain(stored.deletes.iter().map(|id| (id, false)));
+        let captures = writes.filter_map(|write| Some((split_capture_id(write.0)?.0, write)));
+        let devices = BTreeSet::from_iter(captures.clone().map(|(device, _)| device));
         Batch {
-            times: devices.into_iter().map(|device| (device.into(), 0)).collect(),
+            times: devices.into_iter().map(|it| (it.into(), KnownTime::default())).collect(),
+            captures: captures.map(|(_, (id, is_upsert))| (id.clone(), is_upsert)).collect(),
             kept: None,
             bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
@@ -124,7 +131,7 @@ impl Batch {
     }
 
     pub(super) fn timestamps_after(&self, state: &RegionState) -> Timestamps {
-        self.kept.clone().unwrap_or_else(|| Timestamps::new(&self.times, state))
+        self.kept.clone().unwrap_or_else(|| Timestamps::of_ids(&self.times, state, &self.captures))
     }
 
     pub fn changes(&self) -> Result<impl Iterator<Item = Change> + use<>> {

@@ -127,6 +127,9 @@ pub struct LoggedUpload {
     pub earlier_adds_up_to: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub announced: Vec<WriteId>,
+    /// The announced adds that belong in this region, and that it still lacks. Release 0.3.0 doesn't say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<WriteId>,
     /// The archived streams that it goes on with, as they were before it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recalled: Vec<(StreamId, Stream)>,
@@ -157,6 +160,10 @@ pub struct LoggedDelete {
 }
 
 impl Run {
+    pub(super) fn has(&self, write: WriteId) -> bool {
+        write.stream == self.stream && (self.first..=self.last).contains(&write.seq)
+    }
+
     pub fn adds(&self) -> u64 {
         self.last - self.first + 1 - self.deletes.len() as u64
     }

@@ -98,6 +98,11 @@ impl Upload {
         let is_news = |write: &&WriteId| write.seq > streams[&write.stream].last_known();
         logged.announced = self.announced.iter().filter(is_news).copied().collect();
         logged.announced.sort();
+        let is_awaited = |add: &WriteId| {
+            streams.get(&add.stream).is_some_and(|stream| !stream.logged.contains(add.seq))
+                && !logged.runs.iter().any(|run| run.has(*add))
+        };
+        logged.awaited = self.announced_adds.iter().copied().filter(is_awaited).collect();
 
         let announced = logged.announced.iter().map(|write| write.stream);
         let touched =

@@ -1,7 +1,7 @@
 //! Finding which of some ids are live held captures.
 //!
 //! A capture is live if its add has the highest timestamp of the writes to its id, not counting the
-//! back office's upserts and imports that a rollback has undone. A delete ends a capture for good.
+//! back office's writes that a rollback has undone.
 //!
 //! The search goes backwards, and ends for an id once no earlier add can be higher than what it has
 //! found. A write from before that point may still beat the capture. Only the publisher knows those.
@@ -17,7 +17,7 @@ use cellsync_store::log::Slot;
 use futures::TryStreamExt;
 
 use super::acts::{Act, SentRun, SentWrite};
-use super::carried::{Carried, Effect};
+use super::carried::{Carried, Effect, Writer};
 use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id};
@@ -86,8 +86,8 @@ enum Event {
     Write {
         id: String,
         write: Highest,
-        /// Whether it is an upsert of the back office, which a rollback undoes.
-        is_upsert: bool,
+        /// A rollback undoes only such writes.
+        is_by_back_office: bool,
         /// None of the device's adds in earlier slots has a higher time.
         earlier_adds_up_to: u64,
         /// The name of a device's add, and the captures before it in the feed.
@@ -129,8 +129,8 @@ impl Replay {
             let mut bounds = Vec::new();
             for (version, event) in events.into_iter().rev() {
                 match event {
-                    Event::Write { is_upsert: true, .. } | Event::Import if undone.has(version) => {
-                    }
+                    Event::Write { is_by_back_office: true, .. } | Event::Import
+                        if undone.has(version) => {}
                     Event::FirstMode { id, name, held } => {
                         first_modes.entry((id, name)).or_insert(held);
                     }
@@ -283,7 +283,7 @@ impl Wanted {
             Event::Write {
                 id,
                 write: Highest { timestamp: write.timestamp, held },
-                is_upsert: false,
+                is_by_back_office: false,
                 earlier_adds_up_to: run.earlier_adds_up_to,
                 add: write.is_add.then_some((name, place)),
             }
@@ -293,9 +293,11 @@ impl Wanted {
 
     /// What an `act` that is no upload does to these ids.
     fn by_back_office(&self, act: Act, timestamps: &Timestamps) -> Option<Event> {
-        let (id, is_upsert) = match act {
+        let (id, is_by_back_office) = match act {
             Act::Upsert(record) => (record.id, true),
-            Act::Remove(removal) if removal.ends_capture => (removal.id, false),
+            Act::Remove(removal) if removal.ends_capture => {
+                (removal.id, removal.record == Some(Writer::BackOffice))
+            }
             Act::Import(_) => return Some(Event::Import),
             Act::Rollback { to, until } => return Some(Event::Rollback { to, until }),
             _ => return None,
@@ -307,7 +309,7 @@ impl Wanted {
         Some(Event::Write {
             id,
             write: Highest { timestamp, held: None },
-            is_upsert,
+            is_by_back_office,
             earlier_adds_up_to,
             add: None,
         })

@@ -19,6 +19,9 @@ use super::live_captures::{Found, Held, Reach};
 use super::retention::overtaken;
 use super::{Batch, Cursor, Head, Replay, Ticket, Write};
 
+/// How many ids one search looks for. It holds their vectors.
+const IDS_AT_ONCE: usize = 10_000;
+
 /// What a promotion did. Each id that was asked for is in one of the lists, once.
 #[derive(Debug)]
 pub struct Promotion {
@@ -85,7 +88,7 @@ impl PendingPromotion {
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
     /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
-    /// out those that [have replaced](super::replaced) the ones that were read.
+    /// out the ids that [have had several](super::replaced).
     ///
     /// The region's head must have been read since the request arrived.
     pub async fn promote(
@@ -153,6 +156,28 @@ impl Replay {
         Ok(Promotion { version, promoted, skipped })
     }
 
+    /// Those of `ids` that are live held captures at `head`, and were logged after the slot `after`.
+    pub async fn live_among(
+        &self,
+        ids: &[String],
+        after: u64,
+        head: &Head,
+        published: &Arc<impl PublishedIds>,
+    ) -> Result<Vec<String>> {
+        let (first, mut live) = (head.state.deleted_slot.max(after + 1), Vec::new());
+        if !head.state.may_hold_captures_from(first) {
+            return Ok(live);
+        }
+        for ids in ids.chunks(IDS_AT_ONCE) {
+            let (ids, reach) = (capture_ids(ids), Reach::of(head, None));
+            let mut found =
+                self.find_captures(&ids, reach, first..=head.slot).await.map_err(overtaken)?;
+            drop_beaten(head, &mut found, published).await?;
+            live.extend(found.live().map(|(held, _)| held.record.id.clone()));
+        }
+        Ok(live)
+    }
+
     async fn look_up(
         &self,
         head: Head,
@@ -160,12 +185,9 @@ impl Replay {
         cursor: Option<Cursor>,
     ) -> Result<(Head, Found)> {
         let (reach, slots) = (Reach::of(&head, cursor), head.state.deleted_slot..=head.slot);
-        let handed_out =
-            async { if cursor.is_some() { Ok(None) } else { self.handed_out(&head).await } };
-        let (mut found, handed_out) =
-            tokio::try_join!(biased; self.find_captures(ids, reach, slots), handed_out)?;
-        if let Some(handed_out) = handed_out {
-            self.drop_replacements(&head, handed_out, &mut found).await?;
+        let mut found = self.find_captures(ids, reach, slots).await?;
+        if cursor.is_none() {
+            self.drop_replacements(&head, &mut found).await?;
         }
         Ok((head, found))
     }

@@ -1,14 +1,15 @@
 //! Which capture a promotion means, if it names only an id and that id has had several.
 //!
-//! Only the highest can be live. If the feed has not handed it out yet, the caller must have meant an
-//! earlier one, so it is skipped. Otherwise it is taken, since a job that has chosen it sends the very
-//! same request as one that has not.
+//! Only the highest can be live. A job that has reviewed it sends the very same request as one that has
+//! reviewed only an earlier one, and any reader may have read the feed. So the id is skipped.
+//!
+//! Nodes of 0.3.0 go by notes of what the feed has handed out, so those are kept up while one may run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_store::log::Slot;
-use cellsync_store::{Error, Format, Result, leading_number, numbered};
+use cellsync_store::{Error, Result, leading_number, numbered};
 use futures::TryStreamExt;
 use object_store::path::Path;
 
@@ -26,8 +27,6 @@ struct Fed {
     id: String,
     /// The captures before it.
     place: u64,
-    /// Whether a node that notes no reads may have handed it out.
-    is_in_earlier_format: bool,
 }
 
 /// What the feed has handed out.
@@ -103,44 +102,16 @@ impl Region {
 }
 
 impl Replay {
-    /// What the feed has handed out, unless no capture can have been: it has had no reader, and all
-    /// its slots are of releases that would have noted one.
-    pub(super) async fn handed_out(&self, head: &Head) -> Result<Option<HandedOut>> {
-        let is_all_noted = async {
-            let oldest = self.region.log.floor().await?;
-            Ok(oldest > head.slot
-                || self.slot(oldest).await.is_ok_and(|it| !is_in_earlier_format(&it)))
-        };
-        let (handed_out, is_all_noted) =
-            tokio::try_join!(biased; self.region.handed_out(), is_all_noted)?;
-        Ok(Some(handed_out).filter(|it| it.reads.count().is_some() || !is_all_noted))
-    }
-
-    /// Takes those captures out of `found` that nobody has read, and that have replaced another.
-    pub(super) async fn drop_replacements(
-        &self,
-        head: &Head,
-        HandedOut { acknowledged, reads }: HandedOut,
-        found: &mut Found,
-    ) -> Result<()> {
+    /// Takes those captures out of `found` whose ids have had another.
+    pub(super) async fn drop_replacements(&self, head: &Head, found: &mut Found) -> Result<()> {
         let live =
             BTreeMap::from_iter(found.live().map(|(it, _)| (it.record.id.clone(), it.place)));
-        let read = acknowledged.max(reads.count().unwrap_or(0));
-        let unread = live.iter().filter(|(_, place)| **place >= read).map(|(id, _)| id.clone());
-        let unread = BTreeSet::from_iter(unread);
-        if unread.is_empty() {
+        if live.is_empty() {
             return Ok(());
         }
-        let mut fed = self.fed(unread, head).await?;
-        fed.sort_by(|a, b| (&a.id, a.place).cmp(&(&b.id, b.place)));
-        for captures in fed.chunk_by(|a, b| a.id == b.id) {
-            let id = &captures[0].id;
-            let Some(newest) = captures.iter().find(|fed| fed.place == live[id]) else { continue };
-            let may_be_meant = |fed: &Fed| {
-                fed.place < newest.place && (reads.count().is_some() || fed.is_in_earlier_format)
-            };
-            if !newest.is_in_earlier_format && captures.iter().any(may_be_meant) {
-                found.highest.remove(id);
+        for Fed { id, place } in self.fed(live.keys().cloned().collect(), head).await? {
+            if place != live[&id] {
+                found.highest.remove(&id);
             }
         }
         Ok(())
@@ -157,7 +128,6 @@ impl Replay {
 
     async fn fed_in(&self, wanted: &Wanted, slot: Arc<Slot<Entry>>) -> Result<Vec<Fed>> {
         let acts = self.region.acts_by_op(&slot, |_, op| wanted.may_be_in(op)).await?;
-        let is_in_earlier_format = is_in_earlier_format(&slot);
         let (mut fed, mut passed) = (Vec::new(), slot.entry.captures);
         for (op, acts) in slot.entry.ops.iter().zip(acts) {
             let writes = acts.into_iter().flat_map(|act| match act {
@@ -166,14 +136,9 @@ impl Replay {
             });
             let adds = (passed..).zip(writes.filter(|write| write.is_add));
             let adds = adds.filter(|(_, add)| wanted.ids.contains(&add.id));
-            fed.extend(adds.map(|(place, add)| Fed { id: add.id, place, is_in_earlier_format }));
+            fed.extend(adds.map(|(place, add)| Fed { id: add.id, place }));
             passed += adds_in(op);
         }
         Ok(fed)
     }
-}
-
-/// Whether a release that noted no reads of the feed wrote it.
-fn is_in_earlier_format(slot: &Slot<Entry>) -> bool {
-    slot.format < Some(Format::Third)
 }

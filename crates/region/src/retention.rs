@@ -15,7 +15,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use super::entry::{Entry, Op};
-use super::{Cursor, DeviceTimes, Head, Region, Ticket, Write};
+use super::timestamps::KnownTimes;
+use super::{Cursor, Head, Region, Ticket, Write};
 
 /// How a long search for held captures is split.
 const SEARCHED_AT_ONCE: u64 = 256;
@@ -84,7 +85,12 @@ impl Region {
     }
 
     /// Empties the region, and returns the version that does so.
-    pub async fn delete(self: &Arc<Self>, ticket: Ticket, times: DeviceTimes) -> Result<u64> {
+    pub async fn delete(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        times: KnownTimes,
+        knows_backlogs: bool,
+    ) -> Result<u64> {
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
             if let Some(version) = head.state.answer_to(ticket.request) {
@@ -98,7 +104,7 @@ impl Region {
                         .into(),
                 ));
             }
-            let write = Write::Delete { ticket, captures, times: times.clone() };
+            let write = Write::Delete { ticket, captures, times: times.clone(), knows_backlogs };
             if let Some(version) = self.submit(write).await?.version {
                 return Ok(version);
             }

@@ -95,6 +95,7 @@ impl Salvaged {
             cloud_time,
             earlier_adds_up_to: device.map_or(0, |device| device.highest_add_time),
             announced: Vec::new(),
+            awaited: Vec::new(),
             recalled: Vec::from_iter(is_archived.then(|| (sent.stream, stream.clone()))),
         };
         self.push(match effect {

@@ -1,20 +1,23 @@
 //! What a region's log adds up to.
 
+mod backlog;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_admin::CaptureMode;
 use cellsync_protocol::v2::WriteId;
-use cellsync_protocol::{Digest, StreamId};
+use cellsync_protocol::{Digest, StreamId, capture_id, split_capture_id};
 use cellsync_store::log::State;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+use self::backlog::Backlog;
 use super::carried::{Carried, LogEnd};
 use super::entry::{Entry, LoggedUpload, Op};
 use super::fences::Fences;
 use super::lost_time::LostTimes;
-use super::{Cursor, Stream};
+use super::{Cursor, Stream, Timestamps};
 use crate::verdicts::{Done, Fate, Remembers, Verdict, Verdicts};
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
@@ -76,6 +79,9 @@ pub struct DeviceState {
     pub highest_office_time: u64,
     /// None of its adds has a higher time.
     pub highest_add_time: u64,
+    /// A checkpoint of release 0.3.0 drops it, and the highest time then counts for every id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) backlog: Option<Backlog>,
 }
 
 /// A back-office write that took effect.
@@ -157,11 +163,7 @@ impl RegionState {
         }
         if let Some(request) = op.request() {
             self.requests.push_back(Answered { request, slot, version: self.version });
-            for (device, time) in op.timestamps().times() {
-                if time > self.highest_time(device) {
-                    self.device_mut(device).highest_office_time = time;
-                }
-            }
+            self.apply_timestamps(&op.timestamps());
         }
         match op {
             Op::StoredUpload { object, .. } => {
@@ -213,6 +215,35 @@ impl RegionState {
         }
     }
 
+    fn apply_timestamps(&mut self, timestamps: &Timestamps) {
+        for (device, time) in timestamps.times() {
+            // Any id with a slash gets the floor, and the state must not grow with such records.
+            let is_kept = time > timestamps.floor() || self.devices.contains_key(device);
+            if is_kept && time > self.highest_time(device) {
+                self.device_mut(device).highest_office_time = time;
+            }
+        }
+        for (device, &time) in timestamps.by_device() {
+            if let Some(backlog) = self.backlog_mut(device) {
+                backlog.raise(time);
+            }
+        }
+        for (id, timestamp) in timestamps.by_id() {
+            if let Some(backlog) = split_capture_id(id).and_then(|it| self.backlog_mut(it.0)) {
+                backlog.note(id, timestamp.time);
+            }
+        }
+    }
+
+    pub(super) fn backlog(&self, device: &str) -> Option<&Backlog> {
+        self.devices.get(device)?.backlog.as_ref()
+    }
+
+    fn backlog_mut(&mut self, device: &str) -> Option<&mut Backlog> {
+        self.backlog(device)?;
+        self.device_mut(device).backlog.as_mut()
+    }
+
     fn apply_upload(&mut self, upload: &LoggedUpload) {
         self.captures += upload.adds();
         if !upload.is_of_format_1() {
@@ -226,6 +257,10 @@ impl RegionState {
         for &WriteId { stream, seq } in &upload.announced {
             device.touch(stream).announced = seq;
         }
+        for &add in &upload.awaited {
+            let time = device.highest_time();
+            device.backlog.get_or_insert_with(|| Backlog::after(time)).expect(add);
+        }
         for run in &upload.runs {
             let stream = device.touch(run.stream);
             if upload.is_of_format_1() {
@@ -236,8 +271,15 @@ impl RegionState {
             device.highest_own_time = device.highest_own_time.max(time);
             if run.adds() > 0 {
                 device.highest_add_time = device.highest_add_time.max(time);
+                device.backlog.iter_mut().for_each(|backlog| backlog.note_adds(run, time));
+            } else if let Some(backlog) = &mut device.backlog {
+                for delete in &run.deletes {
+                    let id = capture_id(&upload.device, &delete.key);
+                    backlog.note(&id, upload.timestamp(run, delete.time).time);
+                }
             }
         }
+        device.backlog.take_if(|backlog| backlog.is_over());
     }
 
     fn device_mut(&mut self, name: &str) -> &mut DeviceState {
@@ -272,6 +314,11 @@ impl RegionState {
     pub fn captures_since_deletion(&self) -> u64 {
         let known = self.captures_at_deletion.unwrap_or(self.captures);
         self.captures.saturating_sub(known.max(self.acknowledged.passed()))
+    }
+
+    /// Whether any slot from this one on may hold a capture.
+    pub fn may_hold_captures_from(&self, slot: u64) -> bool {
+        self.last_held_slot.is_none_or(|last| last >= slot)
     }
 
     /// Whether the region was deleted or only reserved, and nothing has made it exist since.

@@ -1,7 +1,8 @@
 //! The timestamps of the back office's writes to devices' ids.
 //!
 //! Such a write reads no calendar. It takes its device's highest time, so it beats every write that
-//! the cloud has logged, and loses to what the device has written offline since.
+//! the cloud has logged, and loses to what the device has written offline since. A device with a
+//! backlog has such a time for each id.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,35 +16,107 @@ use super::RegionState;
 /// A time for each of some devices.
 pub type DeviceTimes = BTreeMap<String, u64>;
 
+/// What a write has read of a device's times before its commit, which knows only its own region.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KnownTime {
+    /// No write that a restore has lost is higher.
+    pub floor: u64,
+    /// The device's highest time in its other write regions.
+    pub elsewhere: u64,
+}
+
+/// One for each of some devices.
+pub type KnownTimes = BTreeMap<String, KnownTime>;
+
+impl KnownTime {
+    pub fn highest(self) -> u64 {
+        self.floor.max(self.elsewhere)
+    }
+
+    /// The time of a delete after `state`, unless its id is ahead of a backlog.
+    fn of_delete(self, device: &str, state: &RegionState) -> u64 {
+        match state.backlog(device) {
+            Some(backlog) => backlog.time().max(self.floor),
+            None => state.highest_time(device).max(self.highest()),
+        }
+    }
+
+    /// The same for a record, which must also beat the deletes that only other regions have so far.
+    fn of_record(self, device: &str, state: &RegionState) -> u64 {
+        match self.elsewhere > state.highest_time(device) {
+            true => self.highest(),
+            false => self.of_delete(device, state),
+        }
+    }
+}
+
+/// What a write that may concern any id does to those that it does.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sweep {
+    Records,
+    Deletes,
+}
+
 /// The timestamp of each id that one of the back office's writes concerns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timestamps {
     /// The cloud's time for each device's ids. A time of 0 is left out.
     by_device: Arc<DeviceTimes>,
-    /// The ids whose writes had a timestamp already, such as promoted captures.
+    /// The ids that have a timestamp of their own, such as promoted captures.
     kept: Arc<BTreeMap<String, Timestamp>>,
+    /// A time that every later write to these ids gets at least, whatever the region remembers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    floor: Option<u64>,
 }
 
 impl Timestamps {
-    /// Those of a write that follows `state`, given the highest times that were `read` in other regions.
-    pub(super) fn new(read: &DeviceTimes, state: &RegionState) -> Timestamps {
-        let raised =
-            read.iter().map(|(device, &time)| (device, state.highest_time(device).max(time)));
-        let by_device =
-            raised.filter(|&(_, time)| time > 0).map(|(name, time)| (name.clone(), time));
-        Timestamps { by_device: Arc::new(by_device.collect()), kept: Arc::default() }
+    fn new(read: &KnownTimes, time: impl Fn(KnownTime, &str) -> u64) -> Timestamps {
+        let times = read.iter().map(|(device, &known)| (device.clone(), time(known, device)));
+        Timestamps {
+            by_device: Arc::new(times.filter(|&(_, time)| time > 0).collect()),
+            kept: Arc::default(),
+            floor: read.values().map(|known| known.floor).filter(|&floor| floor > 0).min(),
+        }
     }
 
-    /// As [`Timestamps::new`], for a write that may concern any id of the region.
-    pub(super) fn of_whole_region(read: &DeviceTimes, state: &RegionState) -> Timestamps {
-        let mut all = DeviceTimes::from_iter(state.devices.keys().map(|name| (name.clone(), 0)));
+    /// Those of `writes` that follow `state`. Each is an id, and whether it gets a record.
+    pub(super) fn of_ids(
+        read: &KnownTimes,
+        state: &RegionState,
+        writes: &[(String, bool)],
+    ) -> Timestamps {
+        let all = Timestamps::new(read, |known, device| known.of_delete(device, state));
+        let higher = writes.iter().filter_map(|(id, is_record)| {
+            let (device, _) = split_capture_id(id)?;
+            let ahead = state.backlog(device)?.time_ahead(id);
+            let least = is_record.then(|| read[device].of_record(device, state));
+            let timestamp = Timestamp::of_cloud(ahead.max(least)?);
+            (timestamp > all.of(id)).then(|| (id.clone(), timestamp))
+        });
+        Timestamps { kept: Arc::new(higher.collect()), ..all }
+    }
+
+    /// Those of a write that may concern any id of the region. It leaves the ids that are ahead of a
+    /// backlog to the publisher, if that `knows_backlogs`. Release 0.3.0's needs times that beat them all.
+    pub(super) fn of_whole_region(
+        read: &KnownTimes,
+        state: &RegionState,
+        sweep: Sweep,
+        knows_backlogs: bool,
+    ) -> Timestamps {
+        let names = state.devices.keys().cloned();
+        let mut all = KnownTimes::from_iter(names.map(|name| (name, KnownTime::default())));
         all.extend(read.clone());
-        Timestamps::new(&all, state)
+        Timestamps::new(&all, |known, device| match sweep {
+            _ if !knows_backlogs => state.highest_time(device).max(known.highest()),
+            Sweep::Records => known.of_record(device, state),
+            Sweep::Deletes => known.of_delete(device, state),
+        })
     }
 
     pub(super) fn kept(ids: impl Iterator<Item = (String, Timestamp)>) -> Timestamps {
         let kept = ids.filter(|(_, timestamp)| *timestamp != Timestamp::NONE).collect();
-        Timestamps { by_device: Arc::default(), kept: Arc::new(kept) }
+        Timestamps { kept: Arc::new(kept), ..Timestamps::default() }
     }
 
     /// The timestamp of the write to `id`.
@@ -54,6 +127,14 @@ impl Timestamps {
 
     pub fn by_device(&self) -> &DeviceTimes {
         &self.by_device
+    }
+
+    pub(super) fn by_id(&self) -> &BTreeMap<String, Timestamp> {
+        &self.kept
+    }
+
+    pub(super) fn floor(&self) -> u64 {
+        self.floor.unwrap_or(0)
     }
 
     /// Whether every id has [`Timestamp::NONE`].

@@ -31,6 +31,9 @@ pub struct Upload {
     pub fingerprints: Vec<Fingerprint>,
     /// They are logged only together with a new write.
     pub announced: Vec<WriteId>,
+    /// Those of them that are adds to this region.
+    #[serde(default)]
+    pub announced_adds: Vec<WriteId>,
     /// Whether its commit should wait for the rest of its round.
     pub can_wait: bool,
 }

@@ -10,7 +10,8 @@ use futures::future::BoxFuture;
 
 use super::promote::PendingPromotion;
 use super::streams::Archive;
-use super::{Batch, Cursor, DeviceTimes, DeviceWrite, Head, Op, RegionState, Timestamps};
+use super::timestamps::{KnownTimes, Sweep};
+use super::{Batch, Cursor, DeviceWrite, Head, Op, RegionState, Timestamps};
 use crate::Ticket;
 use crate::verdicts::{Fate, Remembers, refused_before};
 
@@ -35,7 +36,9 @@ pub enum Write {
         may_revive: bool,
         precondition: Precondition,
         /// The highest time of each device, as read before the commit.
-        times: DeviceTimes,
+        times: KnownTimes,
+        /// Whether every node that may publish it orders the ids that are ahead of a backlog.
+        knows_backlogs: bool,
     },
     /// The import that made this version is published, and is about to be confirmed.
     ImportPublished(u64),
@@ -76,7 +79,8 @@ pub enum Write {
         ticket: Ticket,
         captures: u64,
         /// As for an import.
-        times: DeviceTimes,
+        times: KnownTimes,
+        knows_backlogs: bool,
     },
     /// It does nothing unless the region is new.
     Reserve,
@@ -188,10 +192,15 @@ impl Write {
             Write::Import { checked_at: Some(version), .. } if state.last_upsert > *version => {
                 return Ok(Decision::Stale);
             }
-            Write::Import { ticket, parts, times, .. } => Op::Import {
+            Write::Import { ticket, parts, times, knows_backlogs, .. } => Op::Import {
                 request: ticket.request,
                 parts: parts.clone(),
-                timestamps: Timestamps::of_whole_region(times, state),
+                timestamps: Timestamps::of_whole_region(
+                    times,
+                    state,
+                    Sweep::Records,
+                    *knows_backlogs,
+                ),
             },
             Write::Rollback { .. } if state.is_deleted() => {
                 return Err(Error::NotFound("the region has been deleted".into()));
@@ -230,9 +239,14 @@ impl Write {
             Write::Delete { captures, .. } if state.captures != *captures => {
                 return Ok(Decision::Stale);
             }
-            Write::Delete { ticket, times, .. } => Op::Delete {
+            Write::Delete { ticket, times, knows_backlogs, .. } => Op::Delete {
                 request: ticket.request,
-                timestamps: Timestamps::of_whole_region(times, state),
+                timestamps: Timestamps::of_whole_region(
+                    times,
+                    state,
+                    Sweep::Deletes,
+                    *knows_backlogs,
+                ),
             },
             Write::Reserve if !state.is_new => return Ok(nothing),
             Write::Reserve => Op::Reserve,

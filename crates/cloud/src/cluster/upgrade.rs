@@ -17,6 +17,11 @@ impl Cluster {
         alive.map(|peer| peer.format).min().unwrap_or(Format::NEWEST)
     }
 
+    /// Whether every live node is of this release, as far as this one knows.
+    pub fn is_of_one_release(&self) -> bool {
+        self.peers().iter().all(|peer| !peer.is_alive() || peer.info.build == self.info.build)
+    }
+
     /// The URL of a live node that can't read `format`, by the store's heartbeats. One that was
     /// killed a moment ago, or that came with a copy of the store, gets time to show it.
     pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {

@@ -2,18 +2,22 @@
 
 use cellsync_host::Host;
 use cellsync_protocol::v2::HistoryId;
+use cellsync_region::DeviceTimes;
 use cellsync_store::context::Context;
 use serde::{Deserialize, Serialize};
 
 use super::Control;
 
 /// A stretch of the store's life in which no log goes back.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct History {
     pub id: HistoryId,
     /// Every device's highest time is at least this, so that a write which a restore has lost, and
     /// which is sent again, beats nothing that is written afterwards.
     pub time_floor: u64,
+    /// The higher floors of devices whose times were ahead of the calendar.
+    #[serde(default, skip_serializing_if = "DeviceTimes::is_empty")]
+    pub(super) device_floors: DeviceTimes,
     /// The version at which the newest history began that a restore has merged rather than grafted.
     /// The logs don't show what operators chose in such a history.
     #[serde(default)]
@@ -24,21 +28,25 @@ pub(crate) struct History {
 
 impl History {
     /// A history with a new random name, whose regions' versions start at `version`.
-    pub fn new(host: &Host, version: u64, time_floor: u64) -> History {
+    pub fn new(host: &Host, version: u64) -> History {
         let id = HistoryId { version, random: u64::from_le_bytes(host.random()) };
-        History { id, time_floor, merged_version: 0, secret: host.random() }
+        History::named(id, host.random())
+    }
+
+    fn named(id: HistoryId, secret: [u8; 32]) -> History {
+        History { id, time_floor: 0, device_floors: DeviceTimes::new(), merged_version: 0, secret }
     }
 
     /// A store's first history follows from its identity. So a snapshot from before the switch to
     /// format 4 arrives at the same one, and is found out by its witnesses.
     pub fn first(context: &Context) -> History {
         let Some(identity) = context.store.identity() else {
-            return History::new(&context.host, 0, 0);
+            return History::new(&context.host, 0);
         };
         let secret = blake3::derive_key("cellsync first history's secret", &identity);
         let name = blake3::derive_key("cellsync first history's name", &identity);
         let random = u64::from_le_bytes(*name.first_chunk().expect("it is longer"));
-        History { id: HistoryId { version: 0, random }, time_floor: 0, merged_version: 0, secret }
+        History::named(HistoryId { version: 0, random }, secret)
     }
 }
 
@@ -57,16 +65,16 @@ impl Control {
 
     /// The present history, unless that is the store's first, which has no name before format 4.
     pub fn restored_history(&self) -> Option<HistoryId> {
-        self.history.map(|history| history.id).filter(|id| id.version > 0)
+        self.history().map(|history| history.id).filter(|id| id.version > 0)
     }
 
     /// [`History::merged_version`], or 0 if there is no history.
     pub fn merged_version(&self) -> u64 {
-        self.history.map_or(0, |history| history.merged_version)
+        self.history().map_or(0, |history| history.merged_version)
     }
 
     /// The version that the last restore moved every region up to, or 0 if no history names one.
     pub fn restored_version(&self) -> u64 {
-        self.history.map_or(0, |history| history.id.version)
+        self.history().map_or(0, |history| history.id.version)
     }
 }

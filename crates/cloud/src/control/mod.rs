@@ -12,6 +12,7 @@ mod history;
 mod keys;
 mod moves;
 mod old_layout;
+mod time_floors;
 mod witness;
 
 pub(crate) use adopt::{Edited, Subject};
@@ -30,6 +31,7 @@ use imbl::{OrdMap, OrdSet};
 use moves::Move;
 pub(crate) use moves::MoveEdit;
 use serde::{Deserialize, Serialize};
+pub(crate) use time_floors::TimeFloors;
 
 /// The verdicts that stay in memory. Older ones are read from the log.
 const RECENT_VERDICTS: usize = 1024;
@@ -149,7 +151,7 @@ impl State for Control {
                 }
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
-                Edit::History(history) => self.history = Some(*history),
+                Edit::History(history) => self.history = Some(history.clone()),
                 Edit::MayLackTokens => self.may_lack_tokens = true,
             }
         }

@@ -86,8 +86,7 @@ pub(super) async fn preview(
     Json(Import { parts, .. }): Json<Import>,
 ) -> Answer<Json<ImportPreview>> {
     let (parts, served) = (part_digests(&parts)?, cloud.served(access.control(), &region)?);
-    served.catch_up().await?;
-    Ok(Json(served.publication.preview_import(&parts).await?))
+    Ok(Json(served.preview_import(&parts).await?))
 }
 
 pub(super) async fn rollback(

@@ -13,6 +13,8 @@ use crate::node::Cloud;
 
 /// Upgrading the last node takes an operator some time.
 const UPGRADE_RETRY_S: u32 = 30;
+/// A calendar that is this close to the store's time tells a device nothing more.
+const CLOCKS_AGREE_MS: u64 = 10_000;
 
 /// Gives the store the format that requests in format 2 need, unless a node of 0.2.0 is running.
 /// It comes before such a request is relayed, and after its token was found likely to be good.
@@ -49,14 +51,16 @@ pub(super) fn standing<'a>(
     let gone_back = || ApiError::unavailable("the store has lost the end of a log");
     let (history, device) = (access.control().history().ok_or_else(gone_back)?, access.enrolment());
     let former_regions = device.write_regions().iter().filter(|&it| *it != device.regions[0]);
+    let (store_ms, node_ms) = (cloud.context.steady_unix_ms(), cloud.context.host.clock.unix_ms());
     let mut standing = Standing {
         history: history.id,
         witnesses: Vec::new(),
         regions: device.regions.clone(),
         former_regions: former_regions.cloned().collect(),
         highest_time: 0,
-        time_floor: history.time_floor,
-        store_ms: cloud.context.steady_unix_ms(),
+        time_floor: history.time_floor_of(&access.device),
+        store_ms,
+        node_ms: (node_ms.abs_diff(store_ms) > CLOCKS_AGREE_MS).then_some(node_ms),
         drop_first: access.control().drops_first(&access.device),
     };
     for (region, position, highest_time) in regions {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_admin::RegionSettings;
-use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{LogPosition, WriteId};
-use cellsync_region::{DeviceTimes, Head, Part, Stream, Upload, Write};
+use cellsync_protocol::{StreamId, check_name};
+use cellsync_region::history::{KnownTime, KnownTimes};
+use cellsync_region::{Head, Part, Stream, Upload, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -77,15 +78,16 @@ impl Cloud {
         self.prepare(&control, region, None).await.map(drop)
     }
 
-    /// The highest time of each of `devices` in its write regions, and at least the history's floor.
+    /// The highest time of each of `devices` in its write regions, and the history's floor for it.
     /// It leaves out the region `written`, whose commit knows better.
     pub async fn highest_times<'a>(
         &self,
         control: &Control,
         devices: impl IntoIterator<Item = &'a String>,
         written: Option<&str>,
-    ) -> Result<DeviceTimes> {
-        let mut times = DeviceTimes::from_iter(devices.into_iter().map(|name| (name.clone(), 0)));
+    ) -> Result<KnownTimes> {
+        let mut times =
+            KnownTimes::from_iter(devices.into_iter().map(|it| (it.clone(), KnownTime::default())));
         // No write has a time before the store has a history.
         let Some(history) = control.history() else { return Ok(times) };
         let enrolled = times.keys().filter_map(|name| control.devices.get(name));
@@ -96,10 +98,12 @@ impl Cloud {
             self.head_unless_damaged(&region).await.map(|head| (region, head))
         });
         let heads: BTreeMap<_, _> = heads.buffered(PARALLEL_REGIONS).try_collect().await?;
-        for (name, time) in &mut times {
+        // A tablet that was enrolled after the backup may yet be enrolled again.
+        for (name, time) in times.iter_mut().filter(|(name, _)| check_name(name).is_ok()) {
+            time.floor = history.time_floor_of(name);
             let Some(device) = control.devices.get(name) else { continue };
             let heads = device.write_regions().iter().filter_map(|it| heads.get(it)?.as_ref());
-            *time = heads.map(|it| it.state.highest_time(name)).fold(history.time_floor, u64::max);
+            time.elsewhere = heads.map(|it| it.state.highest_time(name)).fold(0, u64::max);
         }
         Ok(times)
     }

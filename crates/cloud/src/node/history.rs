@@ -8,7 +8,7 @@ use cellsync_store::log::Tip;
 
 use super::Cloud;
 use crate::Result;
-use crate::control::{Control, Edit, Entry, History};
+use crate::control::{Control, Edit, Entry, History, TimeFloors};
 
 impl Cloud {
     /// A fresh control state that has a history. It switches the store to format 4 if need be.
@@ -20,8 +20,8 @@ impl Cloud {
         self.control.update(entry).await
     }
 
-    /// Ends the present history, for a restore that moves every region up to `version`. The time's
-    /// floor never falls. Any `other_edits` take effect in the same slot.
+    /// Ends the present history, for a restore that moves every region up to `version`. No floor
+    /// of the times falls. Any `other_edits` take effect in the same slot.
     pub async fn begin_history(
         &self,
         author: Author,
@@ -32,9 +32,11 @@ impl Cloud {
     ) -> Result<Control> {
         self.require_history().await?;
         let edits = |control: &Control| {
-            let time_floor = time_floor.max(control.history().map_or(0, |last| last.time_floor));
-            let mut edits = other_edits(control)?;
-            let mut history = History::new(&self.context.host, version, time_floor);
+            let (mut edits, mut floors) = (other_edits(control)?, TimeFloors::default());
+            floors.pass_losses(time_floor);
+            let mut history = History::new(&self.context.host, version);
+            floors.inherit(control.history());
+            floors.apply_to(&mut history);
             history.merged_version = merged_version.max(control.merged_version());
             edits.push(Edit::History(history));
             Ok(edits)

@@ -30,7 +30,7 @@ impl Cloud {
         let writers = control.devices.iter().filter(|(_, device)| device.writes(name));
         let writers = Vec::from_iter(writers.map(|(device, _)| device));
         let times = self.highest_times(control, writers, Some(name)).await?;
-        region.delete(ticket, times).await.map(drop)
+        region.delete(ticket, times, self.cluster.is_of_one_release()).await.map(drop)
     }
 
     /// After this, the deletion of a region that `control` announces has happened or never will.

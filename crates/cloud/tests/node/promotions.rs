@@ -11,7 +11,18 @@ use tokio::time::{Duration, sleep};
 use crate::rig::*;
 
 async fn promote(node: &Member, ids: &[String]) -> Vec<String> {
-    let mut answer = node.ok("POST /v1/regions/north/promote", json!({"ids": ids})).await;
+    promote_up_to(node, ids, Value::Null).await
+}
+
+/// Promotes as a job does that has read the whole feed.
+async fn promote_newest(node: &Member, ids: &[String]) -> Vec<String> {
+    let cursor = node.get("/v1/regions/north/captures?skip=100000").await["next"].take();
+    promote_up_to(node, ids, cursor).await
+}
+
+async fn promote_up_to(node: &Member, ids: &[String], cursor: Value) -> Vec<String> {
+    let asked = json!({"ids": ids, "cursor": cursor});
+    let mut answer = node.ok("POST /v1/regions/north/promote", asked).await;
     serde_json::from_value(answer["promoted"].take()).unwrap()
 }
 
@@ -39,7 +50,7 @@ async fn a_promotion_takes_just_the_captures_whose_add_is_their_last_write() {
         match random.random_range(0..10) {
             0 => {
                 let expected = Vec::from_iter(ids.iter().filter(|id| live.remove(*id)).cloned());
-                assert_eq!(promote(&node, &ids).await, expected);
+                assert_eq!(promote_newest(&node, &ids).await, expected);
                 promoted += expected.len();
             }
             1 => {
@@ -72,7 +83,7 @@ async fn a_promotion_takes_just_the_captures_whose_add_is_their_last_write() {
     assert!(gets(&other).await - before < 150.0);
 
     let all = BTreeSet::from_iter((0..600).map(|key| format!("t/{key}")));
-    assert_eq!(promote(&other, &Vec::from_iter(all)).await, Vec::from_iter(live));
+    assert_eq!(promote_newest(&other, &Vec::from_iter(all)).await, Vec::from_iter(live));
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,7 +159,13 @@ async fn a_capture_is_live_unless_an_upsert_or_an_import_that_still_holds_has_ov
     part.push("t/1", "", &vector("corrected"));
     let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
     let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
-    node.ok("POST /v1/regions/north/import", json!({"parts": [part]})).await;
+    let unasked = json!({"parts": [part]});
+    assert_eq!(
+        node.ok("POST /v1/regions/north/import/preview", unasked.clone()).await["changed"],
+        1
+    );
+    assert_eq!(node.ask("POST /v1/regions/north/import", unasked).await.0, 409);
+    node.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
     node.upsert("north", &["t/2"]).await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/3"]})).await;
     bury(&node).await;
@@ -156,7 +173,7 @@ async fn a_capture_is_live_unless_an_upsert_or_an_import_that_still_holds_has_ov
 
     node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
     bury(&node).await;
-    assert_eq!(promote(&node, &ids).await, ["t/1", "t/2", "t/4"]);
+    assert_eq!(promote(&node, &ids).await, ids);
     assert!(promote(&node, &ids).await.is_empty());
 }
 
@@ -217,82 +234,21 @@ async fn fate(node: &Member, times: usize) -> &'static str {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_without_a_cursor_promotes_a_correction_once_it_is_at_its_page() {
+async fn a_correction_needs_a_cursor_whatever_has_been_read_or_acknowledged() {
     for is_buried in [false, true] {
-        let cluster = Cluster::new(Tuning::default());
-        let (node, mut replace) = with_capture(&cluster).await;
-        let first = read(&node, "", 1).await;
+        let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
         if is_buried {
             bury(&node).await;
         }
         replace(&node).await;
-        let other = cluster.start_idle().await;
-        assert_eq!(fate(&other, 2).await, "skipped");
-        acknowledge(&node, &first).await;
-        assert_eq!(fate(&other, 1).await, "skipped", "it has not been read");
-        read(&node, &first, 100).await;
-        // Another reader stops no job.
-        read(&node, "", 1).await;
-        assert_eq!(fate(&other, 1).await, "taken");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_correction_that_has_been_read_is_promoted_while_another_reader_moves_on() {
-    let cluster = Cluster::new(Tuning::default());
-    let (node, mut replace) = with_capture(&cluster).await;
-    let first = read(&node, "", 1).await;
-    replace(&node).await;
-    let mut after = read(&node, &first, 1).await;
-    let (other, tablet) = (cluster.start_idle().await, Tablet::enroll(&node, "u", "north").await);
-    for seq in 1..=20 {
-        tablet.capture(&node, seq).await;
-    }
-    *node.link.slow_listing.lock() = Some(("/read", Duration::from_millis(50)));
-    let move_on = async {
-        for _ in 0..20 {
-            sleep(Duration::from_millis(20)).await;
-            after = read(&other, &after, 1).await;
+        assert_eq!(fate(&node, 2).await, "skipped");
+        for limit in [1, 100] {
+            let cursor = read(&node, "", limit).await;
+            assert_eq!(fate(&node, 1).await, "skipped");
+            acknowledge(&node, &cursor).await;
+            assert_eq!(fate(&node, 1).await, "skipped");
         }
-    };
-    assert_eq!(tokio::join!(fate(&node, 1), move_on).0, "taken");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_reader_takes_back_no_later_read() {
-    let cluster = Cluster::new(Tuning::default());
-    let (node, mut replace) = with_capture(&cluster).await;
-    replace(&node).await;
-    let slow = cluster.start_idle().await;
-    *slow.link.write_delay.lock() = Duration::from_millis(200);
-    tokio::join!(read(&slow, "", 1), async {
-        sleep(Duration::from_millis(50)).await;
-        read(&node, "", 2).await
-    });
-    assert_eq!(fate(&node, 1).await, "taken");
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_acknowledged_correction_is_promoted_without_a_cursor() {
-    let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
-    replace(&node).await;
-    acknowledge(&node, &read(&node, "", 100).await).await;
-    assert_eq!(fate(&node, 1).await, "taken");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_correction_is_promoted_if_no_reader_is_known() {
-    for has_old_node in [false, true] {
-        let cluster = Cluster::new(Tuning::default());
-        let old = match has_old_node {
-            true => Some(crate::upgrade::start_old_node(&cluster, 3, seconds(1)).await),
-            false => None,
-        };
-        cluster.kill(&cluster.start_idle().await);
-        old.inspect(|old| old.abort());
-        let (node, mut replace) = with_capture(&cluster).await;
-        replace(&node).await;
-        assert_eq!(fate(&node, 1).await, "taken");
+        assert_eq!(promote_newest(&node, &["t/1".into()]).await, ["t/1"]);
     }
 }
 
@@ -333,41 +289,41 @@ async fn a_capture_that_is_replaced_during_a_promotion_is_not_shared_in_its_plac
 
 /// The request is the very one of a job that has chosen the replacement.
 #[tokio::test(start_paused = true)]
-async fn a_job_without_a_cursor_shares_a_replacement_that_has_been_read() {
+async fn a_job_without_a_cursor_skips_a_replacement_that_has_been_read() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     read(&node, "", 1).await;
     replace(&node).await;
     read(&node, "", 100).await;
-    assert_eq!(fate(&node, 1).await, "taken");
+    assert_eq!(fate(&node, 1).await, "skipped");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_without_a_cursor_promotes_a_correction_whose_rejected_capture_is_on_its_page() {
+async fn a_job_without_a_cursor_skips_a_correction_whose_rejected_capture_is_on_its_page() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     replace(&node).await;
     read(&node, "", 100).await;
-    assert_eq!(fate(&node, 1).await, "taken");
+    assert_eq!(fate(&node, 1).await, "skipped");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_that_goes_back_a_page_promotes_a_correction_of_a_capture_before_that() {
+async fn a_job_that_goes_back_a_page_skips_a_correction_of_a_capture_before_that() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     let saved = read(&node, "", 1).await;
     bury(&node).await;
     acknowledge(&node, &read(&node, &saved, 100).await).await;
     replace(&node).await;
     read(&node, &saved, 100).await;
-    assert_eq!(fate(&node, 1).await, "taken");
+    assert_eq!(fate(&node, 1).await, "skipped");
 }
 
 /// Its last page and its request are those of a job that has chosen the replacement.
 #[tokio::test(start_paused = true)]
-async fn a_job_that_goes_back_and_reads_ahead_shares_the_replacement_without_a_cursor() {
+async fn a_job_that_goes_back_and_reads_ahead_skips_the_replacement_without_a_cursor() {
     let (node, mut replace) = with_capture(&Cluster::new(Tuning::default())).await;
     let first = read(&node, "", 1).await;
     acknowledge(&node, &first).await;
     replace(&node).await;
     read(&node, "", 1).await;
     read(&node, &first, 1).await;
-    assert_eq!(fate(&node, 1).await, "taken");
+    assert_eq!(fate(&node, 1).await, "skipped");
 }

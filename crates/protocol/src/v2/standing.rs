@@ -79,4 +79,7 @@ pub struct Standing {
     /// The cloud gives no write a lower time in this history, so a device's clock starts above it.
     #[n(7)]
     pub time_floor: u64,
+    /// The node's calendar, if that is far from the store's time. It may outvote either other clock.
+    #[n(8)]
+    pub node_ms: Option<u64>,
 }

@@ -80,7 +80,7 @@ impl Draft<'_> {
                 Change::Epoch(epoch) => self.repartition(*epoch).await?,
                 Change::Rollback(undo) => self.roll_back(*undo, history).await?,
                 Change::Clear { times } => {
-                    self.stamp_cleared(times);
+                    self.stamp_cleared(times).await?;
                     self.clear().await?
                 }
                 Change::Unshare { .. } => self.snapshot.unshared_at = Some(self.version),

@@ -12,7 +12,7 @@ use cellsync_store::Result;
 
 use super::{Draft, EDIT_BYTES};
 use crate::snapshot::{Original, floats};
-use crate::storage::{Tree, encode_cbor};
+use crate::storage::{Tree, decode_cbor, encode_cbor, unless_damaged};
 use crate::timestamps;
 use crate::timestamps::{CaptureKey, IdState, StampedWrite};
 
@@ -54,7 +54,7 @@ impl Draft<'_> {
         let writes = self.stamped_writes(changes).await?;
         let tree = self.snapshot.trees.timestamps.clone();
         let mut wins =
-            self.order(&tree, &Vec::from_iter(writes.iter().flatten())).await?.into_iter();
+            self.order(&tree, &Vec::from_iter(writes.iter().flatten()), false).await?.into_iter();
         let mut takes_effect = |write: &Option<_>| write.is_none() || wins.next() == Some(true);
         let winners = changes.iter().zip(&writes).filter(|(_, write)| takes_effect(write));
         Ok(winners.map(|(change, _)| *change).collect())
@@ -92,26 +92,40 @@ impl Draft<'_> {
         Ok(changes.iter().map(write).collect())
     }
 
-    /// Stamps an import's ids. Its timestamps beat all that the region has.
+    /// Stamps an import's ids. It beats all that the region has.
     pub(super) async fn stamp_imported(&mut self, imported: ImportedCaptures<'_>) -> Result<()> {
         // No id occurs twice, so no look-up needs what an earlier batch has written.
         let (tree, mut writes) = (self.snapshot.trees.timestamps.clone(), imported.writes);
         writes.sort_unstable_by_key(|write| write.key);
         for writes in writes.chunks(IMPORTED_AT_ONCE) {
-            self.order(&tree, &Vec::from_iter(writes)).await?;
+            self.order(&tree, &Vec::from_iter(writes), true).await?;
             self.flush_if_large().await?;
         }
         Ok(())
     }
 
-    /// Stamps the region's deletion, which beats all that the region has and so stands for it.
-    pub(super) fn stamp_cleared(&mut self, times: &DeviceTimes) {
-        self.snapshot.trees.timestamps = Tree::default();
-        for (device, &time) in times {
-            let (device, timestamp) = (Key::of(device), Timestamp::of_cloud(time));
+    /// Stamps the region's deletion, which stands for all of a device's writes up to its time. An id
+    /// whose delete went ahead of its device's backlog keeps its higher time, against an older add.
+    pub(super) async fn stamp_cleared(&mut self, times: &DeviceTimes) -> Result<()> {
+        let before = std::mem::take(&mut self.snapshot.trees.timestamps);
+        let cleared = times.iter().map(|(name, &time)| (Key::of(name), Timestamp::of_cloud(time)));
+        let cleared = BTreeMap::from_iter(cleared);
+        for (&device, &timestamp) in &cleared {
             self.set_state(CaptureKey::all_of(device), IdState::deleted_at(timestamp));
             self.receipts.push(device, Receipt::Cleared { timestamp });
         }
+        let mut scan = before.scan(0, self.shared.tuning.blob_bytes);
+        // Damage must not keep a region from being deleted.
+        while let Some(entries) = unless_damaged(scan.next(&self.blobs).await)?.flatten() {
+            for (key, state) in entries {
+                let (key, IdState { winner, .. }) = (CaptureKey::from(key), decode_cbor(&state)?);
+                if cleared.get(&key.device).is_some_and(|&cleared| winner > cleared) {
+                    self.set_state(key, IdState::deleted_at(winner));
+                    self.receipts.push(key.device, IdState::deleted_at(winner).receipt(key.id));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn set_state(&mut self, key: CaptureKey, state: IdState) {
@@ -119,15 +133,23 @@ impl Draft<'_> {
         self.edits.timestamps.insert(key.into(), Some(encode_cbor(&state)));
     }
 
-    /// Takes in `writes`, which follow what `tree` has, and says of each whether it wins.
-    async fn order(&mut self, tree: &Tree, writes: &[&StampedWrite]) -> Result<Vec<bool>> {
+    /// Takes in `writes`, which follow what `tree` has, and says of each whether it wins. If they
+    /// `must_win`, each takes at least the time of its id's winner.
+    async fn order(
+        &mut self,
+        tree: &Tree,
+        writes: &[&StampedWrite],
+        must_win: bool,
+    ) -> Result<Vec<bool>> {
         let keys = BTreeSet::from_iter(writes.iter().map(|write| write.key));
         let before = timestamps::read(&self.blobs, tree, keys).await?;
         let (mut after, mut wins) = (BTreeMap::new(), Vec::new());
         for write in writes {
             let CaptureKey { device, id } = write.key;
             let state = after.entry(write.key).or_insert(before[&write.key]);
-            let has_won = state.take(write);
+            let least = must_win.then_some(Timestamp::of_cloud(state.winner.time));
+            let timestamp = least.map_or(write.timestamp, |least| least.max(write.timestamp));
+            let has_won = state.take(&StampedWrite { timestamp, ..**write });
             if !has_won && write.is_by_device {
                 self.receipts.push(device, Receipt::Lost { key: id.0, timestamp: write.timestamp });
             }

@@ -149,8 +149,7 @@ impl Draft<'_> {
         self.flush().await
     }
 
-    /// Receipts don't keep every delete, so an id's highest winner stands in for its tombstone. That
-    /// only keeps a capture from being promoted once the upsert that overwrote it is rolled back.
+    /// Receipts don't keep every delete, so an id's highest winner stands in for its tombstone.
     async fn timestamps_from_receipts(&mut self) -> Result<()> {
         self.snapshot.trees.timestamps = Tree::default();
         let (blobs, tree) = (self.blobs.clone(), self.snapshot.trees.receipts.clone());

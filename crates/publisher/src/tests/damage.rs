@@ -445,7 +445,7 @@ async fn check_whole(world: &mut World, tablet: &mut Tablet) {
     tablet.sync(world, &node).await;
     let exported: Vec<_> = region.clone().export().try_concat().await.unwrap();
     let part = region.stage(part_of(&exported)).await.unwrap();
-    assert_eq!(region.preview_import(&[part]).await.unwrap().changed, 0);
+    assert_eq!(region.preview_import(&[part], &[]).await.unwrap().changed, 0);
     assert!(BTreeMap::from_iter(exported.into_iter().map(|it| (it.id.clone(), it))) == records);
     assert_eq!(region.record("0").await.unwrap().as_ref(), records.get("0"));
     let faults = region.verify().await.unwrap();

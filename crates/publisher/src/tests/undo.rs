@@ -66,7 +66,7 @@ async fn writing_what_is_there_already_sends_nothing() {
     same.extend(world.records(RECORDS..RECORDS + 3));
     let region = node.region(REGION);
     let preview =
-        region.preview_import(&[region.stage(part_of(&same)).await.unwrap()]).await.unwrap();
+        region.preview_import(&[region.stage(part_of(&same)).await.unwrap()], &[]).await.unwrap();
     assert_eq!((preview.added, preview.changed, preview.unchanged), (3, 2, u64::from(RECORDS) - 2));
     world.import(&node, same).await;
     assert!(cost(&mut tablet, &world, &node).await < 1000);

@@ -72,7 +72,8 @@ impl OrderedUpload {
     ) -> Result<(Vec<u64>, Option<u64>)> {
         let (region, device) = (cloud.region(name), self.upload.device.clone());
         if !self.upload.parts.is_empty() {
-            self.highest_time = cloud.highest_times(control, [&device], Some(name)).await?[&device];
+            self.highest_time =
+                cloud.highest_times(control, [&device], Some(name)).await?[&device].highest();
         }
         let upload = Arc::new(self);
         let mut head = region.log_upload(upload.clone()).await?;

@@ -89,7 +89,7 @@ async fn check(chunk: &Chunk<'_>, access: &Access) -> Answer<Checked> {
     }
     // The refusal may be of a time that the device's earlier writes have led it to.
     let highest = chunk.cloud.highest_times(access.control(), [&access.device], None).await?;
-    match highest[&access.device].saturating_add(MAX_TIME_STEP) {
+    match highest[&access.device].highest().saturating_add(MAX_TIME_STEP) {
         ..=MAX_CALENDAR_TIME => Ok(checked),
         allowed => chunk.check(access, allowed, check_frames).await,
     }
@@ -175,7 +175,15 @@ fn shares<'a>(
         true => Some((region, std::mem::take(&mut upload))),
         false => (concerns_all || homes.contains(&Some(region))).then(|| (region, deletes.clone())),
     };
-    regions.filter_map(share).collect()
+    let mut shares = Vec::from_iter(regions.filter_map(share));
+    for (region, share) in &mut shares {
+        let is_add = |write: &v2::WriteId| {
+            let mut questions = head.questions.iter();
+            questions.any(|it| it.stream == write.stream && it.home.as_deref() == Some(region))
+        };
+        share.announced_adds = share.announced.iter().copied().filter(is_add).collect();
+    }
+    shares
 }
 
 /// The answer to the question that has the place `at` among an upload's.

@@ -14,9 +14,8 @@ use crate::rig::vector;
 #[derive(Clone, Copy, Default)]
 struct Id {
     highest_held: u64,
-    /// Of the device's deletes, and of all.
+    /// Of the device's deletes, which no rollback undoes.
     own_tombstone: u64,
-    tombstone: u64,
     /// Of the back office's write that is in force, with its record's payload unless it is a delete.
     by_back_office: (u64, Option<u64>),
 }
@@ -62,11 +61,10 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
                         .await;
                     (state.own_tombstone, highest) =
                         (state.own_tombstone.max(2 * time), highest.max(time));
-                    state.tombstone = state.tombstone.max(2 * time);
                 }
                 10 => {
                     node.ok("POST /v1/regions/north/changes", json!({"delete": [name]})).await;
-                    (state.tombstone, state.by_back_office) = (clouds, (clouds, None));
+                    state.by_back_office = (clouds, None);
                 }
                 11 => {
                     let record = json!({"id": name, "vector": vector(&name), "payload": 0});
@@ -86,7 +84,8 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
                         .for_each(|(id, then)| id.by_back_office = then.by_back_office);
                 }
                 _ => {
-                    let is_live = state.highest_held > state.tombstone.max(state.by_back_office.0);
+                    let is_live =
+                        state.highest_held > state.own_tombstone.max(state.by_back_office.0);
                     let answer = node.promote_newest([&name]).await;
                     assert_eq!(answer["promoted"] == json!([name]), is_live, "at the time {time}");
                     if is_live {

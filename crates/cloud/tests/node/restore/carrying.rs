@@ -131,7 +131,7 @@ async fn a_rollback_after_any_number_of_restores_leaves_a_tablets_delete_alone()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_rollback_brings_back_no_held_capture() {
+async fn a_lost_rollback_brings_back_a_record_and_the_capture_held_over_it() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     node.hold("north").await;
@@ -144,8 +144,8 @@ async fn a_lost_rollback_brings_back_no_held_capture() {
 
     let restored = backup.start_idle().await;
     restore(&restored, &lost, false).await.unwrap();
-    assert!(!promoted(&restored, "t/1").await);
     assert_eq!(present(&restored, "t%2F1").await, "t%2F1", "the record is back");
+    assert!(promoted(&restored, "t/1").await);
 }
 
 #[tokio::test(start_paused = true)]

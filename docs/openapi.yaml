@@ -211,8 +211,8 @@ paths:
                 cursor:
                   type: string
                   description: >-
-                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, only a
-                    replacement that the feed has not handed out is.
+                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, so is
+                    any id that has more than one capture in the feed.
             example: {ids: [tablet-1/photo-17]}
       responses:
         "200":

@@ -8,5 +8,5 @@ so it sent its delete with the first time, which was under the lifted one.
 **The fix.** No write of an earlier open is lifted if the cloud has seen its stream announced. That open had made a survey, so its times are already above all that it knew of.
 The test is `a_copy_does_not_lift_an_add_over_the_originals_delete`. A survey before every upload would cost each one a round trip, and only narrow the race.
 
-**What is left.** Nothing records the survey of an open whose stream was never announced, so a copy still lifts that stream.
-`a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete` is expected to fail.
+**Later.** Nothing recorded the survey of an open whose stream was never announced, so a copy still lifted that stream. The folder now [notes its surveys](old-writes-lifted.md),
+and `a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete` passes.

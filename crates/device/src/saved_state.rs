@@ -1,6 +1,6 @@
 //! What a device remembers across restarts, beside its identity and its regions' data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -32,6 +32,15 @@ pub struct SavedState {
     pub unchecked_ms: u64,
 }
 
+/// A state as it is read, with the last field of release 0.2.0.
+#[derive(Deserialize)]
+struct Stored {
+    state: SavedState,
+    /// The device's first region, and those that had been.
+    #[serde(deserialize_with = "cellsync_protocol::appended")]
+    first_regions: (String, BTreeSet<String>),
+}
+
 /// What the cloud last said of the token.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
@@ -58,15 +67,18 @@ pub struct StateFile {
     current: Mutex<SavedState>,
     /// The file, and the state that was last saved in it.
     file: Mutex<(DoubleWriteFile, Option<SavedState>)>,
+    /// The write regions that release 0.2.0 had noted here. The journal keeps them now.
+    pub old_write_regions: BTreeSet<String>,
 }
 
 impl StateFile {
     pub fn open(host: &Host, dir: &Path) -> Result<StateFile> {
-        let (file, saved) =
-            DoubleWriteFile::open::<SavedState>(Arc::clone(&host.disk), dir, "state")?;
+        let (file, stored) = DoubleWriteFile::open::<Stored>(Arc::clone(&host.disk), dir, "state")?;
+        let (saved, old) = stored.map(|it| (it.state, it.first_regions.1)).unzip();
+        let old_write_regions = old.unwrap_or_default();
         let new = || SavedState { folder_id: host.random(), ..SavedState::default() };
         let current = saved.clone().unwrap_or_else(new);
-        Ok(StateFile { current: current.into(), file: (file, saved).into() })
+        Ok(StateFile { current: current.into(), file: (file, saved).into(), old_write_regions })
     }
 
     /// The state, to read or change. Don't touch the disk meanwhile.
@@ -124,5 +136,21 @@ impl StateFile {
             *saved = Some(current);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_host::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_write_regions_that_0_2_0_noted_are_read() {
+        let (host, dir) = (Host::simulated(MemoryDisk::new(1), 1), Path::new("/tablet"));
+        host.disk.create_dir_all(dir).unwrap();
+        let (mut file, _) = DoubleWriteFile::open::<()>(host.disk.clone(), dir, "state").unwrap();
+        file.save(&(SavedState::default(), ("b", vec!["a", "b"]))).unwrap();
+        assert!(StateFile::open(&host, dir).unwrap().old_write_regions.iter().eq(["a", "b"]));
     }
 }

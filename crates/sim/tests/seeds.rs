@@ -37,7 +37,6 @@ fn a_restore_does_not_revive_the_held_captures_of_a_deleted_region() {
 }
 
 #[test]
-#[should_panic(expected = "west has t0/k1 as None")]
 fn a_newer_backups_add_is_lifted_after_an_older_backup_has_synced() {
     assert_keeps_every_promise(4_109_842);
 }

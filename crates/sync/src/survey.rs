@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellsync_protocol::v2::{HistoryId, Question, Standing, StreamStatus, UploadHead, UploadReply};
+use cellsync_protocol::v2::{
+    HistoryId, Question, Standing, StreamStatus, TIME_UNITS_PER_MS, UploadHead, UploadReply,
+};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 use tokio::time::Instant;
 
@@ -97,12 +99,16 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Makes a survey, unless the last still holds. A device with no writes has nothing to ask or to
-    /// lift, so for it the standing that a poll has just brought will do.
+    /// lift, so for it the standing that a poll has just brought will do, if that rests on all write regions.
     pub(crate) async fn survey_before_installing(
         &self,
         polled: Option<&Standing>,
         budget: &Budget,
     ) -> Attempt<()> {
+        let polled = polled.filter(|standing| {
+            let is_read = |region| standing.witnesses.iter().any(|it| it.region == region);
+            Basis::of(standing).write_regions.into_iter().all(is_read)
+        });
         while self.surveyed.lock().is_void() {
             let mut lane = self.uploads.lock().await;
             match polled {
@@ -137,7 +143,7 @@ impl<T: Tablet> Syncer<T> {
             witnesses: self.witnesses(),
             ..UploadHead::default()
         };
-        let (UploadReply { standing, damaged_regions, .. }, statuses) =
+        let (UploadReply { mut standing, damaged_regions, .. }, statuses) =
             self.ask(uploads, &None, head, budget).await?;
 
         let mut survey = uploads.survey.take().expect("it has just been asked");
@@ -154,6 +160,11 @@ impl<T: Tablet> Syncer<T> {
         let asked = BTreeSet::from_iter(survey.statuses.iter().map(|(id, _)| *id));
         if self.tablet.streams().iter().any(|stream| !asked.contains(&stream.id)) {
             return Ok(());
+        }
+        if !damaged_regions.is_empty() {
+            // A log that can't be read may have the device's writes of any time until now.
+            let now = standing.store_ms.saturating_mul(TIME_UNITS_PER_MS);
+            standing.highest_time = standing.highest_time.max(now);
         }
         self.take_survey(uploads, standing, survey.statuses).await?;
         let mut surveyed = self.surveyed.lock();

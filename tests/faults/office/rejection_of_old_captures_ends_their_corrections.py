@@ -38,7 +38,8 @@ def main(rig, _):
     status = tablet.sync()
     assert len(node.feed("r")) == 600
     found = len(set(unseen) & set(tablet.ids(vector, 1000)))
-    promoted = len(node.call("POST", "/v1/regions/r/promote", {"ids": unseen})["promoted"])
+    asked = {"ids": unseen, "cursor": node.call("GET", "/v1/regions/r/captures?skip=10000")["next"]}
+    promoted = len(node.call("POST", "/v1/regions/r/promote", asked)["promoted"])
     print(
         f"of {len(unseen)} corrections that came later, the tablet finds {found} and promote takes "
         f"{promoted}; overruled: {status['overruled_writes']}"

@@ -19,7 +19,7 @@ use crate::log::{Log, Original, Place};
 use crate::region::{READ_WRITES, log_of};
 use crate::saved_state::{Access, StateFile};
 use crate::table::Table;
-use crate::table::WriteState::{EndedByCloud, Promoted, Replaced};
+use crate::table::WriteState::{EndedByCloud, Replaced};
 use crate::{Error, Exported, Result, region};
 
 /// Locks a folder, and reads its identity. With none, the faults say why.
@@ -110,7 +110,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
         let home = table.home(&log.region);
         let is_wanted = |(number, location): &Place| {
             let state = home.adds.slot(*number).map(|slot| slot.state);
-            !matches!(state, Some(EndedByCloud | Replaced | Promoted))
+            !matches!(state, Some(EndedByCloud | Replaced))
                 // The scan has described these, unless compaction has left them out.
                 && (home.adds.fault(*number).is_none() || location.bytes() == 0)
                 && !(is_wiping && home.adds.is_confirmed(*number))

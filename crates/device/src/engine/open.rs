@@ -111,6 +111,7 @@ pub fn open(
     for known in stored.iter().chain([&identity]) {
         table.add_write_region(&known.regions[0]);
     }
+    saved.old_write_regions.iter().for_each(|region| table.add_write_region(region));
     let delete_stream = Stream { id: StreamId(host.random()), base: table.last_delete() };
     let can_flush = host.disk.can_flush(dir);
     if !can_flush {

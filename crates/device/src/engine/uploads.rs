@@ -105,7 +105,8 @@ pub fn take_survey(core: &Core, standing: &Standing, statuses: &Statuses) {
     // An add that is under way has its time, and isn't in the table yet.
     let writing = core.writing.write();
     confirm(core, |table| {
-        table.take_survey(standing, statuses, core.context.tuning.retention);
+        let calendar_ms = core.context.host.clock.unix_ms();
+        table.take_survey(standing, statuses, calendar_ms, core.context.tuning.retention);
         drop(writing);
     });
 }

@@ -57,18 +57,28 @@ fn save(core: &Core, adds: Vec<NewAdd<'_>>) -> Result<()> {
     // Its retry must not go to this region while a failed add may turn up in another.
     others.iter().try_for_each(|region| region.cut_off_failed_adds())?;
 
+    erase_failed_deletes(core, &adds)?;
+
     // A retry may come after the device has been given another region.
-    let (mut fresh, mut holders) = (adds, Vec::new());
+    let (mut fresh, mut holders, mut taken) = (adds, Vec::new(), HashSet::new());
     for region in others {
         let mut retries = Vec::new();
         for add in std::mem::take(&mut fresh) {
             match region.match_key(&add)? {
-                KeyMatch::Nothing => fresh.push(add),
-                KeyMatch::Other => return Err(add.conflict(&core.context.device)),
                 KeyMatch::Same | KeyMatch::Unread(_) => retries.push(add),
+                found => {
+                    taken.extend((found == KeyMatch::Other).then_some(add.hash));
+                    fresh.push(add);
+                }
             }
         }
         holders.extend((!retries.is_empty()).then_some((region, retries)));
+    }
+    // Two regions may have a key, if it was used again while the device lacked one of them.
+    for add in fresh.iter().filter(|add| taken.contains(&add.hash)) {
+        if matches!(first.match_key(add)?, KeyMatch::Nothing | KeyMatch::Other) {
+            return Err(add.conflict(&core.context.device));
+        }
     }
     first.add(&fresh, true)?;
     holders.iter().try_for_each(|(region, retries)| region.add(retries, false))?;
@@ -77,6 +87,18 @@ fn save(core: &Core, adds: Vec<NewAdd<'_>>) -> Result<()> {
     drop(writing);
     let holders = holders.iter().map(|(region, _)| *region);
     holders.chain([first]).try_for_each(|region| region.make_adds_searchable())
+}
+
+/// A retry saves nothing, so no failed delete of its key may turn up after a restart.
+fn erase_failed_deletes(core: &Core, adds: &[NewAdd<'_>]) -> Result<()> {
+    let table = core.context.table.lock();
+    if adds.iter().any(|add| table.failed_deletes.contains(&add.hash)) {
+        drop(table);
+        // After a failure, a save writes both files anew.
+        core.save_journal()?;
+        core.context.table.lock().failed_deletes.clear();
+    }
+    Ok(())
 }
 
 pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
@@ -109,9 +131,15 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     context.reserve.retry_borrowing(&lender, || {
         // A snapshot between these two steps would leave the deletes out.
         let mut journal = context.journal.lock();
-        journal.save(&context.table, &entries)?;
-        context.table.lock().push_deletes(core.delete_stream, &deletes);
-        Ok(())
+        let saved = journal.save(&context.table, &entries);
+        let mut table = context.table.lock();
+        if saved.is_ok() {
+            table.push_deletes(core.delete_stream, &deletes);
+            table.failed_deletes.clear();
+        } else {
+            table.failed_deletes.extend(keys.iter().map(|(key, _)| key));
+        }
+        saved
     })?;
     core.show_news();
     context.upload_is_due.notify_one();
@@ -119,11 +147,18 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
 }
 
 /// The back office's copy in a region that the device only reads stays there. That is refused if the
-/// delete would end nothing else.
+/// delete would end nothing else, or if the device can't tell yet whether it only reads the region.
 fn check_reach(core: &Core, index: usize, id: &str, key: Key) -> Result<()> {
     let view = core.context.view.load();
     let having = Vec::from_iter(view.regions.iter().filter(|region| region.get(id).is_some()));
     let table = core.context.table.lock();
+    if let Some(region) = having.iter().find(|it| table.writes_to(&it.name).is_none()) {
+        return Err(Error::Damaged(format!(
+            "record {index}: only a sync can tell whether this device may delete {id:?} in region \
+             {}; try again after one",
+            region.name
+        )));
+    }
     let has_effect =
         table.has_write_to(key) || having.iter().any(|it| table.is_write_region(&it.name));
     match having.first().filter(|_| !has_effect) {

@@ -7,7 +7,6 @@ use cellsync_protocol::v2::{VectorHash, WriteId};
 use super::{NewAdd, Region};
 use crate::log::Fault;
 use crate::table::{Slot, WriteState};
-use crate::view::RegionView;
 use crate::{Error, Result, payload};
 
 /// What the device holds under an add's key.
@@ -36,41 +35,63 @@ impl KeyMatch {
 impl Region {
     /// Compares an add with the capture that has its key in this region.
     pub fn match_key(&self, add: &NewAdd<'_>) -> Result<KeyMatch> {
+        use WriteState::{Away, EndedByCloud, Live, Promoted, Shared, Unreadable};
         let state = self.shown_state();
         let (view, adds) = (self.context.view.load_full(), state.adds());
-        let shown = view.region(&self.name).filter(|_| state.records.shown.is_some());
-        let Some(&slot) = adds.newest(add.hash).filter(|slot| !slot.is_expired) else {
-            let shown = shown.filter(|_| state.table.is_write_region(&self.name));
-            let vector = state.home().vector_of_record(add.hash);
-            let has_all_receipts = state.home().facts.reread.is_none();
-            drop(state);
-            let compare = |shown| self.match_record(add, shown, vector, has_all_receipts);
-            return shown.map_or(Ok(KeyMatch::Nothing), compare);
-        };
-        let restored = Restored { id: adds.write_id(&slot), time: slot.time };
-        let has_fault = adds.fault(slot.number).is_some();
+        let own = adds.newest(add.hash).copied().filter(|slot| !slot.is_expired);
+        let own = own.map(|slot| (slot, Restored { id: adds.write_id(&slot), time: slot.time }));
+        let has_fault = own.is_some_and(|(slot, _)| adds.fault(slot.number).is_some());
+        let writes_here = state.table.writes_to(&self.name);
+        let record_counts = state.records.shown.is_some()
+            && writes_here != Some(false)
+            && !state.table.overrides(&self.name, add.hash);
+        let vector = state.home().vector_of_record(add.hash);
+        let has_all_receipts = state.home().facts.reread.is_none();
         drop(state);
 
-        match (slot.state, shown) {
-            (WriteState::Live | WriteState::Unreadable, _) => {
-                self.match_original(add, slot, restored)
-            }
-            (WriteState::Away, _) if has_fault && slot.content_hash == add.content_hash() => {
-                Ok(KeyMatch::Unread(restored))
-            }
-            (WriteState::Shared | WriteState::Promoted, Some(shown)) => {
-                let has_record = shown.get(&capture_id(&self.context.device, add.key)).is_some();
-                if !has_record && shown.is_complete() {
-                    return Ok(KeyMatch::Nothing);
+        let own_if = |states: &[WriteState]| own.filter(|(slot, _)| states.contains(&slot.state));
+        let has_content = |(slot, _): &(Slot, _)| slot.content_hash == add.content_hash();
+        if let Some((slot, restored)) = own_if(&[Live, Unreadable]) {
+            return self.match_original(add, slot, restored);
+        }
+        if let Some((_, restored)) = own_if(&[Away]).filter(|it| has_fault && has_content(it)) {
+            return Ok(KeyMatch::Unread(restored));
+        }
+
+        // Whatever has become of the device's own add, the region's record has the key now.
+        let Some(shown) = view.region(&self.name).filter(|_| record_counts) else {
+            return Ok(KeyMatch::Nothing);
+        };
+        let (device, source) = (&self.context.device, own_if(&[Shared, Promoted]));
+        let records = shown.records.as_ref().filter(|records| records.may_have_ids_of(device));
+        let record = records.and_then(|it| it.get(&capture_id(device, add.key)));
+        let may_be_lacked = (vector.is_some() || source.is_some()) && !shown.is_complete();
+        if record.is_none() && !may_be_lacked {
+            return Ok(KeyMatch::Nothing);
+        }
+        if writes_here.is_none() {
+            return Err(self.needs_sync(add));
+        }
+        let has_vector =
+            vector.map(|it| it == VectorHash::of(add.vector, self.context.collection.dtype));
+        let has_payload = record.map(|record| payload::are_same(add.payload, &record.payload));
+        match (has_vector, has_payload, source) {
+            (Some(false), ..) => Ok(KeyMatch::Other),
+            (.., Some((slot, restored))) => match self.match_original(add, slot, restored)? {
+                // The record has been patched.
+                KeyMatch::Other => Ok(KeyMatch::same_if(has_vector.and(has_payload) == Some(true))),
+                KeyMatch::Same | KeyMatch::Unread(_) if has_payload.is_none() => {
+                    Err(self.needs_sync(add))
                 }
-                match self.match_original(add, slot, restored)? {
-                    KeyMatch::Same | KeyMatch::Unread(_) if !has_record => {
-                        Err(self.needs_sync(add))
-                    }
-                    found => Ok(found),
-                }
+                found => Ok(found),
+            },
+            (_, Some(false), _) => Ok(KeyMatch::Other),
+            (Some(true), Some(true), _) => Ok(KeyMatch::Same),
+            // No receipt gives the vector of a write without a timestamp.
+            (None, Some(true), _) if has_all_receipts && shown.version.is_some() => {
+                Ok(KeyMatch::same_if(own_if(&[EndedByCloud]).is_some_and(|it| has_content(&it))))
             }
-            _ => Ok(KeyMatch::Nothing),
+            _ => Err(self.needs_sync(add)),
         }
     }
 
@@ -94,29 +115,6 @@ impl Region {
                 capture_id(&self.context.device, add.key)
             ))),
         }
-    }
-
-    /// Compares an add with the region's record, whose `vector` the receipts may have given.
-    fn match_record(
-        &self,
-        add: &NewAdd<'_>,
-        shown: &RegionView,
-        vector: Option<VectorHash>,
-        has_all_receipts: bool,
-    ) -> Result<KeyMatch> {
-        let device = &self.context.device;
-        let records = shown.records.as_ref().filter(|records| records.may_have_ids_of(device));
-        let Some(record) = records.and_then(|it| it.get(&capture_id(device, add.key))) else {
-            return Ok(KeyMatch::Nothing);
-        };
-        if !payload::are_same(add.payload, &record.payload) {
-            return Ok(KeyMatch::Other);
-        }
-        if vector.is_none() && !(has_all_receipts && shown.version.is_some()) {
-            return Err(self.needs_sync(add));
-        }
-        let given = VectorHash::of(add.vector, self.context.collection.dtype);
-        Ok(KeyMatch::same_if(vector == Some(given)))
     }
 
     fn needs_sync(&self, add: &NewAdd<'_>) -> Error {

@@ -51,6 +51,7 @@ impl cellsync_sync::Region for Region {
 
     fn note_head(&self, head: u64) {
         self.admission.lock().head = head;
+        self.state().home_mut().note_head(head);
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {

@@ -132,10 +132,12 @@ impl Region {
 
     /// Whether these adds must never become unseen, since they may follow a write of their key whose
     /// order isn't settled. An unseen add that comes back must find its retry in the journal, and a
-    /// lift must raise a correction together with its delete.
+    /// lift must raise a correction together with its delete, and know of a calendar that was behind.
     fn needs_journal(&self, adds: &[(NewAdd<'_>, Option<Restored>)]) -> bool {
         let table = self.context.table.lock();
-        table.has_unseen_adds() || adds.iter().any(|(add, _)| table.may_lift_write_to(add.hash))
+        table.has_unseen_adds()
+            || table.has_unsaved_doubt()
+            || adds.iter().any(|(add, _)| table.may_lift_write_to(add.hash))
     }
 
     /// The adds to log, each with the write that it restores, if any.

@@ -35,6 +35,8 @@ struct Judge {
     retention: Duration,
     urgency: Urgency,
     is_plain: bool,
+    /// The store's time up to which the device has heard of rollbacks.
+    in_step_ms: u64,
 }
 
 impl Judge {
@@ -67,6 +69,11 @@ impl Judge {
             (WriteState::Replaced, _) if writes.notes.refusals.contains_key(&slot.number) => true,
             (WriteState::Replaced, _) if is_add && is_pressed => confirmed().is_some(),
             (WriteState::Away, _) if !is_pressed => false,
+            // A rollback that has yet to be downloaded may have made it live again.
+            (WriteState::Promoted | WriteState::EndedByCloud, _) if !is_pressed => {
+                let then = Judge { now: Moment { store_ms: self.in_step_ms, ..self.now }, ..*self };
+                confirmed().is_some_and(|moment| then.has_outlived(moment))
+            }
             _ => confirmed().is_some_and(|moment| self.has_outlived(moment)),
         }
     }
@@ -79,6 +86,13 @@ impl Judge {
 }
 
 impl Writes {
+    /// Starts the retention of a confirmed write anew.
+    pub(super) fn retain_from(&mut self, number: u64, now: Moment) {
+        if self.confirmed_at.get(&number).is_some_and(|since| since.age_ms < now.age_ms) {
+            self.set_confirmed(super::writes::only(number), Some(now));
+        }
+    }
+
     /// Drops the expired writes that `is_needed` has no use for.
     fn forget(&mut self, is_needed: impl Fn(&Writes, &Slot) -> bool) {
         let is_done = |at: &usize| self.slots[*at].is_expired && !is_needed(self, &self.slots[*at]);
@@ -124,6 +138,9 @@ impl Table {
                 || writes.slots.iter().any(|slot| !slot.is_live() && !slot.is_expired)
         };
         let is_due = has_moved && (!self.reports.is_empty() || self.logs().any(is_waiting));
+        if before.is_stepped_back(calendar_ms) {
+            self.doubt_calendar();
+        }
         let clock = if is_due { self.clock.edit() } else { self.clock.edit_lazily() };
         (clock.now.age_ms, clock.calendar_ms) = (age_ms, calendar_ms);
         self.drop_old_reports();
@@ -139,13 +156,16 @@ impl Table {
 
     /// Expires the writes that are spent, and forgets those that it can. It reads the whole table.
     pub fn expire(&mut self, retention: Duration, urgency: Urgency) {
-        let judge = Judge { now: self.clock.now, retention, urgency, is_plain: self.is_plain };
+        let (now, is_plain) = (self.clock.now, self.is_plain);
+        let judge = Judge { now, retention, urgency, is_plain, in_step_ms: now.store_ms };
         // An add that turns up with no entry must find the writes that came after it.
         let unseen = self.homes.values().flat_map(|home| &home.facts.unseen);
         let unseen_time = unseen.filter(|it| it.may_return()).map(|it| it.latest_time).min();
         let follows_unseen = |slot: &Slot| unseen_time.is_some_and(|time| slot.time > time);
 
         for (region, home) in &mut self.homes {
+            let in_step_ms = if home.facts.has_left { now.store_ms } else { home.in_step_ms };
+            let judge = Judge { in_step_ms, ..judge };
             for at in judge.spent(&home.adds, true) {
                 if home.adds.slots[at].state.is_held() {
                     home.set_state(at, WriteState::Evicted);
@@ -165,8 +185,11 @@ impl Table {
             let is_missed = |it: &Slot| it.is_expired && self.deletes.is_unsettled(it, region);
             if !home.facts.has_left {
                 searched.push(region);
-            } else if !home.doubts_own_records() && self.deletes.slots.iter().any(is_missed) {
-                home.facts.edit().reread = Some(Reread::ForgottenDeletes);
+            } else if self.deletes.slots.iter().any(is_missed) {
+                home.doubts_until = None;
+                if !home.doubts_own_records() {
+                    home.facts.edit().reread = Some(Reread::ForgottenDeletes);
+                }
             }
         }
         self.deletes.forget(|log, slot| {

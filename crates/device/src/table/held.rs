@@ -110,7 +110,11 @@ impl Home {
                 _ if is_expired => {}
                 Away if !has_left || !is_confirmed() => self.set_state(at, Live),
                 Evicted if !is_confirmed() => self.set_state(at, Live),
-                Shared | Promoted if has_left && !is_confirmed() => self.set_state(at, Live),
+                Shared | Promoted if has_left && !is_confirmed() => {
+                    self.set_state(at, Live);
+                    // Its receipt has to retire it again, should the device come back.
+                    self.reread(super::Reread::Missed);
+                }
                 _ => {}
             }
         }

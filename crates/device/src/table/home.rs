@@ -34,6 +34,10 @@ pub struct Home {
     pub(super) live: CellSum,
     /// How many adds are [held](WriteState::is_held).
     pub(super) held: usize,
+    /// A version that has all the [forgotten deletes](Reread::ForgottenDeletes), if this open knows one.
+    pub(super) doubts_until: Option<u64>,
+    /// The store's time when this open last found the region in step.
+    pub in_step_ms: u64,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.

@@ -18,7 +18,7 @@ mod tracked;
 mod uploads;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_codec::Key;
@@ -51,6 +51,8 @@ pub struct Table {
     /// How many surveys have lifted writes in this open, and how many of those the journal is known to have.
     pub lifts: u64,
     pub saved_lifts: u64,
+    /// The keys of deletes that have failed, and that the journal may have all the same.
+    pub failed_deletes: BTreeSet<Key>,
     /// Whether this is a plain embedded index, whose writes wait for no cloud.
     pub is_plain: bool,
 }
@@ -143,6 +145,9 @@ impl Table {
 
     /// The time for a new write.
     pub fn tick(&mut self, calendar_ms: u64) -> u64 {
+        if self.clock.is_behind(calendar_ms) {
+            self.doubt_calendar();
+        }
         // The write's own entry saves its time.
         self.clock.edit_lazily().tick(calendar_ms)
     }
@@ -254,6 +259,13 @@ impl Table {
         self.heard.write_regions.contains(region)
     }
 
+    /// The same, or none if the device can't tell. A token names only the present first region, so
+    /// it takes a survey to rule any other out.
+    pub fn writes_to(&self, region: &str) -> Option<bool> {
+        let is_known = self.is_write_region(region);
+        (is_known || self.heard.history.is_some()).then_some(is_known)
+    }
+
     /// Notes that a region is or has been the device's first.
     pub fn add_write_region(&mut self, region: &str) {
         if !self.is_write_region(region) {
@@ -273,9 +285,14 @@ impl Table {
     }
 
     /// Whether a local write takes precedence over the record with this key in `region`.
-    pub fn hides(&self, region: &str, key: Key) -> bool {
+    pub fn overrides(&self, region: &str, key: Key) -> bool {
         let hides = |log: &Writes| log.newest(key).is_some_and(|slot| log.hides(slot, region));
-        self.home(region).doubts_own_records() || self.logs_for(region).any(hides)
+        self.logs_for(region).any(hides)
+    }
+
+    /// Whether searches must leave that record out.
+    pub fn hides(&self, region: &str, key: Key) -> bool {
+        self.home(region).doubts_own_records() || self.overrides(region, key)
     }
 
     /// The keys of the writes from `time` on that would hide a record of `region`.

@@ -10,7 +10,7 @@ use super::{LogName, Slot, Table, WriteState, Writes};
 
 impl Writes {
     /// Whether `timestamp` is this write's. A later copy of the folder may have lifted it.
-    fn is_timestamp_of(&self, slot: &Slot, timestamp: Timestamp) -> bool {
+    pub(super) fn is_timestamp_of(&self, slot: &Slot, timestamp: Timestamp) -> bool {
         timestamp.time >= slot.time
             && timestamp == Timestamp::of_device(timestamp.time, self.write_id(slot).stream)
     }
@@ -48,8 +48,13 @@ impl Table {
                 last_write(key).filter(|slot| writes.is_timestamp_of(slot, timestamp))
             }
             // A held add gets no receipt of its own, and any other write may retire before it does.
-            Receipt::Winner { key, timestamp: winner, .. } => {
-                let slot = last_write(key)?;
+            Receipt::Winner { key, timestamp: winner, vector, .. } => {
+                // The cloud has ordered an earlier release's write by another time than it has here.
+                let is_reordered = |slot: &&Slot| {
+                    self.home(region).is_converted(slot)
+                        && self.home(region).remains.is_confirmed(writes.write_id(slot))
+                };
+                let slot = last_write(key).filter(|it| vector.is_some() || !is_reordered(it))?;
                 winners.extend(writes.is_timestamp_of(slot, winner).then_some(key));
                 let is_open = slot.state.is_held()
                     || (self.is_write_region(region) && writes.is_unsettled(slot, region));

@@ -60,6 +60,12 @@ impl Home {
         self.facts.reread == Some(Reread::ForgottenDeletes)
     }
 
+    /// Takes a poll's word on the region's newest version, which has every delete that is forgotten.
+    pub fn note_head(&mut self, head: u64) {
+        let known = self.doubts_until.get_or_insert(head);
+        *known = head.min(*known);
+    }
+
     fn set_vector(&mut self, key: Key, vector: Option<VectorHash>) {
         let before = match vector {
             Some(vector) => self.vectors.insert(key, vector),
@@ -84,7 +90,7 @@ impl Home {
         }
     }
 
-    /// An add retires for good with the first winner that is at least as late.
+    /// An add's state follows from the newest winner of its id, which a rollback may have lowered.
     fn judge_adds(&self, Staged { receipts, restart, .. }: &Staged) -> Verdicts {
         use WriteState::{EndedByCloud, Live, Promoted, Replaced, Shared};
         let (adds, mut verdicts) = (&self.adds, Verdicts::new());
@@ -97,10 +103,13 @@ impl Home {
         for (at, order, receipt) in adds.winners(receipts) {
             let slot = &adds.slots[at];
             let state = verdicts.get(&at).copied().unwrap_or(slot.state);
-            let verdict = match (order, receipt) {
+            let is_own_record = matches!(receipt, Receipt::Winner { vector: Some(_), .. })
+                && adds.is_timestamp_of(slot, receipt.timestamp());
+            let verdict = match (if is_own_record { Equal } else { order }, receipt) {
                 _ if state == Replaced => continue,
-                (Less, _) if !matches!(state, Shared | Promoted) => continue,
+                (Less, _) if !matches!(state, Shared | Promoted | EndedByCloud) => continue,
                 _ if slot.is_expired => EndedByCloud,
+                (Less, _) => Live,
                 // A restore may hold an add again that a snapshot had shared.
                 (Equal, Receipt::Winner { vector: None, .. }) => Live,
                 (Equal, Receipt::Winner { is_promotion: true, .. }) => Promoted,
@@ -206,7 +215,7 @@ impl Table {
 
         let mut changed =
             self.log_mut(LogName::Deletes(None)).settle(region, &staged, BTreeMap::new());
-        let home = self.home_mut(region);
+        let (now, home) = (self.clock.now, self.home_mut(region));
         let old = Retirement::of(home, &staged);
         changed.extend(home.deletes.settle(region, &staged, old.deletes));
         if changed.iter().any(|(_, is_settled)| !is_settled) {
@@ -216,14 +225,24 @@ impl Table {
         let mut verdicts = home.judge_adds(&staged);
         verdicts.extend(old.adds);
         for (at, state) in verdicts {
+            let before = home.adds.slots[at];
+            // The back office can roll this back for a while, and the original is then needed again.
+            if matches!(state, WriteState::Promoted | WriteState::EndedByCloud)
+                && before.state != WriteState::Shared
+                && (before.state != state || !staged.restart)
+            {
+                home.adds.retain_from(before.number, now);
+            }
             home.set_state(at, state);
             // Lifted after this, it would win in the cloud and stay retired here.
             home.adds.make_final(only(home.adds.slots[at].number));
         }
         home.take_vectors(&staged);
+        let still_doubts =
+            home.doubts_own_records() && home.doubts_until.is_none_or(|it| staged.through < it);
         let facts = home.facts.edit();
         if staged.restart {
-            (facts.receipts_through, facts.reread) = (0, None);
+            (facts.receipts_through, facts.reread) = (0, facts.reread.filter(|_| still_doubts));
         }
         facts.receipts_through = facts.receipts_through.max(staged.through);
     }
@@ -332,7 +351,7 @@ mod tests {
         let later = of_another_copy_after(delete);
         install(&mut table, vec![winner(later)]);
         let standing = Standing { highest_time: later.time, ..Standing::default() };
-        table.take_survey(&standing, &[], Duration::from_secs(60));
+        table.take_survey(&standing, &[], 1000, Duration::from_secs(60));
         assert!(table.home("r").adds.all()[0].time < table.deletes.all()[0].time);
     }
 }

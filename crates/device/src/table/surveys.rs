@@ -36,6 +36,23 @@ pub struct Heard {
     /// How many of the device's writes have lost to writes that it didn't know of.
     #[n(4)]
     pub overruled_writes: u64,
+    /// Release 0.3.0 doesn't note this, and drops it.
+    #[n(5)]
+    opens: Option<Opens>,
+}
+
+/// Which of the folder's opens have made a survey.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+struct Opens {
+    /// Nothing was noted of the opens whose writes have times up to this.
+    #[n(0)]
+    unknown_through: u64,
+    /// The clock's time at the end of the last earlier open that made one.
+    #[n(1)]
+    surveyed_through: u64,
+    /// Whether the newest open has.
+    #[n(2)]
+    is_surveyed: bool,
 }
 
 impl Writes {
@@ -103,6 +120,30 @@ impl Table {
             self.finalize();
         }
         self.logs_mut().for_each(|writes| writes.last_at_open = writes.last);
+        let time = self.clock.time;
+        match self.heard.opens {
+            None => {
+                self.heard.edit_lazily().opens =
+                    Some(Opens { unknown_through: time, ..Opens::default() });
+            }
+            Some(opens) if opens.is_surveyed => {
+                self.heard.edit().opens =
+                    Some(Opens { surveyed_through: time, is_surveyed: false, ..opens });
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Notes that the next writes' times may be too low, as the calendar may be right again by the survey.
+    pub(super) fn doubt_calendar(&mut self) {
+        if self.clock.doubted_after.is_none() && !self.is_plain {
+            self.clock.edit().doubted_after = Some(self.clock.time);
+        }
+    }
+
+    /// Whether the journal may have yet to hear of that.
+    pub fn has_unsaved_doubt(&self) -> bool {
+        self.clock.doubted_after.is_some() && self.clock.is_due()
     }
 
     /// Whether a write to this key has a time that isn't final.
@@ -130,7 +171,13 @@ impl Table {
     }
 
     /// Takes a survey, whose statuses replace what the device believed. No add or delete may be under way.
-    pub fn take_survey(&mut self, standing: &Standing, statuses: &Statuses, retention: Duration) {
+    pub fn take_survey(
+        &mut self,
+        standing: &Standing,
+        statuses: &Statuses,
+        calendar_ms: u64,
+        retention: Duration,
+    ) {
         self.take_history(standing);
         self.take_standing(standing);
         for region in standing.regions.first().into_iter().chain(&standing.former_regions) {
@@ -144,17 +191,23 @@ impl Table {
         self.homes.values_mut().for_each(Home::sink_overtaken);
         upgrade::take_survey(self, statuses);
         self.finalize_overtaken();
-        if self.needs_lift(standing) {
+        if self.needs_lift(standing, calendar_ms) {
             self.finalize_surveyed_opens(statuses);
             self.finalize_overtaken();
         }
-        if self.needs_lift(standing) {
+        if self.needs_lift(standing, calendar_ms) {
             self.lift(standing);
+        }
+        self.clock.edit_lazily().doubted_after = None;
+        if let Some(opens) = self.heard.opens.filter(|opens| !opens.is_surveyed) {
+            self.heard.edit().opens = Some(Opens { is_surveyed: true, ..opens });
         }
     }
 
     fn take_history(&mut self, Standing { history, time_floor, .. }: &Standing) {
-        if self.heard.time_floor != *time_floor {
+        // Only a restore that may have lost writes moves the floor.
+        let has_lost_writes = self.heard.time_floor != *time_floor;
+        if has_lost_writes {
             self.heard.edit().time_floor = *time_floor;
         }
         if self.heard.history == Some(*history) {
@@ -165,7 +218,7 @@ impl Table {
             return;
         }
         // The new history may have lost the announcements that a later copy of this folder made.
-        for (writes, first) in self.current_logs() {
+        for (writes, first) in self.current_logs().filter(|_| has_lost_writes) {
             writes.make_final(first..writes.last_at_open + 1);
         }
         self.homes.values_mut().for_each(|home| home.reread(Reread::Due));
@@ -216,17 +269,21 @@ impl Table {
         }
     }
 
-    /// Makes final the whole of each earlier open's stream that the cloud has seen announced. That open
-    /// had made a survey, so its times are above all that it knew of. It may also still run, in the folder
-    /// that this one was copied from, and send later writes with no new survey. A lift would undo those.
+    /// Makes final the writes of each earlier open that had made a survey, and so has times above all
+    /// that it knew of. It may also still run, in the folder that this one was copied from, and send later
+    /// writes with no new survey. A lift would undo those.
     fn finalize_surveyed_opens(&mut self, statuses: &Statuses) {
+        let Opens { unknown_through, surveyed_through, .. } = self.heard.opens.unwrap_or_default();
         let announced = statuses.iter().filter(|(_, it)| it.announced > 0);
         let announced = BTreeSet::from_iter(announced.map(|(id, _)| *id));
         let mut last = BTreeMap::new();
         for (writes, first) in self.current_logs() {
             for slot in writes.within(first..writes.last_at_open + 1) {
                 let write = writes.write_id(slot);
-                if announced.contains(&write.stream) {
+                // Where the folder doesn't say, an announcement of the stream is the best sign.
+                if slot.time <= surveyed_through
+                    || (slot.time <= unknown_through && announced.contains(&write.stream))
+                {
                     last.insert(write.stream, write.seq);
                 }
             }
@@ -234,12 +291,14 @@ impl Table {
         self.finalize_through(last);
     }
 
-    /// Whether the time of any provisional write isn't above all that the cloud has of the device's.
-    fn needs_lift(&self, standing: &Standing) -> bool {
-        let too_low = 1..=standing.highest_time;
-        self.logs().any(|(_, log)| {
-            log.provisional_positions().any(|at| too_low.contains(&log.slots[at].time))
-        })
+    /// Whether a wrong calendar may keep any provisional write under one that the cloud has of the device's.
+    fn needs_lift(&self, standing: &Standing, calendar_ms: u64) -> bool {
+        let is_too_low = |time| {
+            (1..=standing.highest_time).contains(&time)
+                && self.clock.doubts(time, standing, calendar_ms)
+        };
+        self.logs()
+            .any(|(_, log)| log.provisional_positions().any(|at| is_too_low(log.slots[at].time)))
     }
 
     /// Raises the provisional writes, in their order, above all that the cloud has of the device's.

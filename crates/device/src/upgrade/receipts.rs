@@ -101,13 +101,17 @@ impl Judge<'_> {
         }
     }
 
-    /// Keeps the adds of format 1 from receipts of format 2, unless those are of a device's later write.
+    /// Keeps the adds of format 1 from receipts of format 2, unless those are of a device's later capture,
+    /// which format 1 tells of only if it replaces a record. A first reading may be of an earlier image's.
     fn shield(&mut self, receipts: &v2::Receipts) {
+        let are_news = !self.restart && self.home.facts.receipts_through > 0;
         for (at, _, receipt) in self.home.adds.winners(receipts) {
             if self.is_of_format_1(self.id(at)) {
                 let (winner, state) = (receipt.timestamp(), self.state(at));
-                let is_later =
-                    !winner.is_of_cloud() && winner.time > self.home.facts.converted_through;
+                let is_later = matches!(receipt, v2::Receipt::Winner { vector: Some(_), .. })
+                    && !winner.is_of_cloud()
+                    && winner.time > self.home.facts.converted_through
+                    && (are_news || self.home.adds.all()[at].state == WriteState::EndedByCloud);
                 let ends = is_later && state != WriteState::Replaced;
                 self.adds.insert(at, if ends { WriteState::EndedByCloud } else { state });
             }

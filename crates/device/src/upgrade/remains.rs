@@ -29,6 +29,13 @@ pub struct Remains {
     pub was_offered: bool,
 }
 
+impl Remains {
+    /// Whether the cloud had confirmed a write in format 1.
+    pub fn is_confirmed(&self, id: WriteId) -> bool {
+        self.confirmed.get(&id.stream).is_some_and(|&last| id.seq <= last)
+    }
+}
+
 /// What a write needs to be sent after later ones. It is kept while any old write is absent.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(super) struct OutOfTurn {

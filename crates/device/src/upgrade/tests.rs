@@ -70,7 +70,7 @@ fn survey(table: &mut Table, marks: [u64; 2], highest_time: u64, former_regions:
     let former_regions = former_regions.iter().map(|&name| name.into()).collect();
     let standing =
         Standing { regions: vec!["r".into()], former_regions, highest_time, ..Standing::default() };
-    table.take_survey(&standing, &Vec::from_iter(statuses), Duration::from_secs(60));
+    table.take_survey(&standing, &Vec::from_iter(statuses), 0, Duration::from_secs(60));
 }
 
 /// The number and time of each write to `r` that is yet to be sent.
@@ -209,4 +209,18 @@ fn an_old_add_that_a_restore_has_lost_retires_by_receipts_of_format_2() {
         true,
     );
     assert_eq!(table.home("r").adds.all()[0].state, WriteState::EndedByCloud);
+}
+
+#[test]
+fn an_earlier_images_delete_does_not_end_a_held_add_that_was_logged_after_it() {
+    for restart in [false, true] {
+        let mut table = converted(ledger(&[(1, Some(State::Live))], 1), [add(1, 7)]);
+        survey(&mut table, [1, 0], FLOOR, &[]);
+        let logged = Receipt::Logged { upto: Position { stream: FIRST.id, seq: 1 }, shared: false };
+        let timestamp = Timestamp::of_device(FLOOR, StreamId([9; 12]));
+        let delete = v2::Receipt::Winner { key: 7, timestamp, vector: None, is_promotion: false };
+        install(&mut table, &[Receipt::Touched(Key(7)), logged], &[delete], restart);
+        assert_eq!(table.heard.overruled_writes, 0);
+        assert!(table.home("r").adds.is_live(1));
+    }
 }

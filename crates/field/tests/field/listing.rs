@@ -125,7 +125,7 @@ async fn an_export_has_the_latest_capture_of_a_key_that_was_used_in_two_regions(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_export_leaves_out_a_capture_that_has_been_promoted() {
+async fn an_export_has_a_capture_that_has_been_promoted() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100, 101]);
@@ -134,6 +134,7 @@ async fn an_export_leaves_out_a_capture_that_has_been_promoted() {
     tablet.sync().await;
     let (host, mut lines) = (Host::simulated(tablet.disk.copy(1), 1), Vec::new());
     let exported = Engine::export(&host, Path::new("/tablet"), &mut lines).unwrap();
-    assert_eq!(exported.captures, 1, "the promoted capture is exported");
-    assert_eq!(serde_json::from_slice::<Value>(&lines).unwrap()["id"], "t/101");
+    let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
+    assert_eq!(Vec::from_iter(lines.map(|line| line.unwrap()["id"].take())), ["t/100", "t/101"]);
+    assert_eq!(exported.captures, 2);
 }

@@ -20,3 +20,4 @@ mod sharing;
 mod site;
 mod tablets;
 mod wipes;
+mod writes;

@@ -169,8 +169,8 @@ impl Roam {
         let (mut records, mut fed) = (BTreeSet::new(), Vec::new());
         for region in REGIONS {
             if captures == "hold" {
-                let ids = json!({"ids": KEYS.map(|key| format!("t/{key}"))});
-                self.site.call("POST", &format!("regions/{region}/promote"), ids).await;
+                let ids = json!(KEYS.map(|key| format!("t/{key}")));
+                crate::writes::promote_newest(&self.site, region, ids).await;
             }
             records.extend(self.records(region).await.into_values().map(|it| (region, it)));
             fed.extend(self.site.feed(region).await);

@@ -23,6 +23,11 @@ impl WallClock {
         Arc::new(WallClock { sim: sim.clone(), offset_ms: Mutex::new(WallClock::START_MS) })
     }
 
+    /// How it compares with a right calendar.
+    pub fn error(&self) -> std::cmp::Ordering {
+        self.offset_ms.lock().cmp(&WallClock::START_MS)
+    }
+
     pub fn skip_days(&self, days: u64) {
         *self.offset_ms.lock() += days * WallClock::DAY_MS;
     }

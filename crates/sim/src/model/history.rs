@@ -51,18 +51,13 @@ impl History {
     }
 
     pub fn records(&self) -> BTreeMap<String, Tag> {
-        let (mut last, mut undone_from) = (BTreeMap::new(), usize::MAX);
-        for (place, event) in self.since_deletion().rev() {
-            let is_undone = place >= undone_from;
+        let mut last = BTreeMap::new();
+        for event in self.in_force().take_while(|event| **event != Event::RegionDeleted) {
             let (id, tag) = match event {
-                Event::Capture { id, tag, is_shared: true } => (id, Some(*tag)),
-                Event::TabletDelete(id) => (id, None),
-                Event::Upsert(id, tag) if !is_undone => (id, Some(*tag)),
-                Event::Delete(id) if !is_undone => (id, None),
-                &Event::Rollback(kept) if !is_undone => {
-                    undone_from = kept;
-                    continue;
+                Event::Capture { id, tag, is_shared: true } | Event::Upsert(id, tag) => {
+                    (id, Some(*tag))
                 }
+                Event::TabletDelete(id) | Event::Delete(id) => (id, None),
                 _ => continue,
             };
             last.entry(id.clone()).or_insert(tag);
@@ -78,10 +73,11 @@ impl History {
         self.since_deletion().filter_map(tag).collect()
     }
 
-    /// The held capture under `id` that nothing at all has followed.
+    /// The held capture under `id` that nothing in force has followed.
     pub fn surely_held(&self, id: &str) -> Option<Tag> {
-        match self.since_deletion().rfind(|(_, event)| event.id() == Some(id))? {
-            (_, &Event::Capture { tag, is_shared: false, .. }) => Some(tag),
+        let mut events = self.in_force().take_while(|event| **event != Event::RegionDeleted);
+        match events.find(|event| event.id() == Some(id))? {
+            &Event::Capture { tag, is_shared: false, .. } => Some(tag),
             _ => None,
         }
     }
@@ -96,10 +92,25 @@ impl History {
         let decides = |event: &&Event| {
             event.id() == Some(id) && !matches!(event, Event::Upsert(..) | Event::Lost(_))
         };
-        match self.0.iter().rfind(decides)? {
+        match self.in_force().find(decides)? {
             &Event::Capture { tag, is_shared: false, .. } => Some(tag),
             _ => None,
         }
+    }
+
+    /// The events that no rollback has undone, newest first.
+    fn in_force(&self) -> impl Iterator<Item = &Event> {
+        let mut undone_from = usize::MAX;
+        self.0.iter().enumerate().rev().filter_map(move |(place, event)| match event {
+            Event::Upsert(..) | Event::Delete(_) | Event::Rollback(_) if place >= undone_from => {
+                None
+            }
+            &Event::Rollback(kept) => {
+                undone_from = kept;
+                None
+            }
+            _ => Some(event),
+        })
     }
 
     fn since_deletion(&self) -> impl DoubleEndedIterator<Item = (usize, &Event)> {

@@ -75,6 +75,8 @@ pub(crate) struct Model {
     /// The ids with a promotion whose outcome is unknown.
     being_promoted: BTreeSet<String>,
     rollbacks: Vec<Batch>,
+    /// For a rollback's batch and an id, the held captures that it leaves with no later write, newest first.
+    uncovered: BTreeMap<(usize, String), Vec<Write>>,
     /// The first version after a restore.
     restored_version: u64,
     /// The tablets' ids that a restore has left to whatever the tablets send again, each with the
@@ -185,10 +187,12 @@ impl Model {
             self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
         };
         let mut replaced = BTreeSet::new();
-        for writes in self.writes.values() {
+        for (id, writes) in &self.writes {
             let (earlier, later) = writes.split_at(writes.iter().rposition(replaces).unwrap_or(0));
             // A promotion or a rollback writes an earlier tag again.
-            let is_back = |tag: &Tag| later.iter().any(|write| write.1 == Some(*tag));
+            let held = later.iter().flat_map(|write| self.uncovered_by(write.0, id));
+            let is_back =
+                |tag: &Tag| later.iter().chain(held.clone()).any(|write| write.1 == Some(*tag));
             replaced.extend(earlier.iter().filter_map(|write| write.1).filter(|tag| !is_back(tag)));
         }
         replaced

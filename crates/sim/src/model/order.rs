@@ -43,6 +43,11 @@ impl Order {
         (&self.0[write].id, self.0[write].tag)
     }
 
+    /// Has a write beat those `others` too, with any of its times.
+    pub fn put_above(&mut self, write: usize, others: impl IntoIterator<Item = usize>) {
+        self.0[write].beats.extend(others);
+    }
+
     /// Has a write that no region has logged beat those `others` too.
     pub fn lift(&mut self, write: usize, others: &WriteSet) {
         self.0[write].lifted_over.extend(others);

@@ -23,14 +23,19 @@ impl Model {
         ids.filter(|id| self.last_capture(id).is_some()).map(String::as_str).collect()
     }
 
-    /// Its place among the id's writes, if no earlier capture could be promoted instead.
+    /// Its place among the id's writes, or that of the last rollback to have made it live again. There
+    /// is none if that is uncertain, or if an earlier capture could be promoted instead.
     fn last_capture(&self, id: &str) -> Option<(usize, Batch, Tag)> {
         let mut writes = self.writes[id].iter().enumerate().rev();
         let (place, batch, tag) =
             writes.find_map(|(place, &(batch, tag))| Some((place, batch, tag?)))?;
         let outcome = &self.outcomes[batch.0];
-        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled()))
-            .then_some((place, batch, tag))
+        let writes = &self.writes[id];
+        let rollback =
+            writes.iter().rposition(|it| self.uncovered_by(it.0, id).contains(&(batch, Some(tag))));
+        let is_placed = rollback.is_none_or(|at| self.outcomes[writes[at].0.0].is_settled());
+        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled()) && is_placed)
+            .then_some((rollback.unwrap_or(place), batch, tag))
     }
 
     /// Records that the back office is about to promote one of [`Model::promotable`].

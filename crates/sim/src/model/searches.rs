@@ -21,7 +21,8 @@ impl Model {
         self.newest_version = self.newest_version.max(version);
         let ids: BTreeSet<String> = self.writes.keys().chain(seen.keys()).cloned().collect();
         for id in ids.difference(excused) {
-            let (visible, seen) = (self.visible(id, viewer), seen.get(id).copied());
+            let seen = seen.get(id).copied();
+            let visible = self.visible(id, viewer, seen);
             let applied = self.explanations(&visible, viewer, version..=version, seen);
             let (Some(&fewest), Some(&most)) = (applied.first(), applied.last()) else {
                 return Err(self.impossible(id, seen, version));
@@ -50,7 +51,7 @@ impl Model {
         excused: &BTreeSet<String>,
     ) -> Result<()> {
         for (id, &tag) in seen.iter().filter(|(id, _)| !excused.contains(*id)) {
-            let visible = self.visible(id, Some(tablet));
+            let visible = self.visible(id, Some(tablet), Some(tag));
             if self.explanations(&visible, Some(tablet), acknowledged..=NEVER, Some(tag)).is_empty()
             {
                 return Err(self.impossible(id, Some(tag), acknowledged));
@@ -82,10 +83,22 @@ impl Model {
     }
 
     /// The writes to `id` that can show in a view, from the last that must. It starts absent.
-    fn visible(&self, id: &str, viewer: Option<&str>) -> (Option<Tag>, Vec<Write>) {
+    /// A rollback may or may not bring back a capture that the tablet was free to let go, so `seen` decides.
+    fn visible(
+        &self,
+        id: &str,
+        viewer: Option<&str>,
+        seen: Option<Tag>,
+    ) -> (Option<Tag>, Vec<Write>) {
         let (mut certain, mut later) = (None, Vec::new());
         for &(batch, tag) in self.writes.get(id).into_iter().flatten() {
             let outcome = &self.outcomes[batch.0];
+            let is_back = |(capture, tag): &&Write| match self.outcomes[capture.0].saved_on(viewer)
+            {
+                Saved::Maybe => *tag == seen,
+                saved => saved == Saved::Yes,
+            };
+            let tag = self.uncovered_by(batch, id).iter().find(is_back).map_or(tag, |held| held.1);
             match outcome.saved_on(viewer) {
                 Saved::Yes => (certain, later) = (tag, Vec::new()),
                 Saved::No if outcome.mode == Mode::Holds => {}

@@ -1,4 +1,4 @@
-//! Rolling a region back, and deleting it. Only the deletion touches the captures that tablets hold.
+//! Rolling a region back, and deleting it.
 
 use std::collections::BTreeMap;
 
@@ -45,12 +45,13 @@ impl Model {
                 return None;
             }
             if *self.outcomes[writes[last].0.0].versions.end() > version {
-                undone.push((id.clone(), last + 1, self.surviving(&writes[..=last], version)?));
+                undone.push((id.clone(), last + 1, self.surviving(id, &writes[..=last], version)?));
             }
         }
         let batch = self.open(None, Mode::Shares);
         self.rollbacks.push(batch);
-        for (id, place, tag) in undone {
+        for (id, place, (tag, held)) in undone {
+            self.uncovered.insert((batch.0, id.clone()), held);
             // A tablet's later write stays, whether it is logged before the rollback or after it.
             self.writes.entry(id).or_default().insert(place, (batch, tag));
         }
@@ -58,19 +59,35 @@ impl Model {
     }
 
     /// The value that the last of `writes` to survive a rollback gave its id, if that is certain.
-    fn surviving(&self, writes: &[Write], version: u64) -> Option<Option<Tag>> {
+    /// Then the held captures after that write, newest first.
+    fn surviving(
+        &self,
+        id: &str,
+        writes: &[Write],
+        version: u64,
+    ) -> Option<(Option<Tag>, Vec<Write>)> {
+        let mut held = Vec::new();
         for &(batch, tag) in writes.iter().rev() {
             let outcome = &self.outcomes[batch.0];
             let is_undone = outcome.author.is_none() && *outcome.versions.start() > version;
             if is_undone || outcome.mode == Mode::Holds {
+                held.extend((!is_undone).then_some((batch, tag)));
                 continue;
             }
+            held.extend(self.uncovered_by(batch, id));
             let is_certain = match outcome.author {
                 Some(_) => outcome.mode == Mode::Shares && outcome.is_settled(),
                 None => *outcome.versions.end() <= version,
             };
-            return is_certain.then_some(tag);
+            return is_certain.then_some((tag, held));
         }
-        Some(None)
+        Some((None, held))
+    }
+
+    /// The held captures of `id` that their tablet searches again after `batch`, if that is a rollback.
+    pub(super) fn uncovered_by(&self, batch: Batch, id: &str) -> &[Write] {
+        let held =
+            self.rollbacks.contains(&batch).then(|| self.uncovered.get(&(batch.0, id.into())));
+        held.flatten().map_or(&[], Vec::as_slice)
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{ErrorKind, SyncOptions};
@@ -32,7 +33,8 @@ struct Folder {
     write_regions: BTreeSet<&'static str>,
     /// Whether it has synced since it was opened, and so has made a survey.
     has_surveyed: bool,
-    /// Its writes that came before their open's survey, which lifts them above all that is logged.
+    /// Its writes that came before their open's survey. Each must beat all that is logged and was made
+    /// before it, and all that is logged if its calendar is seen to be behind.
     provisional: WriteSet,
     /// The writes that it has lifted. An older copy has them with their first times.
     lifted: WriteSet,
@@ -48,6 +50,12 @@ struct Race<'a> {
     backups: Vec<(Arc<MemoryDisk>, Folder)>,
     /// The regions that are or have been the tablet's first.
     write_regions: BTreeSet<&'static str>,
+    /// Each write's place in time. The back office's follow the tablet's last write that was logged.
+    places: BTreeMap<usize, Option<usize>>,
+    /// The writes that were made while the calendar was behind.
+    too_early: WriteSet,
+    /// Whether every calendar has been right so far, so that writes take effect in the order of time.
+    are_calendars_right: bool,
 }
 
 impl Run {
@@ -69,6 +77,9 @@ impl Run {
             folders,
             backups: Vec::new(),
             write_regions,
+            places: BTreeMap::new(),
+            too_early: WriteSet::new(),
+            are_calendars_right: true,
         };
         for _ in 0..sim.range(30..90) {
             race.step().await?;
@@ -84,6 +95,9 @@ impl Run {
 impl Race<'_> {
     async fn step(&mut self) -> Result<()> {
         let sim = self.run.world.sim.clone();
+        // Calendars can't order two writes of one millisecond.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        self.are_calendars_right &= self.run.tablets.iter().all(|it| it.calendar_error().is_eq());
         let copy = sim.range(0..self.folders.len() as u64) as usize;
         let (tablet, folder) = (&mut self.run.tablets[copy], &mut self.folders[copy]);
         match sim.range(0..26) {
@@ -140,6 +154,10 @@ impl Race<'_> {
             }
             // Until a region is downloaded, the tablet goes by the captures that it has shared there.
             Err(error) if error.kind() == ErrorKind::Conflict && !status.complete => return Ok(()),
+            // Nor does it guess at a record that it lacks, or at its write regions before a survey.
+            Err(error) if error.to_string().contains("only a sync") && !status.complete => {
+                return Ok(());
+            }
             outcome => outcome?,
         }
         let seen = tablet.contents(&engine)?.0[home].get(&id).copied();
@@ -147,6 +165,8 @@ impl Race<'_> {
         let folder = &mut self.folders[copy];
         let write = self.order.write(&id, tag, folder.known.clone());
         folder.writes.insert(write, tag.map(|_| home));
+        self.places.insert(write, Some(write));
+        self.too_early.extend(tablet.calendar_error().is_lt().then_some(write));
         folder.known.insert(write);
         folder.provisional.extend((!folder.has_surveyed).then_some(write));
         Ok(())
@@ -175,6 +195,8 @@ impl Race<'_> {
             .await
             .required()?;
         let write = self.order.write(&id, tag, self.order.logged());
+        let place = self.order.logged().iter().filter_map(|it| self.places[it]).max();
+        self.places.insert(write, place);
         self.order.log(write, region, false);
         self.check_cloud().await.map(drop)
     }
@@ -206,8 +228,15 @@ impl Race<'_> {
                 if self.order.has_rival(write) {
                     sim.record(Fault::WritersRaced);
                 }
-                if folder.provisional.contains(&write) {
-                    self.order.lift(write, &logged);
+                let (earlier, later): (WriteSet, WriteSet) =
+                    logged.iter().partition(|it| self.places[it] < Some(write));
+                if self.are_calendars_right {
+                    self.order.put_above(write, earlier);
+                    later.into_iter().for_each(|it| self.order.put_above(it, [write]));
+                } else if folder.provisional.contains(&write) {
+                    let is_behind =
+                        tablet.calendar_error().is_lt() || self.too_early.contains(&write);
+                    self.order.lift(write, if is_behind { &logged } else { &earlier });
                     folder.lifted.insert(write);
                 }
                 last_new.insert(self.order.get(write).0.to_owned(), (write, home));

@@ -22,6 +22,11 @@ impl Tablet {
         }
     }
 
+    /// How its calendar compares with a right one.
+    pub fn calendar_error(&self) -> std::cmp::Ordering {
+        self.clock.error()
+    }
+
     /// Sets its calendar ahead by up to a year.
     pub fn skip_days(&self) {
         self.clock.skip_days(self.world.sim.range(1..365));

@@ -135,6 +135,9 @@ impl Tablet {
                 || (model.has_only_admin_writes(id) && is_unseen(id))
         };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
+        // The receipts of a record that has arrived keep its key, even if the replica has lost it.
+        let may_be_taken = !engine.status().complete
+            && reused.as_ref().is_some_and(|id| world.model(home).has_only_admin_writes(id));
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -150,7 +153,16 @@ impl Tablet {
             .collect();
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
-        let mut is_saved = self.attempt(|| engine.add(&captures))?;
+        let mut is_taken = false;
+        let mut is_saved = self.attempt(|| {
+            let outcome = engine.add(&captures).map(drop);
+            is_taken =
+                may_be_taken && matches!(outcome, Err(cellsync::Error::Conflict { index: 0, .. }));
+            if is_taken { Ok(()) } else { outcome }
+        })?;
+        if is_taken {
+            return Ok(());
+        }
         let is_retried = sim.chance(0.2);
         if is_retried {
             is_saved |= self.attempt(|| engine.add(&captures))?;

@@ -137,7 +137,7 @@ async fn a_new_image_with_a_flat_battery_deletes_and_corrects_earlier_captures()
         assert_eq!(status.overruled_writes, 0);
         assert!(status.clock_ahead_ms >= site.clock.unix_ms() - 60_000, "{status:?}");
 
-        site.call("POST", "regions/r/promote", json!({"ids": ["t/100", "t/101"]})).await;
+        crate::writes::promote_newest(&site, "r", json!(["t/100", "t/101"])).await;
         let tablet = start_on(tablet, 0).0;
         tablet.sync().await;
         assert_eq!(tablet.found(), set((0..50).chain([102])), "{mode}, {restarts}");
@@ -310,7 +310,6 @@ async fn a_copy_does_not_lift_an_add_over_the_originals_delete() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
 async fn a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete() {
     delete_an_add_that_a_copy_has_sent(|tablet| tablet.engine.delete(&["t/98"]).unwrap()).await;
 }

@@ -188,14 +188,14 @@ async fn a_capture_ends_when_another_copy_of_its_tablet_shares_its_key() {
     let vector_on = |tablet: &Tablet| tablet.engine.get("t/100").unwrap().unwrap().vector;
     assert_eq!((vector_on(&first), vector_on(&spare)), (None, Some(vector(101, 8))));
 
-    first.add([100]);
+    assert_eq!(first.try_add("100", 100).unwrap_err().kind(), ErrorKind::Conflict);
     first.sync().await;
-    assert_eq!(site.feed("r").await, [100, 101, 100]);
+    assert_eq!(site.feed("r").await, [100, 101]);
 }
 
 #[tokio::test(start_paused = true)]
 #[expect(clippy::disallowed_methods, reason = "only another thread sees an add under way")]
-async fn a_large_add_over_promoted_captures_leaves_no_search_without_them() {
+async fn a_large_add_over_promoted_captures_is_refused_and_leaves_no_search_without_them() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     let keys = Vec::from_iter((100..400).map(|number| number.to_string()));
@@ -208,7 +208,8 @@ async fn a_large_add_over_promoted_captures_leaves_no_search_without_them() {
     let captures = keys.iter().zip(&vectors).map(|(key, vector)| Capture::new(vector).key(key));
     let (captures, engine) = (Vec::from_iter(captures), &tablet.engine);
     std::thread::scope(|scope| {
-        let adding = scope.spawn(|| engine.add(&captures).unwrap());
+        let adding = scope
+            .spawn(|| assert_eq!(engine.add(&captures).unwrap_err().kind(), ErrorKind::Conflict));
         while !adding.is_finished() {
             let found = engine.search(Search::new(&vectors[0], 1000)).unwrap();
             assert_eq!((found.hits.len(), found.complete), (350, true));

@@ -488,7 +488,7 @@ async fn a_delete_that_a_backup_owes_ends_no_later_capture_once_the_log_has_expi
 
 /// Whether the cloud has this capture as the record or the held capture of `t/100`.
 async fn has_capture(site: &Site, number: u64) -> bool {
-    site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+    crate::writes::promote_newest(site, "r", json!(["t/100"])).await;
     site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"] == number
 }
 
@@ -530,7 +530,7 @@ async fn a_backups_delete_ends_the_capture_that_it_was_meant_for_and_no_later_on
         match later {
             Some(later) => assert!(has_capture(&site, later).await, "{mode}, {case}"),
             None => {
-                site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+                crate::writes::promote_newest(&site, "r", json!(["t/100"])).await;
                 tablet.sync().await;
                 assert!(!tablet.found().contains(&100), "{mode}, {case}");
             }
@@ -554,7 +554,7 @@ async fn a_delete_that_is_sent_late_ends_a_capture_from_before_an_imaging() {
             tablet.add([101]);
         }
         sync_without_deletes(&tablet).await;
-        site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+        crate::writes::promote_newest(&site, "r", json!(["t/100"])).await;
         let tablet = restart_with(tablet, &paths);
         tablet.sync().await;
         assert_eq!(tablet.found(), set((0..50).chain(goes_on.then_some(101))), "{mode}");

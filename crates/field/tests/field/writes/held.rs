@@ -1,0 +1,94 @@
+//! A tablet searches just those held captures that the cloud would promote.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::tablets::pass;
+
+async fn roll_back(site: &Site, version: u64) {
+    site.call("POST", "regions/r/rollback", json!({"version": version})).await;
+}
+
+async fn version(site: &Site) -> u64 {
+    site.call("GET", "regions/r", Value::Null).await["version"].as_u64().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_capture_is_live_whenever_rollbacks_have_undone_all_that_ended_it() {
+    for seed in 0..60 {
+        let (site, mut random) = (Site::new("hold").await, ChaCha8Rng::seed_from_u64(seed));
+        let mut tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        // Each version, with what the tablet finds there and whether that is the held capture.
+        let mut history = vec![(version(&site).await, (Some(100), true))];
+        for _ in 0..random.random_range(2..8) {
+            let (_, before) = history[history.len() - 1];
+            let after = match random.random_range(0..5) {
+                0 => (site.delete(&["t/100"]).await, (None, false)).1,
+                1 => (site.upsert("r", [("t/100".into(), 200)]).await, (Some(200), false)).1,
+                2 => {
+                    assert_eq!(promote(&site, &["t/100"]).await == 1, before.1, "seed {seed}");
+                    (before.0, false)
+                }
+                _ => {
+                    let (version, then) = history[random.random_range(0..history.len())];
+                    roll_back(&site, version).await;
+                    then
+                }
+            };
+            history.push((version(&site).await, after));
+            if random.random_bool(0.5) {
+                tablet.sync().await;
+                tablet = tablet.restart(|_, _| {});
+                assert_eq!(own(&tablet), set(after.0), "seed {seed}: {history:?}");
+            }
+        }
+        roll_back(&site, history[0].0).await;
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([100]), "seed {seed}: {history:?}");
+        assert_eq!(promote(&site, &["t/100"]).await, 1, "seed {seed}: {history:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rollback_brings_back_a_held_capture_that_its_tablet_has_deleted_too() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let good = tablet.sync().await.versions["r"];
+    let backup = tablet.copy(1);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+    roll_back(&site, good).await;
+    for tablet in [tablet, backup] {
+        tablet.sync().await;
+        assert!(own(&tablet).is_empty());
+    }
+    assert_eq!(promote(&site, &["t/100"]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_held_capture_outlasts_its_promotion_for_as_long_as_that_can_be_rolled_back() {
+    for days_offline in [0, 20] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        let good = tablet.sync().await.versions["r"];
+        pass(&tablet, 10 * DAY).await;
+        assert_eq!(promote(&site, &["t/100"]).await, 1);
+        tablet.sync().await;
+        pass(&tablet, 3 * DAY).await;
+        roll_back(&site, good).await;
+
+        // An upload tells it the cloud's time before it hears of the rollback.
+        tokio::time::advance(days_offline * DAY).await;
+        tablet.add([101]);
+        _ = tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await;
+        tablet.finish_upkeep();
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([100, 101]), "after {days_offline} days");
+    }
+}

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_admin::RegionSettings;
+use cellsync_admin::{Action, RegionSettings};
 use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Timestamp, Write};
 use cellsync_protocol::{Collection, Digest, StreamId, capture_id};
@@ -40,6 +40,8 @@ pub struct LoggedAct {
     pub origin: Option<u64>,
     /// Those of the back office's write that it is part of.
     pub timestamps: Timestamps,
+    /// Whether that write only makes records of held captures.
+    pub is_promotion: bool,
 }
 
 impl LoggedAct {
@@ -215,6 +217,7 @@ impl Region {
                     version: 0,
                     origin: None,
                     timestamps: Timestamps::default(),
+                    is_promotion: false,
                 }];
                 return Ok(SlotActs { acts, ..found });
             }
@@ -225,7 +228,9 @@ impl Region {
             Err(error) => unreadable(error).map(|_| None)?,
         };
         let (mut version, mut origin) = (slot.entry.version, None);
+        let mut authors = slot.entry.authors.iter();
         for (at, op) in slot.entry.ops.iter().enumerate() {
+            let author = op.request().and_then(|_| authors.next());
             version = op.version_after(version);
             let acts = match whole.as_mut().and_then(Iterator::next) {
                 Some(acts) => acts,
@@ -242,6 +247,7 @@ impl Region {
                 version,
                 origin,
                 timestamps: op.timestamps(),
+                is_promotion: author.is_some_and(|by| by.action == Action::Promote),
             }));
             origin = if let &Op::Carried(Carried::Origin(first)) = op { Some(first) } else { None };
         }

@@ -4,6 +4,7 @@
 //! regions' records too, and so must go on time. A slot that outlasts them gets an *attachment*
 //! first: a copy of all that it refers to there, in order.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use cellsync_store::log::{Piece, Slot};
 use cellsync_store::{Error, Result, stored};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
+use parking_lot::Mutex;
 
 use super::entry::Entry;
 use super::{Region, Write};
@@ -49,6 +51,24 @@ impl Region {
     pub(super) async fn verify_uploads(&self, slot: &Slot<Entry>) -> Result<()> {
         for (object, piece) in in_objects(&slot.entry.sources(true)) {
             self.uploaded(slot, object, piece).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that a slot's uploads are stored. It asks for no object that has been `found` before.
+    pub(super) async fn find_uploads(
+        &self,
+        slot: &Slot<Entry>,
+        found: &Mutex<BTreeSet<ObjectName>>,
+    ) -> Result<()> {
+        for (object, piece) in in_objects(&slot.entry.sources(true)) {
+            if found.lock().contains(&object) {
+                continue;
+            }
+            match self.context.store.get_range(&object.path(), 0..1).await? {
+                Some(_) => _ = found.lock().insert(object),
+                None => _ = self.uploaded(slot, object, piece).await?,
+            }
         }
         Ok(())
     }

@@ -43,7 +43,7 @@ pub mod verdicts;
 mod versions;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -163,9 +163,15 @@ impl Region {
         Ok(slots)
     }
 
-    /// Reads the slots from `first` on, and the archives that they made. It reads no object of uploads.
-    pub async fn verify_from(&self, first: u64) -> Result<()> {
-        let head = self.log.verify_from(first, own_pieces).await?;
+    /// Reads the slots from `first` on, and the archives that they made. It only looks for their
+    /// objects of uploads, which regions share, and notes those that it has `found`.
+    pub async fn verify_from(
+        &self,
+        first: u64,
+        found: &Mutex<BTreeSet<uploads::ObjectName>>,
+    ) -> Result<()> {
+        let uploads = |slot: Arc<_>| async move { self.find_uploads(&slot, found).await };
+        let (head, _) = self.log.verify_slots(first, own_pieces, uploads).await?;
         for (name, device) in &head.state.devices {
             // An archive is named after the slot before the one that logs it.
             if device.archive_slot + 1 >= first {

@@ -91,6 +91,19 @@ impl Edited {
         }
     }
 
+    /// Gives up whatever has been decided again `later`.
+    pub fn yield_to(&mut self, later: &Edited) {
+        for (name, decided) in &mut self.devices {
+            let again = later.devices.get(name).copied().unwrap_or_default();
+            decided.token &= !again.token;
+            decided.regions &= !again.regions;
+            decided.wipe &= !again.token;
+        }
+        self.revoked_key_names.clear();
+        self.embedding &= !later.embedding;
+        self.default_captures &= !later.default_captures;
+    }
+
     /// The names of the devices that were decided on.
     pub fn devices(&self) -> impl Iterator<Item = &String> {
         self.devices.keys()

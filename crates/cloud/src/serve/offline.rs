@@ -108,7 +108,8 @@ fn private_folder() -> Result<tempfile::TempDir> {
 
 /// A restore switches the format, which would shut such a node out for good.
 async fn check_no_old_node_rests(cloud: &Cloud) -> Result<()> {
-    cloud.control.refresh().await?;
+    // The restore may yet mend the log.
+    cloud.control.readable_state().await?;
     match cloud.has_format(Format::NEWEST) {
         true => Ok(()),
         false => cloud.check_no_node_lacks(Format::NEWEST).await,

@@ -1,5 +1,6 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
+mod absence;
 mod backups;
 mod beginnings;
 mod branches;
@@ -9,9 +10,11 @@ mod deleted_regions;
 mod interrupted;
 mod lost_time;
 mod model;
+mod parting;
 mod random;
 mod settings;
 mod snapshots;
+mod sound_objects;
 mod unrestored;
 mod updates;
 mod versions;

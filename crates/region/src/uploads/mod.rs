@@ -26,7 +26,7 @@ const FOLDER: &str = "uploads";
 const PERIODS_PER_COLLECTION: u64 = 6;
 
 /// Names an object of uploads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ObjectName {
     /// The end of the period in which it was stored, in Unix milliseconds.
     pub period: u64,

@@ -59,6 +59,24 @@ impl<S: State> Log<S> {
         Ok(Divergence { tip, common, fault })
     }
 
+    /// What the slots that can be read add up to. Past any damage it is no state to act on.
+    pub async fn readable_state(&self) -> Result<S> {
+        match self.refresh().await {
+            Err(Error::Damaged(_)) => {}
+            tip => return Ok(tip?.state.clone()),
+        }
+        let mut tip = match self.load_checkpoint().await {
+            Err(Error::Damaged(_)) => Tip::default(),
+            saved => Tip::clone(&*saved?),
+        };
+        for number in self.slots.list().await? {
+            if let Some(slot) = self.first_readable((number > tip.slot).then_some(number)).await? {
+                tip.advance(&slot);
+            }
+        }
+        Ok(tip.state)
+    }
+
     /// Each digest covers all the slots before it, so the histories agree up to some slot.
     async fn last_common_slot(
         &self,
@@ -117,9 +135,7 @@ impl<S: State> Log<S> {
     pub async fn check_end(&self) -> Result<()> {
         let listed = self.slots.list().await?.pop().unwrap_or(0);
         match self.refresh().await?.slot {
-            end if end < listed => {
-                Err(stored::damaged(&self.folder, &format!("lacks slot {}", end + 1)))
-            }
+            end if end < listed => Err(self.gap_at(end + 1)),
             _ => Ok(()),
         }
     }

@@ -64,6 +64,12 @@ impl<S: State> Log<S> {
             return Ok(false);
         }
         let grafted = self.refresh().await?;
+        if grafted.slot < closing.number {
+            return Err(Error::Unavailable(format!(
+                "{} has lost slots while they were carried over: run this again",
+                self.folder
+            )));
+        }
         checkpoint::save(store, &self.checkpoints(), &grafted).await.map(|()| true)
     }
 
@@ -73,6 +79,11 @@ impl<S: State> Log<S> {
             self.copy_slot(other, number).await?;
         }
         Ok(())
+    }
+
+    /// Whether a graft onto the slot `base` is under way, or was interrupted.
+    pub(super) async fn is_grafting_after(&self, base: u64) -> Result<bool> {
+        Ok(self.context.store.get_value(&self.graft_note()).await? == Some(base))
     }
 
     /// Explains a broken chain, if a running node may have taken the first slot of a graft.

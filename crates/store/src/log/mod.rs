@@ -18,6 +18,7 @@ mod checkpoint;
 mod coalesce;
 mod floor;
 mod fork;
+mod gap;
 mod graft;
 mod loss;
 mod slot;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 pub use body::{Body, Piece};
 use cellsync_protocol::Digest;
+use cellsync_protocol::v2::LogPosition;
 pub use coalesce::Coalesced;
 pub use floor::Floor;
 pub use fork::Divergence;
@@ -118,6 +120,8 @@ pub struct View<S: State> {
     floor: Floor,
     /// With the era in which the store last had it. It is absent until the first read.
     tip: Mutex<Option<(Arc<Tip<S>>, Era)>>,
+    /// When the last read began that found no gap at the end.
+    gap_checked: Mutex<Option<Instant>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
     /// Keeps a node's own updates from racing each other.
     updating: tokio::sync::Mutex<()>,
@@ -138,6 +142,7 @@ impl<S: State> Log<S> {
             context,
             folder,
             tip: Mutex::default(),
+            gap_checked: Mutex::default(),
             refreshes: Coalesced::default(),
             updating: Default::default(),
             news: Notify::new(),
@@ -202,7 +207,10 @@ impl<S: State> Log<S> {
         let (slot, bytes, stripes) =
             Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body)?;
         let won = self.slots.create(&slot, bytes, stripes).await?;
-        let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
+        let created = LogPosition { slot: slot.number, digest: slot.digest };
+        let in_gap = async { Ok(won && Box::pin(self.has_filled_gap(created)).await?) };
+        let (floor, rooted, in_gap) =
+            tokio::try_join!(biased; self.floor.read(), self.is_stored(tip), in_gap)?;
         if slot.number < floor {
             self.tip.lock().take();
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
@@ -214,6 +222,12 @@ impl<S: State> Log<S> {
                 self.slots.delete(slot.number).await?;
             }
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
+        }
+        if in_gap {
+            self.gap_checked.lock().take();
+            // The name stays free for the lost slot.
+            self.slots.delete(slot.number).await?;
+            return Err(self.gap_at(slot.number));
         }
         if !won {
             self.context.metrics.lost_races.inc();
@@ -367,8 +381,13 @@ impl<S: State> Log<S> {
             let limit = if resumed { 2 * self.context.tuning.checkpoint_slots } else { u64::MAX };
             let Some((tip, slots)) = self.follow(start.clone(), limit).await? else { continue };
             let rooted = async { Ok(tip.slot > start.slot || self.is_stored(&start).await?) };
-            let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), rooted)?;
+            let at_gap = Box::pin(self.ends_at_gap(tip.slot, !resumed));
+            let (floor, rooted, at_gap) =
+                tokio::try_join!(biased; self.floor.read(), rooted, at_gap)?;
             if rooted && floor <= start.slot.max(1) {
+                if at_gap {
+                    return Err(self.gap_at(tip.slot + 1));
+                }
                 if !resumed {
                     self.context.store.check_identity().await?;
                     self.tip.lock().take();

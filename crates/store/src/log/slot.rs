@@ -240,6 +240,16 @@ impl<E: Layout> Slots<E> {
         Ok(self.get(number).await?.is_some_and(|slot| slot.digest == digest))
     }
 
+    /// Whether a slot has this number, damaged or not.
+    pub async fn exists(&self, number: u64) -> Result<bool> {
+        Ok(self.store.get_range(&numbered(&self.folder, number), 0..1).await?.is_some())
+    }
+
+    /// The number of some slot that is stored after `number`.
+    pub async fn any_after(&self, number: u64) -> Result<Option<u64>> {
+        self.store.any_number_after(&self.folder, number).await
+    }
+
     pub async fn pieces(&self, slot: &Slot<E>, pieces: &[Piece]) -> Result<Option<Vec<Bytes>>> {
         let (Some(first), Some(last)) = (pieces.first(), pieces.last()) else {
             return Ok(Some(Vec::new()));

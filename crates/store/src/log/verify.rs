@@ -45,7 +45,8 @@ impl<S: State> Log<S> {
         Ok(self.verify_slots(first, pieces, |_| async { Ok(()) }).await?.0)
     }
 
-    async fn verify_slots<F: Future<Output = Result<()>>>(
+    /// The same, and `check_more` of each slot. It also returns the number of slots read.
+    pub async fn verify_slots<F: Future<Output = Result<()>>>(
         &self,
         first: u64,
         pieces: fn(&S::Entry) -> Vec<Piece>,

@@ -4,8 +4,55 @@ use std::error::Error as _;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryStreamExt;
 use object_store::client::{HttpError, HttpErrorKind};
+use object_store::path::Path;
 use object_store::{Error, Result};
+
+use super::Store;
+
+/// How often an object that is listed is asked for, while it gets a 404 with no code.
+const READS_OF_LISTED: usize = 3;
+
+impl Store {
+    /// The value of a `read` of `path`, or none if that is sure to be missing. Behind a proxy that
+    /// strips S3's codes, a 404 may be the proxy's own, and only a listing is the store's word.
+    pub(super) async fn find<T, F>(&self, path: &Path, read: impl Fn() -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        for _ in 0..READS_OF_LISTED {
+            let outcome = read().await;
+            let is_unsure = outcome.as_ref().is_err_and(|error| is_bare_404(&error.to_string()));
+            let found = self.absences.found(outcome)?;
+            if !is_unsure || !Box::pin(self.is_listed(path)).await? {
+                return Ok(found);
+            }
+        }
+        Err(Error::Generic {
+            store: "S3",
+            source: format!("{path} is listed, but gets 404").into(),
+        })
+    }
+
+    async fn is_listed(&self, path: &Path) -> Result<bool> {
+        let mut before = path.to_string();
+        before.pop();
+        let before = Path::parse(before).unwrap_or_default();
+        let mut listing = self.objects.list_with_offset(path.parent().as_ref(), &before);
+        while let Some(object) = listing.try_next().await? {
+            // A folder's marker is listed under the name of no object.
+            if object.location >= *path {
+                return Ok(object.location == *path && object.size > 0);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn is_bare_404(answer: &str) -> bool {
+    answer.contains("404 Not Found") && !answer.contains("NoSuchKey")
+}
 
 /// Tells a missing object from the 404 of a bucket that is away, or of a gateway that has lost its route.
 #[derive(Debug, Default)]
@@ -35,7 +82,7 @@ impl Absences {
             self.has_codes.store(true, Relaxed);
             return true;
         }
-        let lacks_its_code = self.has_codes() && answer.contains("404 Not Found");
+        let lacks_its_code = self.has_codes() && is_bare_404(answer);
         !lacks_its_code && !answer.contains("NoSuchBucket")
     }
 }

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use super::Store;
+use super::{Store, numbered};
 use crate::Result;
 
 /// The objects that S3 lists in one call.
@@ -74,8 +74,23 @@ impl Store {
     /// The numbers that [numbered](super::numbered) objects under a folder have, rising.
     pub async fn list_numbers(&self, folder: &Path) -> Result<Vec<u64>> {
         let objects = self.list(folder).await?;
-        let number = |path: &Path| path.filename().filter(|name| name.len() == 16)?.parse().ok();
-        Ok(objects.iter().filter_map(|object| number(&object.location)).collect())
+        Ok(objects.iter().filter_map(|object| number_of(&object.location)).collect())
+    }
+
+    /// Any of those that is above `after`. A bucket doesn't list the lower ones for this.
+    pub async fn any_number_after(&self, folder: &Path, after: u64) -> Result<Option<u64>> {
+        let find = || async {
+            let mut listing = self.objects.list_with_offset(Some(folder), &numbered(folder, after));
+            while let Some(ObjectMeta { location, .. }) = listing.try_next().await? {
+                let is_later = |&it: &u64| it > after && location == numbered(folder, it);
+                let number = number_of(&location).filter(is_later);
+                if number.is_some() && !self.is_hidden(&location) {
+                    return Ok(number);
+                }
+            }
+            Ok(None)
+        };
+        self.call("list", 0, find).await
     }
 
     /// Whether an entry in the listing of `folder` is litter, is hidden, or only marks a folder.
@@ -89,6 +104,10 @@ impl Store {
         // A marker's name ends in a slash, which the S3 library drops. What is left names no object.
         Ok(object.size == 0 && Box::pin(self.head(path)).await?.is_none())
     }
+}
+
+fn number_of(path: &Path) -> Option<u64> {
+    path.filename().filter(|name| name.len() == 16)?.parse().ok()
 }
 
 /// Whether no node would give a file or a folder this name. Even a region's can't start with a dot.

@@ -22,6 +22,7 @@ mod trouble;
 mod unrestored;
 mod versions;
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -92,6 +93,7 @@ pub struct Store {
     format: Arc<NewestFormat>,
     identity: Arc<OnceLock<Identity>>,
     hidden: Arc<OnceLock<Box<dyn Hidden>>>,
+    stand_ins: Arc<parking_lot::RwLock<BTreeMap<Path, Bytes>>>,
     /// When it was last checked for being reachable, and whether it answered.
     last_check: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// For short calls, and for long ones.
@@ -113,6 +115,7 @@ impl Store {
             format,
             identity: Arc::default(),
             hidden: Arc::default(),
+            stand_ins: Arc::default(),
             last_check: Arc::default(),
             turns: turns(),
         }
@@ -197,7 +200,7 @@ impl Store {
                 outcome => outcome,
             }
         };
-        self.call("get", 0, || head().map(|outcome| self.absences.found(outcome))).await
+        self.call("get", 0, || self.find(path, head)).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -323,6 +326,9 @@ impl Store {
         if self.is_hidden(path) {
             return Ok(None);
         }
+        if let Some(bytes) = self.stand_in(path, &range) {
+            return Ok(Some(bytes));
+        }
         // A short range is mostly longer than its object, and cheap to read twice.
         let asked = range.as_ref().map_or(0, |range| range.end - range.start);
         let expected = if asked > SHORT_BYTES { asked } else { 0 };
@@ -336,10 +342,7 @@ impl Store {
                 (Err(error), _) => Err(error),
             }
         };
-        let (began, call) = (
-            Instant::now(),
-            self.call("get", expected, || read().map(|outcome| self.absences.found(outcome))),
-        );
+        let (began, call) = (Instant::now(), self.call("get", expected, || self.find(path, read)));
         let bytes = Box::pin(self.trouble[0].watch(expected, call)).await?;
         self.progress.read(began);
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);

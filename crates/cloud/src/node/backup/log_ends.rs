@@ -1,8 +1,8 @@
 //! Where each log of a finished backup ends, which tells its objects from those of a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cellsync_store::{Hidden, Store, leading_number};
+use cellsync_store::{Hidden, Store, leading_number, with_retries};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,14 @@ struct LogEnd {
 }
 
 impl LogEnds {
-    pub async fn read(
-        store: &Store,
-        regions: impl IntoIterator<Item = &String>,
-    ) -> Result<LogEnds> {
+    /// It goes by listings alone. A damaged control log would name too few regions.
+    pub async fn read(store: &Store) -> Result<LogEnds> {
+        let mut regions = BTreeSet::new();
+        for folder in ["regions", "published"].map(Path::from) {
+            regions.extend(with_retries(|| store.list_folders(&folder)).await?);
+        }
         let mut logs = Vec::from(["audit", "control", "epochs"].map(String::from));
-        logs.extend(regions.into_iter().flat_map(|name| [log_of(name), editions_of(name)]));
+        logs.extend(regions.iter().flat_map(|name| [log_of(name), editions_of(name)]));
         let end = |log: String| async move {
             let (slots, floors) = (format!("{log}/slots"), format!("{log}/floors"));
             let (slots, floors) =

@@ -26,7 +26,7 @@ impl Copier<'_> {
         let list_floors =
             || try_join_all(logs.iter().map(|log| self.list_both(format!("{log}/floors"))));
         let mut floors = list_floors().await?;
-        for _ in 0..ATTEMPTS {
+        for attempt in 1..=ATTEMPTS {
             let mut is_whole = true;
             for (log, floors) in logs.iter().zip(&floors) {
                 is_whole &= self.log(log, floors).await?;
@@ -34,7 +34,11 @@ impl Copier<'_> {
             // What has gone meanwhile was needed by none of what was copied before it.
             copy_referred().await?;
             let before = std::mem::replace(&mut floors, list_floors().await?);
-            if is_whole && before.iter().zip(&floors).all(|(a, b)| a.stored == b.stored) {
+            // What stays missing with no collection is damage, which a first run reports at its end.
+            let is_final = attempt == ATTEMPTS && self.run.last_backup().is_none();
+            if (is_whole || is_final)
+                && before.iter().zip(&floors).all(|(a, b)| a.stored == b.stored)
+            {
                 return Ok(());
             }
         }
@@ -53,8 +57,7 @@ impl Copier<'_> {
         let last = last_number(&copied);
         let has_last = last == 0 || self.is_same_slot(&slot_path(last)).await?;
         let floor = with_retries(|| floor.read()).await?;
-        if !(has_last || last < floor) || last_number(&floors.copied) > last_number(&floors.stored)
-        {
+        if !(has_last || last < floor) || !self.has_copys_floor(floors).await? {
             return Err(other_store());
         }
 
@@ -68,6 +71,9 @@ impl Copier<'_> {
         is_whole &= self.copy_new(&slots, Content::Sealed).await?;
         let stripes = self.folder(format!("{log}/stripes"), Content::Bulk).await?;
 
+        // The copy's readers go by the copy's floor.
+        let own_floor = Floor::new(self.to.clone(), &log.into());
+        let floor = if floor > 1 { floor.min(with_retries(|| own_floor.read()).await?) } else { 1 };
         let copied = slots.copied.into_keys().chain(stripes.copied.into_keys());
         self.note_obsolete(copied.filter(|it| leading_number(it).is_some_and(|it| it < floor)));
         Ok(is_whole)
@@ -92,6 +98,19 @@ impl Copier<'_> {
         (0..KEPT_CHECKPOINTS).for_each(|_| _ = listings.copied.pop_last());
         self.note_obsolete(listings.only_copied());
         Ok(are_all_copied && reaches_floor)
+    }
+
+    /// Whether the copy's last collection was one of the store's. Two histories that have the same
+    /// slots may have been collected at different times.
+    async fn has_copys_floor(&self, floors: &Listings) -> Result<bool> {
+        let number = last_number(&floors.copied);
+        if number == 0 || number > last_number(&floors.stored) {
+            return Ok(number == 0);
+        }
+        let path = numbered(&Path::from(&*floors.folder), number);
+        let (original, copy) = self.get_both(&path).await?;
+        let [original, copy] = [original, copy].map(|it| stored::digest(&path, &it?).ok());
+        Ok(original.zip(copy).is_none_or(|(original, copy)| original == copy))
     }
 
     /// Whether the store has the copy's slot at `path`, which stands for all before it.

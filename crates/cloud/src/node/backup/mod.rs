@@ -79,7 +79,7 @@ async fn run_once(
     copy: &Cloud,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    let run = Run::begin(&copy.context, collection_id(&read_control(from).await?)).await?;
+    let run = Run::begin(from, &copy.context).await?;
     let (to, room) = (&copy.context.store, Semaphore::new(objects::BYTES_UNDER_WAY as usize));
     let deferred = Mutex::default();
     let copier = Copier { from: &from.store, to, progress, run, room, deferred };
@@ -90,7 +90,9 @@ async fn run_once(
     };
     let Some(last_backup) = copier.run.last_backup() else {
         copier.settle(copy, &copied.await?).await?;
-        return copier.run.finish(to).await;
+        let faults = faults_of(&copy.context, &copy.cache).await?;
+        copier.run.finish(to).await?;
+        return report_damage(faults, from, &copy.cache).await;
     };
     let verified = async {
         let control = copied.await?;
@@ -112,6 +114,31 @@ async fn run_once(
     discard_unfinished_update(to).await.and(Err(refusal))
 }
 
+/// All that `verify` finds wrong with a store.
+async fn faults_of(store: &Arc<Context>, cache: &std::path::Path) -> Result<Vec<String>> {
+    let cloud = Cloud::alone(store.clone(), cache.into());
+    Ok(with_retries(|| Box::pin(cloud.verify())).await?.faults)
+}
+
+/// Fails if a first copy has any `faults`, unless it has them `from` a backup. That is being copied
+/// for a restore, which mends them or stops.
+async fn report_damage(
+    faults: Vec<String>,
+    from: &Arc<Context>,
+    cache: &std::path::Path,
+) -> Result<()> {
+    if faults.is_empty()
+        || (from.store.is_unrestored().await? && faults_of(from, cache).await? == faults)
+    {
+        faults.iter().for_each(|fault| tracing::warn!("{fault}"));
+        return Ok(());
+    }
+    Err(Error::Damaged(format!(
+        "the copy is finished, but it is not whole: {}. Keep your earlier backups, and verify the store",
+        faults.join("; ")
+    )))
+}
+
 impl Node {
     /// Does to this node's store what [`StoreAt::back_up`](crate::StoreAt::back_up) does.
     pub async fn back_up(&self, to: Arc<dyn ObjectStore>) -> Result<()> {
@@ -131,9 +158,10 @@ async fn verify_news(copy: &Cloud, control: &Control, last_backup: &LogEnds) -> 
         let publisher = &copy.vectors(control)?.publisher;
         with_retries(|| publisher.verify_epochs_from(first("epochs"))).await?;
     }
+    let uploads = &Arc::new(Mutex::default());
     let verify = |name: String| async move {
-        let (region, slot) = (copy.region(&name), first(&log_of(&name)));
-        on_any_core(async move { region.verify_from(slot).await }).await?;
+        let (region, slot, uploads) = (copy.region(&name), first(&log_of(&name)), uploads.clone());
+        on_any_core(async move { region.verify_from(slot, &uploads).await }).await?;
         if control.collection().is_some() {
             let (served, edition) = (copy.served(control, &name)?, first(&editions_of(&name)));
             on_any_core(async move { served.publication.verify_from(edition).await }).await?;
@@ -143,9 +171,10 @@ async fn verify_news(copy: &Cloud, control: &Control, last_backup: &LogEnds) -> 
     for_each(control.regions.clone(), |name| with_retries(move || verify(name.clone()))).await
 }
 
+/// It reads past damage, which a first run takes along and an update's own check finds.
 async fn read_control(context: &Arc<Context>) -> Result<Control> {
     let log = Log::<Control>::new(context.clone(), "control".into());
-    Ok(with_retries(|| log.refresh()).await?.state.clone())
+    with_retries(|| log.readable_state()).await
 }
 
 fn collection_id(control: &Control) -> Option<u64> {

@@ -36,8 +36,9 @@ pub(super) struct Update {
 }
 
 impl Run {
-    /// Marks the store `to` as being filled from a store with this `collection`.
-    pub async fn begin(to: &Arc<Context>, collection: Option<u64>) -> Result<Run> {
+    /// Marks the store `to` as being filled `from` another.
+    pub async fn begin(from: &Arc<Context>, to: &Arc<Context>) -> Result<Run> {
+        let collection = collection_id(&read_control(from).await?);
         let (store, mark, root) = (&to.store, Path::from(UNFINISHED), Path::default());
         let check_collection = |copied: Option<u64>| match copied {
             Some(_) if copied != collection => Err(other_store()),
@@ -59,9 +60,8 @@ impl Run {
         let last_backup = match Update::read(store).await? {
             Some(interrupted) => interrupted.last_backup,
             None => {
-                let control = read_control(to).await?;
-                check_collection(collection_id(&control))?;
-                LogEnds::read(store, &control.regions).await?
+                check_collection(collection_id(&read_control(to).await?))?;
+                LogEnds::read(store).await?
             }
         };
         let update = Update { id: u64::from_le_bytes(to.host.random()), last_backup };

@@ -105,6 +105,24 @@ impl Cloud {
         Ok(doubted.filter_map(|it| Some(it.restored?.version)).max().unwrap_or(0))
     }
 
+    /// A slot that this lost store once had, going by its own evidence or by that of the store which
+    /// is `restored` from it. It writes nothing.
+    pub(super) async fn slot_gone_from_lost_store(
+        &self,
+        control: &Control,
+        restored: &Cloud,
+    ) -> Result<Option<Sighting>> {
+        self.read_stored_evidence().await?;
+        restored.read_stored_evidence().await?;
+        let own = &restored.control.refresh().await?.state;
+        let mut sightings = restored.lost_among(own, restored.context.sightings.doubted()).await?;
+        // What was seen in the restored store's own later history was never the lost one's.
+        let own = own.restored_history();
+        sightings.retain(|it| it.restored != own || own == control.restored_history());
+        sightings.extend(self.context.sightings.doubted());
+        Ok(self.lost_among(control, sightings).await?.into_iter().next())
+    }
+
     fn stored_evidence(&self) -> Option<Sighting> {
         self.closure.stored.lock().clone().and_then(|(stored, _)| stored)
     }

@@ -31,6 +31,10 @@ pub(super) struct LostRegion {
     pub has_hole: bool,
     /// The adds that it has held. They count as held even where a snapshot has shared them.
     pub held: WriteSet,
+    /// Whether the restored store has slots that it lacks, other than a restore's.
+    pub backup_goes_on: bool,
+    /// Whether it has been restored since the logs parted.
+    pub was_restored: bool,
     graft: Option<Graft>,
 }
 
@@ -54,6 +58,7 @@ struct Survey {
     counts: Carried,
     damage: Vec<Error>,
     held: WriteSet,
+    has_restore: bool,
     /// Each slot with a rollback, and the version that it went back to.
     rollbacks: Vec<(u64, u64)>,
 }
@@ -71,6 +76,8 @@ impl Cloud {
         if backup.slot == 0 && self.control.refresh().await?.state.regions.contains(name) {
             report.note_loss("the backup's records", lacks_log(name))?;
         }
+        // Before its log, as the lost store of a drill goes on publishing.
+        let (published, _) = lost.cloud.last_published(&lost.control.state, name).await?;
         let Some(Divergence { tip: head, common, fault }) =
             report.unless_lost(&what, own.log().compare(log.log()).await)?
         else {
@@ -84,7 +91,7 @@ impl Cloud {
                 return Ok(None);
             }
         }
-        let (published, skipped) = lost.cloud.last_published(&lost.control.state, name).await?;
+        let (_, skipped) = lost.cloud.last_published(&lost.control.state, name).await?;
         log.set_skipped_rollbacks(skipped.clone());
         let start = common.unwrap_or(floor - 1);
         let survey = survey(&log, start, &head, &skipped).await?;
@@ -107,6 +114,10 @@ impl Cloud {
             }
             (None, common) => common.map(|_| backup.state.version),
         };
+        let backup_goes_on = match common {
+            Some(common) => self.goes_on_after(name, common).await?,
+            None => false,
+        };
         let has_hole = !survey.damage.is_empty();
         let region = LostRegion {
             name: name.into(),
@@ -117,10 +128,12 @@ impl Cloud {
             fork_version,
             has_hole,
             held: survey.held,
+            backup_goes_on,
+            was_restored: survey.has_restore,
             graft,
         };
 
-        let short = self.lost_end(&region, published, lost).await?;
+        let short = lost_end(&region, published, lost);
         for cause in fault.or(short).filter(|_| !has_hole).into_iter().chain(survey.damage) {
             report.note_loss(&what, cause)?;
         }
@@ -154,33 +167,14 @@ impl Cloud {
         }
     }
 
-    /// What shows that a lost log, which looks whole, has lost its last slots.
-    async fn lost_end(
-        &self,
-        LostRegion { name, head, common, .. }: &LostRegion,
-        published: u64,
-        lost: &LostStore<'_>,
-    ) -> Result<Option<Error>> {
-        let (own, end) = (self.region(name), head.slot);
-        let mut backup_goes_on = false;
-        if lost.restored == RestoredStore::Copy
-            && *common == Some(end)
-            && own.head().await?.slot > end
-        {
-            let next = own.acts(end + 1..=end + 1).try_next().await?.unwrap_or_default();
-            backup_goes_on = !next.acts.iter().any(|it| matches!(it.act, Act::Jump | Act::Restore));
+    /// Whether this store's log goes on after the slot `common` with one that no restore has written.
+    async fn goes_on_after(&self, name: &str, common: u64) -> Result<bool> {
+        let own = self.region(name);
+        if own.head().await?.slot == common {
+            return Ok(false);
         }
-        Ok(if published > end {
-            Some(Error::Damaged(format!(
-                "it has published slot {published}, but its log ends at {end}"
-            )))
-        } else if end == 0 && lost.control.state.regions.contains(name) {
-            Some(lacks_log(name))
-        } else if backup_goes_on {
-            Some(Error::Damaged(format!("its log ends at {end}, before the backup's does")))
-        } else {
-            short_log(name, end, lost.audited.region_slots.get(name).copied().unwrap_or(0))
-        })
+        let next = own.acts(common + 1..=common + 1).try_next().await?.unwrap_or_default();
+        Ok(!next.acts.iter().any(|it| matches!(it.act, Act::Jump | Act::Restore)))
     }
 
     /// The last slot that a region has published, and the versions of the rollbacks that it has
@@ -254,6 +248,23 @@ impl Cloud {
     }
 }
 
+/// What shows that a lost log, which looks whole, has lost its last slots.
+fn lost_end(region: &LostRegion, published: u64, lost: &LostStore<'_>) -> Option<Error> {
+    let (name, end) = (&region.name, region.head.slot);
+    let is_copy = lost.restored == RestoredStore::Copy;
+    if published > end {
+        Some(Error::Damaged(format!(
+            "it has published slot {published}, but its log ends at {end}"
+        )))
+    } else if end == 0 && lost.control.state.regions.contains(name) {
+        Some(lacks_log(name))
+    } else if is_copy && region.backup_goes_on && region.common == Some(end) {
+        Some(Error::Damaged(format!("its log ends at {end}, before the backup's does")))
+    } else {
+        short_log(name, end, lost.audited.region_slots.get(name).copied().unwrap_or(0))
+    }
+}
+
 /// Reads the slots after `start`, with their bodies.
 async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> Result<Survey> {
     let (mut slots, mut survey) = (log.acts(start + 1..=head.slot), Survey::default());
@@ -272,6 +283,7 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
                     held.for_each(|add| survey.held.insert(WriteId::of(&run, add)));
                     counts.deletes += one * run.writes.iter().filter(|it| !it.is_add).count() as u64
                 }
+                Act::Restore => survey.has_restore = true,
                 Act::Remove(_) => counts.deletes += one,
                 Act::DeleteRegion => counts.deleted_regions += one,
                 Act::Rollback { to, until } if to < until => {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_admin::{Action, Carried};
+use cellsync_admin::Carried;
 use cellsync_protocol::Digest;
 use cellsync_region::Author;
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip};
@@ -17,8 +17,9 @@ use object_store::path::Path;
 
 use super::Issued;
 use super::lost_region::LostRegion;
+use super::parting::COPY_IS_AHEAD;
 use crate::audit::Copied;
-use crate::control::{Control, Edit, Edited, Entry};
+use crate::control::{Control, Edit, Entry};
 use crate::node::Cloud;
 use crate::node::verify::short_log;
 use crate::{Error, Result};
@@ -27,6 +28,8 @@ use crate::{Error, Result};
 pub(super) struct LostStore<'a> {
     pub cloud: &'a Cloud,
     pub control: Arc<Tip<Control>>,
+    /// The last slot that both control logs have, unless they no longer reach back to that.
+    pub common: Option<u64>,
     /// How far its audit has read each log.
     pub audited: Copied,
     pub restored: RestoredStore,
@@ -78,13 +81,18 @@ impl Report {
     /// Notes that some of `what` is lost, and fails unless the operator has accepted that.
     pub fn note_loss(&mut self, what: &str, cause: impl std::fmt::Display) -> Result<()> {
         let fault = format!("{what} can't all be carried over: {cause}");
-        if !self.accepts_loss {
-            return Err(Error::Conflict(format!(
-                "{fault}. Give --accept-loss to carry over the rest"
-            )));
-        }
         self.list(fault);
-        Ok(())
+        self.stop_unless(self.accepts_loss)
+    }
+
+    /// Fails for all the losses so far, and for any later one, unless the operator `accepts_loss`.
+    fn stop_unless(&mut self, accepts_loss: bool) -> Result<()> {
+        self.accepts_loss = accepts_loss;
+        if accepts_loss || self.carried.faults.is_empty() {
+            return Ok(());
+        }
+        let faults = self.carried.faults.join(".\n");
+        Err(Error::Conflict(format!("{faults}. Give --accept-loss to carry over the rest")))
     }
 
     pub fn count(&mut self, more: &Carried) {
@@ -135,26 +143,19 @@ impl Cloud {
         author: Author,
         issued: &mut Issued,
     ) -> Result<(Carried, u64)> {
-        let mut report = Report::new(accepts_loss);
+        // The examination lists every loss, and only then stops.
+        let mut report = Report::new(true);
         let own = self.control.refresh().await?;
-        let lost = &self.examine_control(&own, lost, &mut report).await?;
+        let mut lost = self.examine_control(&own, lost, &mut report).await?;
+        let mut regions = self.examine_regions(&own.state, &lost, &mut report).await?;
+        if self.is_copy_ahead(&own, &lost, &regions).await.map_err(overtaken)? {
+            report.note_loss("the latest writes", COPY_IS_AHEAD)?;
+            lost.restored = RestoredStore::Snapshot;
+            regions = self.examine_regions(&own.state, &lost, &mut report).await?;
+        }
+        let (lost, theirs) = (&lost, &lost.control.state);
         let authority = report.unless_lost("the certificates", self.newer_authority(lost).await)?;
-        let theirs = &lost.control.state;
-        let mut names = BTreeSet::from_iter(&theirs.regions);
-        if !report.carried.faults.is_empty() {
-            // The slot that named a region may be the one that is lost.
-            names.extend(&own.state.regions);
-            names.extend(theirs.devices.values().flat_map(|device| &device.regions));
-        }
-        let mut jobs = Vec::new();
-        for name in names {
-            jobs.push((name.clone(), async move {
-                let mut report = Report::new(accepts_loss);
-                Ok((Box::pin(self.examine_region(name, lost, &mut report)).await?, report))
-            }));
-        }
-        let regions = report.absorb(lost.cloud.side_by_side(theirs, jobs).await?);
-        let regions = Vec::from_iter(regions.into_iter().flatten());
+        report.stop_unless(accepts_loss)?;
 
         let is_merged = lost.has_forked || regions.iter().any(LostRegion::needs_salvage);
         if lost.restored == RestoredStore::Snapshot {
@@ -195,13 +196,37 @@ impl Cloud {
         Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }))
     }
 
+    async fn examine_regions(
+        &self,
+        own: &Control,
+        lost: &LostStore<'_>,
+        report: &mut Report,
+    ) -> Result<Vec<LostRegion>> {
+        let theirs = &lost.control.state;
+        let mut names = BTreeSet::from_iter(&theirs.regions);
+        if !report.carried.faults.is_empty() {
+            // The slot that named a region may be the one that is lost.
+            names.extend(&own.regions);
+            names.extend(theirs.devices.values().flat_map(|device| &device.regions));
+        }
+        let mut jobs = Vec::new();
+        for name in names {
+            jobs.push((name.clone(), async move {
+                let mut report = Report::new(true);
+                Ok((Box::pin(self.examine_region(name, lost, &mut report)).await?, report))
+            }));
+        }
+        let regions = report.absorb(lost.cloud.side_by_side(theirs, jobs).await?);
+        Ok(regions.into_iter().flatten().collect())
+    }
+
     async fn examine_control<'a>(
         &self,
         Tip { slot, state: own, .. }: &Tip<Control>,
         lost: &'a Cloud,
         report: &mut Report,
     ) -> Result<LostStore<'a>> {
-        let audited = lost.audited_slots().await.unwrap_or_default();
+        let audited = lost.audited_slots().await?;
         let Divergence { tip, common, fault } =
             self.control.compare(&lost.control).await.map_err(overtaken)?;
         if own.collection().is_some() && tip.state.collection().is_none() && fault.is_none() {
@@ -213,6 +238,7 @@ impl Cloud {
         if common.is_none() {
             report.note_loss("tokens", TOO_OLD)?;
         }
+        self.note_signs_of_later_writes(lost, &tip.state, report).await?;
         let restored = if own.restored_version() > tip.state.restored_version() {
             RestoredStore::Successor
         } else if self.context.store.is_untouched_copy().await? {
@@ -222,7 +248,15 @@ impl Cloud {
         };
         let is_superseded = own.merged_version() > tip.state.restored_version();
         let has_forked = common != Some(tip.slot.min(*slot));
-        Ok(LostStore { cloud: lost, control: tip, audited, restored, is_superseded, has_forked })
+        Ok(LostStore {
+            cloud: lost,
+            control: tip,
+            common,
+            audited,
+            restored,
+            is_superseded,
+            has_forked,
+        })
     }
 
     /// Takes the lost store's devices, keys and settings, and names its `regions`.
@@ -237,8 +271,7 @@ impl Cloud {
         for _ in 0..ATTEMPTS {
             let own = self.control.refresh().await?;
             let common = self.control.compare(log).await.map_err(overtaken)?.common;
-            let mut edited =
-                self.edited_since(common, &own, lost.restored).await.map_err(overtaken)?;
+            let mut edited = self.edited_since(common, &own, lost).await.map_err(overtaken)?;
             if lost.is_superseded {
                 edited.keep_settings_of(&own.state);
             }
@@ -270,31 +303,6 @@ impl Cloud {
             return self.edit(Some(author), merge).await;
         }
         Err(self.control.contended())
-    }
-
-    /// What operators have decided in the restored store after the `common` slot, up to `tip`.
-    async fn edited_since(
-        &self,
-        common: Option<u64>,
-        tip: &Tip<Control>,
-        restored: RestoredStore,
-    ) -> Result<Edited> {
-        let mut edited = Edited::default();
-        match (restored, common) {
-            (RestoredStore::Copy, _) => {}
-            (RestoredStore::Successor, None) => edited = Edited::all_of(&tip.state),
-            // A token that the lost store has never ended is still good, or else newer.
-            (RestoredStore::Snapshot, None) => edited.keep_tokens_of(&tip.state),
-            (_, Some(common)) => {
-                for number in common + 1..=tip.slot {
-                    let slot = self.control.read(number, number).await?.remove(0);
-                    if slot.entry.author.is_none_or(|by| by.action != Action::Restore) {
-                        edited.note(&slot.entry);
-                    }
-                }
-            }
-        }
-        Ok(edited)
     }
 
     /// The lost store's certificate authority, if that is the one that tablets trust.

@@ -1,23 +1,23 @@
 //! Taking from the lost store the objects that a backup has damaged, or has lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellsync_store::stored;
+use cellsync_store::{leading_number, numbered, stored};
 use object_store::path::Path;
 
-use crate::Result;
 use crate::node::Cloud;
+use crate::{Error, Result};
 
-const FOLDERS: [&str; 5] = ["control", "regions", "published", "epochs", "uploads"];
+const FOLDERS: [&str; 6] = ["control", "audit", "regions", "published", "epochs", "uploads"];
 
 impl Cloud {
-    /// Mends what it can. It changes nothing in a sound store.
-    pub(super) async fn mend_from(&self, lost: &Cloud) -> Result<()> {
+    /// Mends what it can, and returns the faults that are left. It changes nothing in a sound store.
+    pub(super) async fn mend_from(&self, lost: &Cloud) -> Result<Vec<String>> {
         if Box::pin(self.verify()).await?.faults.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let (store, mut doubtful) = (&self.context.store, Vec::new());
+        let (store, mut doubtful) = (&self.context.store, BTreeMap::new());
         for folder in FOLDERS.map(Path::from) {
             let own =
                 BTreeSet::from_iter(store.list(&folder).await?.into_iter().map(|it| it.location));
@@ -30,7 +30,7 @@ impl Cloud {
                 match store.get(&path).await? {
                     Some(ours) if ours == theirs => {}
                     Some(ours) if digest(&ours) == digest(&theirs) => {
-                        doubtful.push((path, ours, theirs))
+                        doubtful.insert(path, theirs);
                     }
                     Some(ours) if digest(&ours).is_some() => {}
                     _ => store.put(&path, theirs).await?,
@@ -38,14 +38,14 @@ impl Cloud {
             }
         }
         self.take_published_slots(lost).await?;
-        self.try_replacing(doubtful).await
+        self.replace_blamed(doubtful).await
     }
 
     /// A log's last slots are known to be missing if their region has published them.
     async fn take_published_slots(&self, lost: &Cloud) -> Result<()> {
-        let Ok(control) = self.control.refresh().await else { return Ok(()) };
+        let Some(control) = unless_damaged(self.control.refresh().await)? else { return Ok(()) };
         for name in &control.state.regions {
-            let Ok(head) = self.region(name).head().await else { continue };
+            let Some(head) = unless_damaged(self.region(name).head().await)? else { continue };
             let (published, _) = self.last_published(&control.state, name).await?;
             self.region(name).log().copy_up_to(head, lost.region(name).log(), published).await?;
         }
@@ -53,21 +53,40 @@ impl Cloud {
     }
 
     /// Blobs and the bodies of slots don't show by themselves which of two copies is the damaged one.
-    /// So the lost store's are kept only if they leave fewer faults.
-    async fn try_replacing(&self, doubtful: Vec<(Path, Bytes, Bytes)>) -> Result<()> {
-        let (store, faults) = (&self.context.store, Box::pin(self.verify()).await?.faults.len());
-        if doubtful.is_empty() || faults == 0 {
-            return Ok(());
-        }
-        for (path, _, theirs) in &doubtful {
-            store.put(path, theirs.clone()).await?;
-        }
-        if Box::pin(self.verify()).await?.faults.len() >= faults {
-            for (path, ours, _) in doubtful {
-                store.put(&path, ours).await?;
+    /// So one is replaced only if `verify` blames it, and doesn't blame the lost store's in its place.
+    async fn replace_blamed(&self, mut doubtful: BTreeMap<Path, Bytes>) -> Result<Vec<String>> {
+        let store = &self.context.store;
+        loop {
+            // It stops at a region's first fault, so each round may uncover more.
+            let faults = Box::pin(self.verify()).await?.faults;
+            let mut tried = BTreeMap::new();
+            for fault in &faults {
+                tried.extend(doubtful.extract_if(.., |path, _| blames(fault, path)).next());
+            }
+            if tried.is_empty() {
+                return Ok(faults);
+            }
+            let left = store.trying(tried.clone(), Box::pin(self.verify())).await?.faults;
+            for (path, theirs) in tried {
+                if !left.iter().any(|fault| blames(fault, &path)) {
+                    store.put(&path, theirs).await?;
+                }
             }
         }
-        Ok(())
+    }
+}
+
+/// Whether a `fault` may be the object's at `path`. That of a stripe names its slot.
+fn blames(fault: &str, path: &Path) -> bool {
+    let slot = path.as_ref().rsplit_once("/stripes/").zip(leading_number(path));
+    let slot = slot.map(|((log, _), number)| numbered(&format!("{log}/slots").into(), number));
+    slot.iter().chain([path]).any(|name| fault.contains(name.as_ref()))
+}
+
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::Damaged(_)) => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

@@ -11,6 +11,7 @@ mod lost_region;
 mod lost_store;
 mod mend;
 mod own_writes;
+mod parting;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,7 +98,8 @@ impl Cloud {
             for region in versions.keys().filter(|_| lost.is_none()) {
                 self.region(region).note_lost_reader().await?;
             }
-            let has_every_write = carried.as_ref().is_some_and(|it| it.faults.is_empty());
+            let has_every_write =
+                !accept_loss && carried.as_ref().is_some_and(|it| it.faults.is_empty());
             let time_floor = if has_every_write { 0 } else { version.max(issued.time) };
             let last_edits = |control: &Control| {
                 let mut edits = if drill { control.revoke_all() } else { vec![] };

@@ -75,6 +75,15 @@ struct OwnWrite {
     time: u64,
     /// There is one if the back office made it here, and it took the cloud's time.
     office: Option<OfficeWrite>,
+    /// There is one if it is a promotion, which is no newer than its capture.
+    promotes: Option<Promoted>,
+}
+
+/// The capture that a promotion took.
+#[derive(Clone)]
+enum Promoted {
+    OfBackup,
+    Since(WriteId),
 }
 
 /// Where the log has a write of the back office.
@@ -149,7 +158,7 @@ impl OwnWrites {
         let mut slots = log.acts(self.through + 1..=last);
         while let Some(slot) = slots.try_next().await? {
             let mut captures = 0;
-            for LoggedAct { act, origin, version, timestamps } in slot.acts {
+            for LoggedAct { act, origin, version, timestamps, is_promotion } in slot.acts {
                 let office = |kind| Some(OfficeWrite { kind, slot: slot.number, version });
                 let unstamped = |kind| OwnWrite { office: office(kind), ..OwnWrite::default() };
                 let by_office = |kind, id: &str| {
@@ -182,7 +191,12 @@ impl OwnWrites {
                             }
                         }
                     }
-                    Act::Upsert(it) => self.note(&it.id, by_office(OfficeKind::Upsert, &it.id)),
+                    Act::Upsert(it) => {
+                        let promotes = is_promotion.then(|| self.held_capture(&it.id));
+                        let upsert = by_office(OfficeKind::Upsert, &it.id);
+                        let office = upsert.office.filter(|_| !is_promotion);
+                        self.note(&it.id, OwnWrite { promotes, office, ..upsert })
+                    }
                     Act::Patch { id, .. } => self.note(&id, unstamped(OfficeKind::Patch)),
                     Act::Remove(it) => self.note(&it.id, by_office(OfficeKind::Delete, &it.id)),
                     Act::Import(parts) => {
@@ -210,6 +224,11 @@ impl OwnWrites {
         write.name.iter().for_each(|name| self.names.insert(name.clone()));
         self.ids.entry(Key::of(id)).or_insert_with(|| id.into());
         self.by_key.entry(Key::of(id)).or_default().push(write);
+    }
+
+    fn held_capture(&self, id: &str) -> Promoted {
+        let last = self.writes_to(id).iter().rfind(|write| write.is_held);
+        last.and_then(|write| write.name.clone()).map_or(Promoted::OfBackup, Promoted::Since)
     }
 
     fn note_rollback(&mut self, version: u64, undo: Undo, origin: Option<u64>) {
@@ -290,7 +309,12 @@ impl OwnWrites {
     /// Whether `write` has made or removed a record or a capture, and comes after the `lost` writes.
     fn outlasts(&self, write: &OwnWrite, lost: &WriteSet) -> bool {
         let is_rolled_back = write.office.is_some_and(|it| self.rolled_back.has(it.version));
-        write.is_new_to(lost) && !write.is_patch() && !is_rolled_back
+        let is_new = match &write.promotes {
+            Some(Promoted::OfBackup) => false,
+            Some(Promoted::Since(capture)) => !lost.contains(capture),
+            None => write.is_new_to(lost),
+        };
+        is_new && !write.is_patch() && !is_rolled_back
     }
 
     /// Whether the back office has deleted `id`. That ends a held capture even if it is rolled back.
@@ -377,6 +401,7 @@ impl OwnWrite {
             is_first_mode: run.effect == Effect::InFirstMode,
             time: write.timestamp.time,
             office: None,
+            promotes: None,
         }
     }
 

@@ -254,5 +254,5 @@ async fn a_backup_of_a_replaced_history_takes_the_deletes_of_the_one_that_replac
     let third = tuesday.start_idle().await;
     restore(&third, &monday, false).await.unwrap();
     assert_eq!(present(&third, "a b c t%2F1").await, "a c t%2F1");
-    assert_eq!(third.get("/v1/devices/t").await["regions"], json!(["north"]));
+    assert_eq!(third.get("/v1/devices/t").await["regions"], json!(["south"]));
 }

@@ -12,8 +12,10 @@ pub enum Op {
     Capture(String),
     Hold(String),
     TabletDelete(String),
-    /// An import or a promotion too. The payload is a moment, as every payload is.
+    /// An import too. The payload is a moment, as every payload is.
     Upsert(String, Moment),
+    /// Of the capture that was made at that moment.
+    Promote(String, Moment),
     Patch(String),
     Delete(String),
     Rollback(Moment),
@@ -42,7 +44,9 @@ impl Model {
     /// This backup, once it is restored after `lost`.
     pub fn restored_after(&self, lost: &Model) -> Model {
         let mut carried = lost.0.clone();
-        carried.retain(|_, op| !matches!(op, Op::Upsert(..) | Op::Patch(_) | Op::Version(_)));
+        carried.retain(|_, op| {
+            !matches!(op, Op::Upsert(..) | Op::Promote(..) | Op::Patch(_) | Op::Version(_))
+        });
         Model(self.0.clone().into_iter().chain(carried).collect())
     }
 
@@ -61,7 +65,19 @@ impl Model {
         for (&moment, op) in &self.0 {
             let State { records, held, feed, .. } = &mut state;
             match op.clone() {
-                Op::Upsert(..) | Op::Patch(_) if undone.contains(&moment) => {}
+                Op::Upsert(..) | Op::Promote(..) | Op::Patch(_) if undone.contains(&moment) => {}
+                // A snapshot may have promoted what the lost store had ended or replaced.
+                Op::Promote(id, made) => {
+                    let ends_it = |(at, op): (&Moment, &Op)| match op {
+                        Op::Delete(other) => *other == id && !undone.contains(at),
+                        Op::TabletDelete(other) | Op::Capture(other) => *other == id,
+                        op => matches!(op, Op::DeleteRegion),
+                    };
+                    if !self.0.range(made..moment).any(ends_it) {
+                        held.retain(|_, capture| *capture != made);
+                        records.insert(id, made);
+                    }
+                }
                 Op::Delete(id) if undone.contains(&moment) => _ = held.remove(&id),
                 Op::Delete(id) | Op::TabletDelete(id) => {
                     _ = (held.remove(&id), records.remove(&id))

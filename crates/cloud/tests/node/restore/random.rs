@@ -107,7 +107,7 @@ impl History {
             35..44 => {
                 node.promote_newest([&id]).await;
                 if let Some(&payload) = state.held.get(&id) {
-                    self.note(Op::Upsert(id, payload));
+                    self.note(Op::Promote(id, payload));
                 }
             }
             44..51 => self.roll_back().await,

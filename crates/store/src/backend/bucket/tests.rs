@@ -245,3 +245,42 @@ async fn keys_in_a_file_are_renewed_and_outlast_a_file_that_is_half_written() {
     sleep(Duration::from_millis(1100)).await;
     write_and_read(&store).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_answer_that_is_no_whole_listing_does_not_pass_for_an_empty_one() {
+    for body in [
+        "<Error><Code>InternalError</Code></Error>",
+        "<html><body>Sign in</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated>",
+        "",
+    ] {
+        let mock = Mock::start().await;
+        let store = open(&mock, &[]).await.unwrap();
+        store.put(&"folder/name".into(), "bytes").await.unwrap();
+        let mut left = Some(body);
+        mock.intercept(move |_| left.take().map(IntoResponse::into_response));
+        assert_eq!(store.list(&"folder".into()).await.unwrap().len(), 1, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn behind_a_proxy_that_strips_codes_a_false_404_hides_no_object() {
+    let (mock, false_404s) = (Mock::start().await, Arc::new(AtomicU32::new(0)));
+    let left = false_404s.clone();
+    mock.intercept(move |request| {
+        let is_false = || left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+        let path = request.uri().path();
+        (path.ends_with("/12") || (path.ends_with("/11") && is_false()))
+            .then(|| StatusCode::NOT_FOUND.into_response())
+    });
+    let store = open(&mock, &[]).await.unwrap();
+    for name in ["slots/10", "slots/11", "slots/13"] {
+        store.put(&name.into(), "bytes").await.unwrap();
+    }
+    assert_eq!(store.get(&"slots/12".into()).await.unwrap(), None);
+    false_404s.store(1, Relaxed);
+    assert_eq!(store.get(&"slots/11".into()).await.unwrap().unwrap(), "bytes");
+    false_404s.store(100, Relaxed);
+    assert!(store.get(&"slots/11".into()).await.is_err());
+}

@@ -21,6 +21,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::settings::is_region;
@@ -81,7 +82,10 @@ impl HttpService for Transport {
                 StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
             );
             let Some(pause) = is_throttled.then(|| pauses.next()).flatten() else {
-                return Ok(response);
+                return match is_listing(&request) && response.status().is_success() {
+                    true => whole_listing(response).await,
+                    false => Ok(response),
+                };
             };
             activity.iter().for_each(|activity| activity.note_throttled(pause));
             // Read to its end, the reply leaves its connection fit for the next request.
@@ -125,6 +129,40 @@ impl Transport {
             });
             HttpResponseBody::new(body.map_err(move |error| classify(error, &method)))
         }))
+    }
+}
+
+fn is_listing(request: &HttpRequest) -> bool {
+    request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"))
+}
+
+/// The root of a listing's XML, and what says whether it goes on.
+#[derive(Deserialize)]
+enum Listing {
+    #[serde(rename_all = "PascalCase")]
+    ListBucketResult {
+        #[serde(default)]
+        is_truncated: bool,
+        #[serde(default)]
+        next_continuation_token: String,
+    },
+}
+
+/// S3 may send 200 and then an error. The library takes any XML for a listing, and any listing with no
+/// token for the last page. This makes each a broken transfer, which it repeats.
+async fn whole_listing(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    match quick_xml::de::from_reader(&body[..]) {
+        Ok(Listing::ListBucketResult { is_truncated, next_continuation_token })
+            if !is_truncated || !next_continuation_token.is_empty() =>
+        {
+            Ok(Response::from_parts(head, body.into()))
+        }
+        _ => {
+            let fault = std::io::Error::other("the answer is no whole listing");
+            Err(HttpError::new(HttpErrorKind::Interrupted, fault))
+        }
     }
 }
 

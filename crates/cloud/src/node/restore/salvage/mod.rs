@@ -319,6 +319,8 @@ impl Salvage<'_> {
                     .filter(|_| {
                         (is_held || later != Later::Writes) && run.effect != Effect::Overtaken
                     })
+                    // Then the restored store's copy came first, and the lost one was sent again.
+                    .filter(|_| !progress.is_past_own)
                     .map(|time| (Effect::InFirstMode, run.cloud_time.and(Some(time)))),
                 false => Some((effect, run.cloud_time)),
             });

@@ -1,0 +1,62 @@
+//! Telling the end of a log from a slot that the store has lost.
+//!
+//! Both read as "no such object". A log has a gap if a later slot is stored too, other than by a
+//! [graft](super::graft), which stores its first slot last.
+
+use std::time::Duration;
+
+use cellsync_protocol::v2::LogPosition;
+use tokio::time::Instant;
+
+use super::{Log, State};
+use crate::store::stored;
+use crate::{Error, Result};
+
+/// How often a node that follows a log makes sure of its end.
+const CHECK_INTERVAL: Duration = Duration::from_mins(15);
+/// The same for the control log. A revocation returns only this long after it is logged.
+const CONTROL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl<S: State> Log<S> {
+    /// Whether the slot after `end` is lost. A node's first read of a log lists all later slots. Its
+    /// others, which requests wait for, ask only for the nearest, and only now and then.
+    pub(super) async fn ends_at_gap(&self, end: u64, is_first_read: bool) -> Result<bool> {
+        let (began, checked) = (Instant::now(), *self.gap_checked.lock());
+        let is_control = self.folder.as_ref() == "control";
+        let interval = if is_control { CONTROL_CHECK_INTERVAL } else { CHECK_INTERVAL };
+        let beyond = if is_first_read {
+            self.slots.any_after(end + 1).await?
+        } else if checked.is_some_and(|at| began - at < interval) {
+            return Ok(false);
+        } else {
+            self.slots.exists(end + 2).await?.then_some(end + 2)
+        };
+        let is_gap = match beyond {
+            // In this order, so that a graft or a collection which ends meanwhile shows no gap.
+            Some(beyond) => {
+                !self.is_grafting_after(end).await?
+                    && !self.slots.exists(end + 1).await?
+                    && self.floor().await? <= end + 1
+                    && self.slots.exists(beyond).await?
+            }
+            None => false,
+        };
+        *self.gap_checked.lock() = (!is_gap).then_some(began);
+        Ok(is_gap)
+    }
+
+    /// Whether the store has a slot after the one that this node has `created`, which follows another.
+    pub(super) async fn has_filled_gap(&self, created: LogPosition) -> Result<bool> {
+        let has_stranger = async || match self.slots.get(created.slot + 1).await {
+            Err(Error::Damaged(_)) => Ok(false),
+            next => next.map(|next| next.is_some_and(|next| next.parent != created.digest)),
+        };
+        Ok(has_stranger().await?
+            && !self.is_grafting_after(created.slot - 1).await?
+            && has_stranger().await?)
+    }
+
+    pub(super) fn gap_at(&self, number: u64) -> Error {
+        stored::damaged(&self.folder, &format!("lacks slot {number}"))
+    }
+}

@@ -27,24 +27,30 @@ impl<S: State> Log<S> {
     }
 
     /// Forgets what this node knew, and returns the newest state that the stored slots bear out.
-    pub(super) async fn load_checkpoint(&self) -> Result<Arc<Tip<S>>> {
+    /// A short log's last stored slot comes with it, as one listing shows both.
+    pub(super) async fn load_checkpoint(&self) -> Result<(Arc<Tip<S>>, Option<u64>)> {
         let (store, folder) = (&self.context.store, self.checkpoints());
         self.slots.forget();
         self.floor.forget();
-        let saved = store.list_numbers(&folder).await?;
+        let slots = self.folder.clone().join("slots");
+        let (saved, last) =
+            match store.list_numbers_at_once(&self.folder, [&folder, &slots]).await? {
+                Some([saved, mut slots]) => (saved, slots.pop().or(Some(0))),
+                None => (store.list_numbers(&folder).await?, None),
+            };
         // A collection saves a checkpoint before it raises the floor.
         if saved.is_empty() {
             self.floor.search_from_start();
         }
         for slot in saved.into_iter().rev() {
             match store.get_versioned(&numbered(&folder, slot)).await {
-                Ok(Some(tip)) if self.is_stored(&tip).await? => return Ok(Arc::new(tip)),
+                Ok(Some(tip)) if self.is_stored(&tip).await? => return Ok((Arc::new(tip), last)),
                 Ok(_) => {}
                 Err(error @ Error::Damaged(_)) => tracing::error!(%error, "skipped a checkpoint"),
                 Err(error) => return Err(error),
             }
         }
-        Ok(Arc::default())
+        Ok((Arc::default(), last))
     }
 }
 

@@ -36,7 +36,7 @@ impl<S: State> Log<S> {
 
         let mut tip = match other.load_checkpoint().await {
             Err(Error::Damaged(_)) => Arc::default(),
-            saved => saved?,
+            saved => saved?.0,
         };
         if common == Some(own.slot) && tip.slot < own.slot {
             tip = own;
@@ -67,7 +67,7 @@ impl<S: State> Log<S> {
         }
         let mut tip = match self.load_checkpoint().await {
             Err(Error::Damaged(_)) => Tip::default(),
-            saved => Tip::clone(&*saved?),
+            saved => Tip::clone(&saved?.0),
         };
         for number in self.slots.list().await? {
             if let Some(slot) = self.first_readable((number > tip.slot).then_some(number)).await? {

@@ -20,11 +20,18 @@ const CONTROL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 impl<S: State> Log<S> {
     /// Whether the slot after `end` is lost. A node's first read of a log lists all later slots. Its
     /// others, which requests wait for, ask only for the nearest, and only now and then.
-    pub(super) async fn ends_at_gap(&self, end: u64, is_first_read: bool) -> Result<bool> {
+    pub(super) async fn ends_at_gap(
+        &self,
+        end: u64,
+        is_first_read: bool,
+        last_listed: Option<u64>,
+    ) -> Result<bool> {
         let (began, checked) = (Instant::now(), *self.gap_checked.lock());
         let is_control = self.folder.as_ref() == "control";
         let interval = if is_control { CONTROL_CHECK_INTERVAL } else { CHECK_INTERVAL };
-        let beyond = if is_first_read {
+        let beyond = if last_listed.is_some() {
+            last_listed.filter(|&last| last > end + 1)
+        } else if is_first_read {
             self.slots.any_after(end + 1).await?
         } else if checked.is_some_and(|at| began - at < interval) {
             return Ok(false);

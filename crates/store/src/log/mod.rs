@@ -373,15 +373,15 @@ impl<S: State> Log<S> {
                 Box::pin(self.forget_if_lost()).await?;
             }
             let era = self.context.sightings.era();
-            let start = match known.take() {
-                Some(tip) => tip,
+            let (start, last_listed) = match known.take() {
+                Some(tip) => (tip, None),
                 None => self.load_checkpoint().await?,
             };
             // A node that is far behind gets there sooner from a checkpoint.
             let limit = if resumed { 2 * self.context.tuning.checkpoint_slots } else { u64::MAX };
             let Some((tip, slots)) = self.follow(start.clone(), limit).await? else { continue };
             let rooted = async { Ok(tip.slot > start.slot || self.is_stored(&start).await?) };
-            let at_gap = Box::pin(self.ends_at_gap(tip.slot, !resumed));
+            let at_gap = Box::pin(self.ends_at_gap(tip.slot, !resumed, last_listed));
             let (floor, rooted, at_gap) =
                 tokio::try_join!(biased; self.floor.read(), rooted, at_gap)?;
             if rooted && floor <= start.slot.max(1) {

@@ -77,13 +77,31 @@ impl Store {
         Ok(objects.iter().filter_map(|object| number_of(&object.location)).collect())
     }
 
-    /// Any of those that is above `after`. A bucket doesn't list the lower ones for this.
+    /// The same for several folders in `parent`, if one page of a listing has all of that.
+    pub async fn list_numbers_at_once<const N: usize>(
+        &self,
+        parent: &Path,
+        folders: [&Path; N],
+    ) -> Result<Option<[Vec<u64>; N]>> {
+        // An error may be of an object in none of the folders, so it is left to their own listings.
+        let list = || async {
+            Ok(self.objects.list(Some(parent)).take(LIST_PAGE).try_collect::<Vec<_>>().await.ok())
+        };
+        let page = self.call("list", 0, list).await?.filter(|page| page.len() < LIST_PAGE);
+        let Some(mut page) = page else { return Ok(None) };
+        page.retain(|object| !self.is_hidden(&object.location));
+        page.sort_by(|a, b| a.location.cmp(&b.location));
+        let numbers =
+            |folder| page.iter().filter_map(|it| number_in(folder, &it.location)).collect();
+        Ok(Some(folders.map(numbers)))
+    }
+
+    /// Any of a folder's numbers that is above `after`. A bucket doesn't list the lower ones for this.
     pub async fn any_number_after(&self, folder: &Path, after: u64) -> Result<Option<u64>> {
         let find = || async {
             let mut listing = self.objects.list_with_offset(Some(folder), &numbered(folder, after));
             while let Some(ObjectMeta { location, .. }) = listing.try_next().await? {
-                let is_later = |&it: &u64| it > after && location == numbered(folder, it);
-                let number = number_of(&location).filter(is_later);
+                let number = number_in(folder, &location).filter(|&number| number > after);
                 if number.is_some() && !self.is_hidden(&location) {
                     return Ok(number);
                 }
@@ -104,6 +122,10 @@ impl Store {
         // A marker's name ends in a slash, which the S3 library drops. What is left names no object.
         Ok(object.size == 0 && Box::pin(self.head(path)).await?.is_none())
     }
+}
+
+fn number_in(folder: &Path, path: &Path) -> Option<u64> {
+    number_of(path).filter(|&number| *path == numbered(folder, number))
 }
 
 fn number_of(path: &Path) -> Option<u64> {

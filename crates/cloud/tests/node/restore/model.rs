@@ -78,7 +78,7 @@ impl Model {
                         records.insert(id, made);
                     }
                 }
-                Op::Delete(id) if undone.contains(&moment) => _ = held.remove(&id),
+                Op::Delete(_) if undone.contains(&moment) => {}
                 Op::Delete(id) | Op::TabletDelete(id) => {
                     _ = (held.remove(&id), records.remove(&id))
                 }

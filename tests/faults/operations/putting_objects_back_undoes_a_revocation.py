@@ -1,0 +1,72 @@
+"""Putting the lost objects back undoes the revocations that the closed cloud has confirmed.
+
+The store goes back, and the cloud closes. "Revocations and wipes still work", so the operator
+revokes a key and a stolen tablet. Then the operator opens the cloud as operations.md says: "put the
+lost objects back". The revocations took the names of lost slots of the control log. Copying over
+them undoes both in silence. Copying only what is missing leaves a broken chain, on which no node
+starts.
+
+Right: after either way of copying, the cloud is open, and what it confirmed as revoked is refused.
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+from bucket import attempt, node_on, staged, vectors
+from rig import Refused, status_of
+
+
+def case(rig, name, overwrites):
+    live, snapshot, later = (rig.dir / f"{name}-{part}" for part in ("live", "snapshot", "later"))
+    node = node_on(rig, live)
+    node.upsert("r", ["a"], vectors(1))
+    key = rig.cli("keys", "create", "--name", "leaver")
+    stolen, honest = rig.tablet(f"{name}-stolen", node.url), rig.tablet(f"{name}-honest", node.url)
+    stolen.sync(30)
+    node.kill()
+    shutil.copytree(live, snapshot)
+    node.start()
+    for at in range(4):
+        rig.cli("enroll", f"later{at}", "--region", "r")
+    honest.sync(30)
+    node.kill()
+    live.rename(later)
+    snapshot.rename(live)
+    node.start()
+    assert status_of(lambda: honest.sync(3)) != 200
+    assert status_of(lambda: node.upsert("r", ["b"], vectors(1))) == 503, "the cloud is not closed"
+
+    def revoke():
+        rig.cli("keys", "revoke", "leaver")
+        rig.cli("revoke", f"{name}-stolen", "--wipe")
+
+    if not os.environ.get("CONTROL"):
+        revoke()
+        assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
+    node.kill()
+
+    def copy(source, target):
+        if overwrites or not Path(target).exists():
+            shutil.copy(source, target)
+
+    shutil.copytree(later, live, dirs_exist_ok=True, copy_function=copy)
+    try:
+        node.start()
+        if os.environ.get("CONTROL"):
+            revoke()
+        node.upsert("r", ["secret"], vectors(1, seed=2))
+    except (RuntimeError, Refused) as failure:
+        print(f"{name}: the cloud doesn't open: {failure}")
+        return True
+    written = status_of(
+        lambda: node.call("POST", "/v1/regions/r/changes", {"delete": ["a"]}, key=key)
+    )
+    status_of(lambda: stolen.sync(10))
+    found = stolen.ids(vectors(1)[0])
+    print(f"{name}: the revoked key's delete gets {written}; the stolen tablet finds {found}")
+    print("  verify:", *attempt(rig, "verify", "--store", live))
+    return written != 401 or bool(found)
+
+
+staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "adding", False)]))

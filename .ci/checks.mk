@@ -6,7 +6,7 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python install kotlin swift demo
+CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python faults install kotlin swift demo
 SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
@@ -31,8 +31,8 @@ endef
 packages:
 	$(begin)
 	apt-get -qq update
-	apt-get -qq install -y bubblewrap chromium curl debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
-	    haproxy libjna-java nginx qemu-user
+	apt-get -qq install -y bubblewrap chromium curl debootstrap e2fsprogs faketime gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
+	    haproxy iproute2 libjna-java libxxhash0 nginx openssl qemu-user strace
 	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.
@@ -66,12 +66,12 @@ ceph: debug-build ceph-install
 	    trap 'tools/ceph.sh stop $(target)/ceph-data' EXIT
 	    variables=$$(tools/ceph.sh start $(target)/ceph $(target)/ceph-data)
 	    eval "$$variables"
-	    cargo test --locked --workspace --test sockets -- --include-ignored
+	    tools/test-some.sh --test sockets -- --include-ignored
 	)
 
 nginx: debug-build packages
 	$(begin)
-	cargo test --locked --workspace --test commands -- --ignored nginx
+	tools/test-some.sh --test commands -- --ignored nginx
 
 # From the history, so the clone must not be shallow.
 earlier-build:
@@ -84,7 +84,7 @@ earlier-build:
 releases: debug-build earlier-build
 	$(begin)
 	CELLSYNC_EARLIER=$(target)/releases/target/debug/cellsync \
-	    cargo test --locked --workspace --test commands -- --ignored releases
+	    tools/test-some.sh --test commands -- --ignored releases
 
 # These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
 windows: packages
@@ -103,7 +103,7 @@ ios:
 no-fma: debug-build packages
 	$(begin)
 	CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER="qemu-x86_64 -cpu Westmere" \
-	    nice cargo test --locked --workspace --test codec format::
+	    nice tools/test-some.sh --test codec format::
 
 arm: packages
 	$(begin)
@@ -120,6 +120,12 @@ release-build:
 python: release-build packages
 	$(begin)
 	tools/test-python.sh
+
+# After Python, for its virtual environment.
+faults: python c earlier-build
+	$(begin)
+	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/target/debug/cellsync \
+	    CELLSYNC_C_LIB=$(target)/debug/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
 # After Python, since both have pip build in one folder.
 install: python

@@ -45,4 +45,4 @@ alignments=$($gnu-readelf --segments --wide "$out/$triple/emulated/libcellsync_m
 # These tests start their own program again, which the host can't run without the emulator.
 android_cargo test --tests -- --skip a_fault_in_another_mapping --skip a_forked_worker
 CELLSYNC_OTHER_DEVICE="$qemu $out/$triple/emulated/cellsync-device" \
-    cargo test --locked --workspace --test commands -- --ignored other_systems
+    tools/test-some.sh --test commands -- --ignored other_systems

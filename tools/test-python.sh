@@ -8,7 +8,7 @@ PATH=$target/venv/bin:$target/release:$PATH
 
 cargo build --release --locked -p cellsync-cli
 python3 -m venv "$target/venv"
-pip install --quiet . matplotlib mypy pandas pyarrow pytest ruff -r examples/requirements.txt
+pip install --quiet . cbor2 matplotlib mypy pandas pyarrow pytest ruff -r examples/requirements.txt
 
 ruff format --check --quiet .
 ruff check --quiet .

@@ -39,4 +39,4 @@ wine wineboot --init
 # The codec's sweeps of recall are slow, and its other tests show that it gives the same bits.
 windows_cargo test --tests --no-fail-fast -- --skip encoding:: --skip crowds::
 CELLSYNC_OTHER_DEVICE="wine $out/$triple/emulated/cellsync-device.exe" \
-    cargo test --locked --workspace --test commands -- --ignored other_systems
+    tools/test-some.sh --test commands -- --ignored other_systems

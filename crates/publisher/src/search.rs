@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Anchors;
 use cellsync_index::{Candidate, HitPage, Plan, Round, Rounds, SearchRequest, Stretch, Survey};
+use cellsync_region::history::RawRecord;
 use cellsync_store::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -15,6 +16,7 @@ use super::Publication;
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::Coded;
+use super::snapshot::Snapshot;
 use super::storage::decode;
 
 /// How many stretches of a region one scan reads and scores at once.
@@ -75,6 +77,14 @@ impl Publication {
         self.scan(snapshot, &plan, &region).await.map(ControlFlow::Break)
     }
 
+    /// [`Publication::record`], and the version that was read.
+    pub async fn versioned_record(&self, id: &str) -> Result<(u64, Option<RawRecord>)> {
+        let read = |snapshot: Latest| async move {
+            Ok((snapshot.manifest.version, self.record_in(&snapshot, id).await?))
+        };
+        self.reading(0, read).await
+    }
+
     /// The projection of a record's original vector.
     async fn liked_point(&self, snapshot: &Latest, id: &str) -> Result<Vec<f32>> {
         let absent = || Error::NotFound(format!("like: there is no record {id:?}"));
@@ -108,14 +118,14 @@ impl Publication {
     /// One round's candidates in the store, for a plan without `text`, and their version.
     pub(super) async fn scan_round(
         &self,
-        snapshot: Latest,
+        snapshot: &Snapshot,
         plan: &Arc<Plan<'static>>,
         round: &Round,
         region: &Arc<str>,
     ) -> Result<(u64, Vec<Candidate>)> {
         let anchors =
-            &RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?.anchors;
-        let store = StoredRegion { publication: self, snapshot: &snapshot, region, anchors };
+            &RegionMetadata::load(&self.shared.space, &self.blobs, snapshot).await?.anchors;
+        let store = StoredRegion { publication: self, snapshot, region, anchors };
         Ok((snapshot.manifest.version, store.best_of(plan, round, &Arc::default()).await?))
     }
 }
@@ -134,7 +144,7 @@ fn search_replica(
 /// One version of a region, as the store has it.
 struct StoredRegion<'a> {
     publication: &'a Publication,
-    snapshot: &'a Latest,
+    snapshot: &'a Snapshot,
     region: &'a Arc<str>,
     anchors: &'a Anchors,
 }

@@ -3,6 +3,7 @@
 //! The regions that have replicas are searched as one index, so a region that is far from the query
 //! costs little. The others are scanned in the store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellsync_index::{Candidate, Plan, Round};
@@ -11,6 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::Publication;
+use super::publish::Latest;
 use super::search_replica::SearchReplica;
 
 /// How many regions of one search wait to be scanned at once. Other searches get turns between them.
@@ -31,14 +33,16 @@ struct WarmRegion {
     publication: Arc<Publication>,
     name: Arc<str>,
     version: u64,
+    is_pinned: bool,
     records: cellsync_index::Snapshot,
     replica: Option<Arc<SearchReplica>>,
 }
 
-/// A region to search at `version` or later.
+/// A region to search at `version`, or at a later one unless it is pinned.
 struct Target {
     publication: Arc<Publication>,
     version: u64,
+    is_pinned: bool,
     replica: Option<Arc<SearchReplica>>,
 }
 
@@ -47,14 +51,16 @@ enum Reached {
     Store(String, Result<(u64, Vec<Candidate>)>),
 }
 
-/// Runs `round` of a plan without `text`, over each region's snapshot in memory or a later one.
+/// Runs `round` of a plan without `text`, over each region at its `pinned` version. One that has none
+/// is searched at its snapshot in memory or a later one.
 pub async fn search_regions(
     regions: Vec<Arc<Publication>>,
+    pinned: &BTreeMap<String, u64>,
     plan: &Arc<Plan<'static>>,
     round: &Round,
 ) -> RoundOutcome {
     let mut outcome = RoundOutcome::default();
-    let mut targets = start_replicas(regions, &mut outcome).await;
+    let mut targets = start_replicas(regions, pinned, &mut outcome).await;
     while !targets.is_empty() {
         let reach = Vec::from_iter(targets.drain(..).map(|target| target.reach(plan, round)));
         let (mut reached, mut warm) = (stream::iter(reach).buffered(PARALLEL_SCANS), Vec::new());
@@ -81,15 +87,25 @@ pub async fn search_regions(
 }
 
 /// Sets each region's replica on its way, if it has room. A region that fails goes into `outcome`.
-async fn start_replicas(regions: Vec<Arc<Publication>>, outcome: &mut RoundOutcome) -> Vec<Target> {
+async fn start_replicas(
+    regions: Vec<Arc<Publication>>,
+    pinned: &BTreeMap<String, u64>,
+    outcome: &mut RoundOutcome,
+) -> Vec<Target> {
     let Some(shared) = regions.first().map(|region| &region.shared) else { return Vec::new() };
     let snapshots = join_all(regions.iter().map(|region| region.covering(0))).await;
     let (mut targets, mut sizes) = (Vec::new(), Vec::new());
     for (region, snapshot) in regions.iter().zip(snapshots) {
         match snapshot {
             Ok(snapshot) => {
-                let (publication, version) = (region.clone(), snapshot.manifest.version);
-                targets.push(Target { publication, version, replica: None });
+                let (publication, pin) = (region.clone(), pinned.get(&region.name).copied());
+                let version = pin.unwrap_or(snapshot.manifest.version);
+                targets.push(Target {
+                    publication,
+                    version,
+                    is_pinned: pin.is_some(),
+                    replica: None,
+                });
                 sizes.push((region.name.as_str(), snapshot.record_bytes));
             }
             Err(error) => outcome.versions.push((region.name.clone(), Err(error))),
@@ -109,9 +125,11 @@ impl Target {
 
     /// The region's replica if that is ready, and otherwise its candidates in the store.
     async fn reach(self, plan: &Arc<Plan<'static>>, round: &Round) -> Reached {
-        let Target { publication, version, replica } = self;
+        let Target { publication, version, is_pinned, replica } = self;
         let name = Arc::from(publication.name.as_str());
-        let ready = || replica.as_ref().and_then(|replica| replica.at(version));
+        let ready = || {
+            replica.as_ref()?.at(version).filter(|&(reached, _)| reached == version || !is_pinned)
+        };
         let context = publication.shared.context.clone();
         // The replica may become ready while a scan waits for its turn.
         let _scan = match ready() {
@@ -120,10 +138,16 @@ impl Target {
         };
         if let Some((version, records)) = ready() {
             let records = records.distrusted();
-            let region = WarmRegion { publication, name, version, records, replica };
+            let region = WarmRegion { publication, name, version, is_pinned, records, replica };
             return Reached::Replica(Box::new(region));
         }
-        let scan = |snapshot| publication.scan_round(snapshot, plan, round, &name);
+        let (publication, name) = (&publication, &name);
+        let scan = |newest: Latest| async move {
+            let version = if is_pinned { version } else { newest.manifest.version };
+            publication
+                .scan_round(&publication.snapshot_at(&newest, version).await?, plan, round, name)
+                .await
+        };
         Reached::Store(name.to_string(), publication.reading(version, scan).await)
     }
 }
@@ -131,8 +155,13 @@ impl Target {
 impl WarmRegion {
     /// The region as a target again, without its replica if that is damaged.
     fn into_retry(self) -> Target {
-        let WarmRegion { publication, version, records, replica, .. } = self;
-        Target { publication, version, replica: replica.filter(|_| !records.is_damaged()) }
+        let WarmRegion { publication, version, is_pinned, records, replica, .. } = self;
+        Target {
+            publication,
+            version,
+            is_pinned,
+            replica: replica.filter(|_| !records.is_damaged()),
+        }
     }
 }
 

@@ -294,3 +294,77 @@ async fn a_search_like_a_record_that_is_deleted_meanwhile_names_a_version_that_h
     }
     assert!(answers > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_rounds_of_a_grouped_search_keep_to_one_version() {
+    let mut tuning = Tuning::default();
+    tuning.publish.searched_bytes = 80 << 20;
+    let nodes = three_nodes(&Cluster::new(tuning)).await;
+    let request = query(json!({"group_by": "asset", "k": 3}));
+    nodes[0].ok(SEARCH, request.clone()).await;
+    wait(10).await;
+    nodes.iter().for_each(|node| *node.link.read_delay.lock() = Duration::from_millis(50));
+    let patch = |asset| json!({"patch": [{"id": "0", "payload": {"asset": asset}}]});
+    for delay_ms in (0..600).step_by(25) {
+        let (found, patched) = tokio::join!(
+            async {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                nodes[0].ok(SEARCH, request.clone()).await
+            },
+            async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                change(&nodes[1], 0, patch(-1)).await
+            }
+        );
+        let ids = Vec::from_iter(found["hits"].as_array().unwrap().iter().map(|hit| &hit["id"]));
+        let is_patched = found["versions"]["r0"] == patched;
+        assert_eq!(ids, if is_patched { ["0", "1", "40"] } else { ["0", "40", "42"] }, "{found}");
+        change(&nodes[1], 0, patch(0)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grouped_search_has_no_hit_of_a_region_that_it_loses_between_rounds() {
+    for delay_ms in (0..1200).step_by(50) {
+        let nodes = three_nodes(&Cluster::new(Tuning::default())).await;
+        let request = query(json!({"group_by": "asset", "k": 3}));
+        nodes[0].ok(SEARCH, request.clone()).await;
+        wait(10).await;
+        nodes.iter().for_each(|node| *node.link.read_delay.lock() = Duration::from_millis(50));
+        let (found, _) = tokio::join!(
+            async {
+                tokio::time::sleep(Duration::from_millis(900)).await;
+                nodes[0].ok(SEARCH, request).await
+            },
+            async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                nodes[1].ok("DELETE /v1/regions/r0", Value::Null).await
+            }
+        );
+        let first = usize::from(found["versions"]["r0"].is_null());
+        assert_eq!(numbers(&found), [first, 40, 42], "{delay_ms} ms: {found}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_of_all_regions_like_a_record_names_a_version_that_has_it() {
+    let nodes = three_nodes(&Cluster::new(Tuning::default())).await;
+    nodes.iter().for_each(|node| *node.link.read_delay.lock() = Duration::from_millis(50));
+    let mut statuses = BTreeSet::new();
+    for delay_ms in (0..1500).step_by(25) {
+        let version = change(&nodes[1], 0, json!({"upsert": [record(0)]})).await;
+        let ((status, found), _) = tokio::join!(
+            async {
+                tokio::time::sleep(Duration::from_millis(600)).await;
+                nodes[0].ask(SEARCH, json!({"like": {"id": "0", "region": "r0"}})).await
+            },
+            async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                change(&nodes[1], 0, json!({"delete": ["0"]})).await
+            }
+        );
+        assert!(status == 404 || found["versions"]["r0"] == version, "{delay_ms} ms: {found}");
+        statuses.insert(status);
+    }
+    assert_eq!(statuses.len(), 2);
+}

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use self::request::parse_request;
 pub(super) use self::share::serve_share;
-use self::share::{Coverage, Liked, Question, catch_up_all};
+use self::share::{Coverage, Liked, Pins, Question, catch_up_all};
 use super::auth::Access;
 use super::regions::{caught_up, hold_filter, page_response};
 use super::replies::ReplyRoom;
@@ -71,16 +71,17 @@ async fn find(
         Some(named) => Vec::from_iter(named.iter().cloned()),
         None => Vec::from_iter(control.regions.iter().cloned()),
     };
-    let liked = match &request.like {
-        Some(like) => Some(look_up(cloud, control, like, &regions).await?),
-        None => None,
+    let (liked, pin) = match &request.like {
+        Some(like) => Some(look_up(cloud, control, like, &regions).await?).unzip(),
+        None => (None, None),
     };
+    let pinned = Pins::from_iter(liked.as_ref().map(|liked| liked.region.clone()).zip(pin));
     let (page, coverage) = if control.collection().is_some() {
         let question = Question { body: body.into(), liked };
         let search = Search::new(cloud, control, question, request)?;
         let bytes = search.most_bytes(regions.len(), cloud.cluster.nodes_up());
         let _room = cloud.work.reserve(&access.account(), "", bytes).await;
-        search.run(regions).await
+        search.run(regions, pinned).await
     } else {
         (HitPage::default(), catch_up_all(cloud, control, regions).await.0)
     };
@@ -94,16 +95,26 @@ impl Search<'_> {
         self.plan.most_bytes(1 + nodes.min(regions)) + regions * REGION_BYTES
     }
 
-    async fn run(&self, mut regions: Vec<String>) -> (HitPage, BTreeMap<String, Coverage>) {
+    /// Runs all the rounds at one version of each region: the `pinned` one, or else the first met.
+    async fn run(
+        &self,
+        mut regions: Vec<String>,
+        mut pinned: Pins,
+    ) -> (HitPage, BTreeMap<String, Coverage>) {
         let (mut rounds, mut coverage) = (Rounds::new(&self.plan), BTreeMap::new());
         while let Some(round) = rounds.next_round() {
-            let findings = self.spread(round, regions.clone(), Vec::new()).await;
-            for (region, now) in findings.coverage {
-                let least = coverage.entry(region).or_insert(now);
-                *least = now.min(*least);
+            let findings = self.spread(round, &pinned, regions.clone(), Vec::new()).await;
+            let (is_first, asked) = (coverage.is_empty(), regions.len());
+            pinned =
+                findings.versions().map(|(region, version)| (region.clone(), version)).collect();
+            regions.retain(|region| pinned.contains_key(region));
+            coverage.extend(findings.coverage);
+            if is_first || regions.len() == asked {
+                rounds.take(findings.best);
+            } else {
+                // The earlier rounds may have taken hits from a region that is lost now.
+                rounds = Rounds::new(&self.plan);
             }
-            regions.retain(|region| matches!(coverage.get(region), Some(Coverage::Version(_))));
-            rounds.take(findings.best);
         }
         (rounds.finish(), coverage)
     }
@@ -116,13 +127,13 @@ fn refuse_absent(named: &Option<BTreeSet<String>>, is_absent: impl Fn(&str) -> b
     }
 }
 
-/// The record of `like`, in a search of `regions`.
+/// The record of `like`, in a search of `regions`, and the version that has it.
 async fn look_up(
     cloud: &Cloud,
     control: &Control,
     Like { id, region }: &Like<'_>,
     regions: &[String],
-) -> Answer<Liked> {
+) -> Answer<(Liked, u64)> {
     let region = match (region, regions) {
         (Some(region), _) => region.to_string(),
         (None, [only]) => only.clone(),
@@ -130,6 +141,6 @@ async fn look_up(
     };
     let absent = || ApiError::not_found(format!("like: {region} has no record {id:?}"));
     let (served, _) = caught_up(cloud, control, &region).await?.1.ok_or_else(absent)?;
-    let record = served.publication.record(id).await?.ok_or_else(absent)?;
-    Ok(Liked { vector: record.vector, region })
+    let (version, record) = served.publication.versioned_record(id).await?;
+    Ok((Liked { vector: record.ok_or_else(absent)?.vector, region }, version))
 }

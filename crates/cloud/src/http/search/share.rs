@@ -38,7 +38,10 @@ pub(super) struct Liked {
     pub region: String,
 }
 
-/// One node's request to another.
+/// The version at which each of some regions must be searched.
+pub(super) type Pins = BTreeMap<String, u64>;
+
+/// One node's request to another. Its [`Pins`] follow it, but 0.3.0 neither sends nor reads those.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Share {
     pub question: Question,
@@ -64,6 +67,14 @@ pub(super) enum Coverage {
 }
 
 impl Findings {
+    /// The regions that were searched, with their versions.
+    pub fn versions(&self) -> impl Iterator<Item = (&String, u64)> {
+        self.coverage.iter().filter_map(|(region, coverage)| match coverage {
+            Coverage::Version(version) => Some((region, *version)),
+            Coverage::Failed | Coverage::Absent => None,
+        })
+    }
+
     pub fn join(&mut self, round: &Round, other: Findings) {
         self.coverage.extend(other.coverage);
         round.join(&mut self.best, other.best);
@@ -77,12 +88,16 @@ pub(in crate::http) async fn serve_share(
     body: Body,
 ) -> Answer<Vec<u8>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    let Share { question, round, regions } =
-        postcard::from_bytes(&body).map_err(ApiError::invalid)?;
+    let (Share { question, round, regions }, rest) =
+        postcard::take_from_bytes(&body).map_err(ApiError::invalid)?;
+    let pinned = match rest {
+        [] => Pins::new(),
+        pins => postcard::from_bytes(pins).map_err(ApiError::invalid)?,
+    };
     let (request, _) = parse_request(&question.body)?;
     let search = Search::new(&cloud, access.control(), question, request)?;
     let _room = cloud.shares.reserve("", "", search.most_bytes(regions.len(), 1)).await;
-    let findings = Box::pin(search.here(&round.unpack(&search.plan), regions)).await;
+    let findings = Box::pin(search.here(&round.unpack(&search.plan), &pinned, regions)).await;
     postcard::to_stdvec(&findings).map_err(ApiError::internal)
 }
 
@@ -107,9 +122,15 @@ impl<'a> Search<'a> {
     }
 
     /// Runs a round over `regions` on this node.
-    pub(super) async fn here(&self, round: &Round, regions: Vec<String>) -> Findings {
+    pub(super) async fn here(
+        &self,
+        round: &Round,
+        pinned: &Pins,
+        regions: Vec<String>,
+    ) -> Findings {
         let (mut coverage, published) = catch_up_all(self.cloud, self.control, regions).await;
-        let RoundOutcome { versions, best } = search_regions(published, &self.plan, round).await;
+        let RoundOutcome { versions, best } =
+            search_regions(published, pinned, &self.plan, round).await;
         for (region, version) in versions {
             let covered = version.map_or_else(|error| failed(&region, &error), Coverage::Version);
             coverage.insert(region, covered);

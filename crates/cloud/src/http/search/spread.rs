@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 
 use super::Search;
-use super::share::{Coverage, Findings, Share};
+use super::share::{Coverage, Findings, Pins, Share};
 
 impl Search<'_> {
     /// Runs a round over `regions`, each on its writer. This node stands in for the writers that have
@@ -16,6 +16,7 @@ impl Search<'_> {
     pub(super) fn spread<'a>(
         &'a self,
         round: &'a Round,
+        pinned: &'a Pins,
         regions: Vec<String>,
         tried: Vec<String>,
     ) -> BoxFuture<'a, Findings> {
@@ -25,8 +26,8 @@ impl Search<'_> {
             shares.entry(writer.filter(|url| !tried.contains(url))).or_default().push(region);
         }
         let searches = shares.into_iter().map(|(writer, regions)| match writer {
-            Some(url) => self.delegate(round, regions, url, tried.clone()).boxed(),
-            None => self.here(round, regions).boxed(),
+            Some(url) => self.delegate(round, pinned, regions, url, tried.clone()).boxed(),
+            None => self.here(round, pinned, regions).boxed(),
         });
         let join = |shares: Vec<Findings>| {
             let mut findings = Findings::default();
@@ -40,24 +41,36 @@ impl Search<'_> {
     async fn delegate(
         &self,
         round: &Round,
+        pinned: &Pins,
         mut regions: Vec<String>,
         url: String,
         mut tried: Vec<String>,
     ) -> Findings {
-        let mut findings = self.ask(round, &regions, &url).await.unwrap_or_default();
+        let mut findings = self.ask(round, pinned, &regions, &url).await.unwrap_or_default();
         regions.retain(|it| matches!(findings.coverage.get(it), None | Some(Coverage::Failed)));
         tried.push(url);
-        findings.join(round, self.spread(round, regions, tried).await);
+        findings.join(round, self.spread(round, pinned, regions, tried).await);
         findings
     }
 
-    /// A node gives no findings if it is lost or busy, or if its release lacks the route.
-    async fn ask(&self, round: &Round, regions: &[String], url: &str) -> Option<Findings> {
+    /// A node gives no findings if it is lost or busy, or if its release lacks the route or the pins.
+    async fn ask(
+        &self,
+        round: &Round,
+        pinned: &Pins,
+        regions: &[String],
+        url: &str,
+    ) -> Option<Findings> {
         let share =
             Share { question: self.question.clone(), round: round.pack(), regions: regions.into() };
-        let body = postcard::to_stdvec(&share).expect("plain data");
+        let body = postcard::to_stdvec(&(share, pinned)).expect("plain data");
         let request = Request::post("/peer/v2/search").body(body.into()).expect("a fixed path");
         let answer = self.cloud.cluster.forward_to(url, &request).await.answer?;
-        answer.status().is_success().then(|| postcard::from_bytes(answer.body()).ok())?
+        let findings: Findings =
+            answer.status().is_success().then(|| postcard::from_bytes(answer.body()).ok())??;
+        let has_kept_pins = findings
+            .versions()
+            .all(|(region, version)| pinned.get(region).is_none_or(|&pin| pin == version));
+        has_kept_pins.then_some(findings)
     }
 }

@@ -97,8 +97,8 @@ That job asks for no text, so the further reads are a cost to plain searches und
 ## The finer rules of splitting and ranking
 
 - Case, accents, full-width forms and the punctuation inside a word are ignored. The digits of all scripts are the same, so `7699` finds `٧٦٩٩`.
-- A decimal point or comma is kept, so `1,5` finds `1.5` and `15` doesn't. The pieces `1` and `5` find it too. A point or comma before exactly three digits may only group thousands,
-  and is ignored. So are several points in one number, as in `15.03.25`.
+- A decimal point or comma is kept, so `1,5` finds `1.5` and `15` doesn't. A number with its decimals is one piece. Several points in one number, as in `15.03.25`, are punctuation.
+  A payload with a point that [has two readings](bugs/match-passed-other-numbers.md) is split in both ways.
 - In a payload, a word of up to six bytes and a number are one code even across a space, unless the word is one of 24 English stop words. So `arr 7613` is a code, and `in 1987` is two words.
   `AT 1000` is two words too: `AT-1000` finds it, but doesn't rank it as that code.
 - Chinese, Japanese, Korean, Thai and their neighbours are indexed by each character and each pair of characters.
@@ -108,11 +108,10 @@ That job asks for no text, so the further reads are a cost to plain searches und
 the regions searched and the tablet's own captures. A filter doesn't change the weights. A word counts once however often a record has it, and of two
 records with the same words the shorter comes first. Of a long text, the 12 rarest words count, and up to 100 rare codes.
 
-**With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Having all the words is worth about 1.1 if one of them is unique,
-and falls to 0.6 if all are common. The two are added. So common words lift the near records that have them, but don't push the nearest out.
+**With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Having all the words takes a near record 0.6 of the way to 1,
+and that [fades](bugs/common-word-pushed-the-nearest-out.md) at six times the tenth's distance past the nearest. A record that must have a rare word gains up to 1.1 more, at any distance.
 
-Such a search weighs each index's 256 best matches and the 11 nearest records, or `k` of each if that is more. If those matches tie, it weighs the 40 nearest.
-So when thousands of records tie on their words, one that is only fairly near may be missed. To get the nearest records that have some words, filter by `match`.
+Such a search weighs each index's 256 best matches and the 11 nearest records, or `k` of each if that is more. It then [searches by the vector](bugs/tied-words-lost-the-best-hits.md) among the records whose words could still make them hits.
 
 A word with a digit also matches wherever its runs of letters and of digits stand side by side, in order. So `AB12-CD34` matches `AB-12-CD-34-EF-56`, and `ARR-7621` matches `ARR - 7621`.
 To tell that, a filter reads the payloads that have all the runs in that field but not the word itself.

@@ -129,6 +129,11 @@ impl Anchors {
         next.map_or(Ok(()), |_| Err(CodeError))
     }
 
+    /// Roughly how far a code's original is from its decoded point.
+    pub fn error_of(&self, code: &[u8]) -> Result<f32, CodeError> {
+        Ok(Code::parse(&self.space, code)?.error(&self.space))
+    }
+
     #[inline(always)]
     pub(crate) fn parse(&self, id: AnchorId) -> Result<Code<'_>, CodeError> {
         Code::parse(&self.space, self.get(id).ok_or(CodeError)?)

@@ -28,7 +28,7 @@ pub(crate) struct Pages {
     group_by: Option<&'static str>,
     /// What the searching tablet's own ids start with.
     own_prefix: Option<String>,
-    records: BTreeSet<(Option<Arc<str>>, String)>,
+    records: BTreeSet<(Arc<str>, String)>,
     groups: BTreeSet<String>,
 }
 
@@ -50,12 +50,11 @@ impl Pages {
     /// Checks a page against `all` the hits that a plain search had at the same moment. Returns
     /// whether the page is the last.
     pub fn check(&mut self, page: Found, all: &[Hit]) -> Result<bool> {
-        let earlier = self.records.clone();
         for hit in &page.hits {
             let is_same = |other: &Hit| (&other.id, &other.payload) == (&hit.id, &hit.payload);
             ensure!(all.iter().any(is_same), "a page has {hit:?}, which a plain search lacks");
-            ensure!(!earlier.contains(&self.identity(hit)), "a page repeats {hit:?}");
-            self.records.insert(self.identity(hit));
+            let is_new = self.records.insert((hit.region.clone(), hit.id.clone()));
+            ensure!(is_new, "a page repeats {hit:?}");
             for value in self.groups_of(hit) {
                 ensure!(self.groups.insert(value), "{hit:?} is a second hit of its group");
             }
@@ -69,13 +68,11 @@ impl Pages {
     }
 
     fn check_nothing_is_left(&self, all: &[Hit]) -> Result<()> {
-        let (shown, others): (Vec<_>, Vec<_>) =
-            all.iter().partition(|hit| self.records.contains(&self.identity(hit)));
-        // A hit that has been overwritten since stands for its new group too.
-        let mut groups = self.groups.clone();
-        groups.extend(shown.into_iter().flat_map(|hit| self.groups_of(hit)));
-        for hit in others {
-            ensure!(!self.groups_of(hit).is_disjoint(&groups), "the pages ended without {hit:?}");
+        for hit in all.iter().filter(|hit| !self.may_have_shown(hit, all)) {
+            ensure!(
+                !self.groups_of(hit).is_disjoint(&self.groups),
+                "the pages ended without {hit:?}"
+            );
         }
         Ok(())
     }
@@ -84,9 +81,11 @@ impl Pages {
         self.group_by.map(|field| values_at(hit, field)).unwrap_or_default()
     }
 
-    /// A tablet's own capture is the same hit in any region.
-    fn identity(&self, hit: &Hit) -> (Option<Arc<str>>, String) {
+    /// A tablet's own capture may have moved from a region that no longer has it.
+    fn may_have_shown(&self, hit: &Hit, all: &[Hit]) -> bool {
         let is_own = self.own_prefix.as_ref().is_some_and(|prefix| hit.id.starts_with(prefix));
-        ((!is_own).then(|| hit.region.clone()), hit.id.clone())
+        let has_left = |region| !all.iter().any(|it| (&it.region, &it.id) == (region, &hit.id));
+        let mut shown = self.records.iter().filter(|(_, id)| *id == hit.id);
+        shown.any(|(region, _)| *region == hit.region || (is_own && has_left(region)))
     }
 }

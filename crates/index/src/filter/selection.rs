@@ -45,14 +45,12 @@ pub(crate) struct Selection {
 impl Selection {
     pub(super) fn new(filter: &Filter, records: &Records) -> Selection {
         let live = records.live_words();
+        if filter.is_empty() {
+            return Selection::of_bits(live.to_vec());
+        }
         let mut bits = if live.len() >= SPARE_WORDS { SPARE_BITS.take() } else { Vec::new() };
         // Any row that damage has put past the end is looked up in one more word.
         bits.resize(live.len() + 1, 0);
-        if filter.is_empty() {
-            bits.splice(.., live.iter().copied().chain([0]));
-            let count = count_set(&bits);
-            return Selection { bits, count, stretches: vec![(0, count)] };
-        }
         let (shards, damaged): (Vec<_>, Vec<_>) =
             records.shards().partition(|shard| records.is_shard_intact(shard));
         let (mut pieces, mut workers) = (Piece::cut(&mut bits, &shards), Workers::default());
@@ -81,6 +79,13 @@ impl Selection {
             }
         });
         Selection { bits, count: stretches.values().sum(), stretches: Vec::from_iter(stretches) }
+    }
+
+    /// The rows that have their bit set.
+    pub fn of_bits(mut bits: Vec<u64>) -> Selection {
+        bits.push(0);
+        let count = count_set(&bits);
+        Selection { bits, count, stretches: vec![(0, count)] }
     }
 
     pub fn contains(&self, row: Row) -> bool {

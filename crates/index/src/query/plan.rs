@@ -25,6 +25,8 @@ pub struct Plan<'a> {
     /// The regions that have the record of `like`.
     pub(super) liked_in: Vec<Arc<str>>,
     device: Option<&'a str>,
+    /// The regions that the device searches.
+    regions: Vec<Arc<str>>,
 }
 
 impl<'a> Plan<'a> {
@@ -49,7 +51,19 @@ impl<'a> Plan<'a> {
             filter = Some(Cow::Owned(filter.unwrap_or_default().into_owned().owned_by(owner)));
         }
         let (space, k, liked_in) = (space.clone(), k.unwrap_or(DEFAULT_K), Vec::new());
-        Ok(Plan { space, point, text, k, filter, group_by, cursor, like, liked_in, device })
+        Ok(Plan {
+            space,
+            point,
+            text,
+            k,
+            filter,
+            group_by,
+            cursor,
+            like,
+            liked_in,
+            device,
+            regions: Vec::new(),
+        })
     }
 
     /// The record whose point the caller has to look up.
@@ -71,11 +85,28 @@ impl<'a> Plan<'a> {
         self.like().is_some_and(|like| like.id == id && self.liked_in.contains(region))
     }
 
-    /// What a cursor knows a hit by. The region of a device's own capture is no part of that, since a
+    /// Takes the regions that a device searches.
+    pub fn set_regions(&mut self, regions: Vec<Arc<str>>) {
+        self.regions = regions;
+    }
+
+    /// What a cursor knows a hit by. It knows a device's own capture without its region too, since a
     /// reassignment may move the capture between two pages.
-    pub(super) fn cursor_hash(&self, hit: &Candidate) -> u64 {
-        let is_own = hit.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device);
-        record_hash(if is_own { "" } else { &hit.region }, &hit.id)
+    pub(super) fn cursor_hashes(&self, hit: &Candidate) -> impl Iterator<Item = u64> {
+        let anywhere = self.is_own(hit).then(|| record_hash("", &hit.id));
+        anywhere.into_iter().chain([record_hash(&hit.region, &hit.id)])
+    }
+
+    /// Whether an earlier page had this record. An own capture has moved only if the region in which
+    /// it was shown is no longer searched.
+    pub(super) fn has_shown(&self, record: &Candidate) -> bool {
+        let was_in = |region: &str| self.cursor.has_shown(record_hash(region, &record.id));
+        was_in(&record.region)
+            || (self.is_own(record) && was_in("") && !self.regions.iter().any(|it| was_in(it)))
+    }
+
+    fn is_own(&self, record: &Candidate) -> bool {
+        record.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device)
     }
 }
 

@@ -153,21 +153,24 @@ impl<'a> Rounds<'a> {
             findings.recurring += 1;
             return;
         }
-        let hash = plan.cursor_hash(&candidate);
+        let was_shown = plan.has_shown(&candidate);
         let mut groups = groups_of(&candidate.payload, plan.group_by.as_deref());
         let is_taken =
             |group: &Group| settled.contains(&group.hash) || plan.cursor.has_shown(group.hash);
+        // A hit of an earlier page may have joined another group since, which still needs a hit.
         let is_best_of_group = if groups.is_empty() {
-            findings.recurring += 1;
             settled.insert(record_hash(&candidate.region, &candidate.id))
-        } else if groups.iter().any(is_taken) {
+        } else if was_shown || groups.iter().any(is_taken) {
             groups.retain(is_taken);
             false
         } else {
             true
         };
-        if is_best_of_group && !plan.cursor.has_shown(hash) {
-            shown.extend(groups.iter().map(|group| group.hash).chain([hash]));
+        findings.recurring += usize::from(groups.is_empty());
+        if is_best_of_group && !was_shown {
+            shown.extend(
+                groups.iter().map(|group| group.hash).chain(plan.cursor_hashes(&candidate)),
+            );
             hits.push(candidate);
         }
         findings.settled.extend(groups.into_iter().filter(|group| settled.insert(group.hash)));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::{Candidate, HitPage, Plan, Rank, Round, Rounds, text};
-use crate::{Hit, Original, Query, Ranker, Snapshot, search};
+use crate::filter::Selection;
+use crate::search::search_among;
+use crate::{Hit, Original, Query, Ranker, Snapshot};
 
 /// Some indexes, each with its region.
 pub type Indexes<'a> = &'a [(&'a Arc<str>, &'a Snapshot)];
@@ -35,7 +37,7 @@ impl Plan<'_> {
 
     /// A round's candidates among some indexes, best first, for a plan without `text`.
     pub fn nearest_in(&self, round: &Round, indexes: Indexes<'_>) -> Vec<Candidate> {
-        self.nearest(round, indexes, self.point.as_ref().expect("like is resolved"))
+        self.nearest(round, indexes, self.point.as_ref().expect("like is resolved"), None)
     }
 
     pub(super) fn nearest(
@@ -43,9 +45,11 @@ impl Plan<'_> {
         round: &Round,
         indexes: Indexes<'_>,
         point: &[f32],
+        selections: Option<Vec<Selection>>,
     ) -> Vec<Candidate> {
         let snapshots = Vec::from_iter(indexes.iter().map(|(_, snapshot)| *snapshot));
-        let found = search(&snapshots, Query { point, k: round.k, filter: round.filter(self) });
+        let query = Query { point, k: round.k, filter: round.filter(self) };
+        let found = search_among(&snapshots, query, selections);
         let candidate = |Hit { part, distance, record }| Candidate {
             rank: Rank::by_distance(distance),
             region: indexes[part].0.clone(),

@@ -110,10 +110,13 @@ impl Plan<'_> {
     /// be a hit, and dropping it early spares a second round.
     fn first_of_its_groups(&self) -> impl FnMut(&Candidate) -> bool {
         let mut met = FxHashSet::default();
-        move |Candidate { region, id, payload, .. }| {
+        move |candidate @ Candidate { region, id, payload, .. }| {
             let groups = groups_of(payload, self.group_by.as_deref());
             let hashes = Vec::from_iter(groups.iter().map(|group| group.hash));
-            groups.is_empty() || self.is_liked(region, id) || met.insert(hashes)
+            groups.is_empty()
+                || self.is_liked(region, id)
+                || self.has_shown(candidate)
+                || met.insert(hashes)
         }
     }
 }

@@ -10,14 +10,12 @@ use rustc_hash::FxHashSet;
 use super::sources::{Indexes, VisitUnindexed};
 use super::{Candidate, Plan, Rank, Round};
 use crate::records::{Records, Row};
-use crate::{DistanceScale, PayloadTerms, Ranker, TextQuery, WordCounts, WordScore};
+use crate::{DistanceScale, PayloadTerms, Ranker, Snapshot, TextQuery, WordCounts, WordScore};
 
-/// Beside a vector, each index gives at least this many matches of the words. Many records tie on
-/// their words, and the vector must choose among those.
+/// Beside a vector, each index gives at least this many matches of the words, which spares most
+/// searches a second one by the vector.
 const LEAST_MATCHES: usize = 256;
-/// If even more tie, this many of the nearest records are tried against the words. That takes twice
-/// as long as a plain search, so otherwise only those are that the scale of distances needs.
-const NEAREST_AMONG_TIES: usize = 40;
+/// The scale of distances needs so many.
 const LEAST_NEAREST: usize = 11;
 
 /// A row that has some of the words.
@@ -47,13 +45,66 @@ impl Plan<'_> {
         ranker: &Ranker<'_>,
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
-        let rows = self.best_rows(round, indexes, ranker);
-        let is_tied = |rows: &Vec<(Row, WordScore)>| {
-            rows.len() >= LEAST_MATCHES && rows[LEAST_NEAREST].1.ties_with(rows[rows.len() - 1].1)
-        };
-        let depth = if rows.iter().any(is_tied) { NEAREST_AMONG_TIES } else { LEAST_NEAREST };
-        let deeper = round.with_k(round.k.max(depth));
-        let mut best = self.nearest_by_relevance(&deeper, indexes, ranker, unindexed);
+        let select = |(_, index): &(_, &Snapshot)| Some(round.filter(self)?.select(&index.records));
+        let selections = Vec::from_iter(indexes.iter().map(select));
+        let wanted = if self.point.is_some() { round.k.max(LEAST_MATCHES) } else { round.k };
+        let parts = || selections.iter().map(Option::as_ref).enumerate();
+        let rows =
+            Vec::from_iter(parts().map(|(part, selection)| ranker.best(part, selection, wanted)));
+        // Each record that hasn't been ranked has no better words than these, and is no nearer than `reach`.
+        let best_unranked = rows.iter().filter_map(|rows| Some(rows.get(wanted - 1)?.1)).max();
+        let deeper = round.with_k(round.k.max(LEAST_NEAREST));
+        let nearest = self.nearest_with_scale(&deeper, indexes, unindexed);
+        let mut best = Vec::new();
+        let mut reach = self.add_nearest(&deeper, ranker, nearest, &mut best);
+        self.add_matches(round, indexes, ranker, rows, &mut best);
+
+        // So it needs good enough words to be a hit. The nearest of those that have them raise that bar.
+        let mut searched_above = None;
+        while let (Some(point), Some(distance), Some(worst)) =
+            (&self.point, reach, best.get(round.k - 1))
+        {
+            let bar = ranker
+                .highest_short_of(|words| self.rank_by_words(ranker, words, distance) < worst.rank);
+            if best_unranked <= Some(bar) || searched_above.replace(bar) >= Some(bar) {
+                break;
+            }
+            let above = parts().map(|(part, selection)| ranker.above(part, selection, bar));
+            let nearest = self.nearest(round, indexes, point, Some(above.collect()));
+            reach = self.add_nearest(round, ranker, nearest, &mut best);
+        }
+        best
+    }
+
+    /// Ranks a round's `nearest` records among the `best`. Returns how near any other can be.
+    fn add_nearest(
+        &self,
+        round: &Round,
+        ranker: &Ranker<'_>,
+        mut nearest: Vec<Candidate>,
+        best: &mut Vec<Candidate>,
+    ) -> Option<f32> {
+        let reach = nearest.get(round.k - 1).map(|last| last.rank.distance);
+        let known = FxHashSet::from_iter(best.iter().map(|it| (&*it.region, it.id.as_str())));
+        nearest.retain(|it| !known.contains(&(&*it.region, it.id.as_str())));
+        best.extend(nearest.into_iter().map(|candidate| {
+            let (words, distance) = (ranker.score(&candidate.payload), candidate.rank.distance);
+            Candidate { rank: self.rank_by_words(ranker, words, distance), ..candidate }
+        }));
+        best.sort_by_key(|candidate| candidate.rank);
+        best.truncate(round.k);
+        reach
+    }
+
+    /// Ranks each index's `rows` with the best words among the `best`.
+    fn add_matches(
+        &self,
+        round: &Round,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+        rows: Vec<Vec<(Row, WordScore)>>,
+        best: &mut Vec<Candidate>,
+    ) {
         let mut matches = self.matches(rows, indexes, ranker);
         matches.retain(|one| best.get(round.k - 1).is_none_or(|worst| one.rank < worst.rank));
         matches.sort_by_key(|one| one.rank);
@@ -73,30 +124,23 @@ impl Plan<'_> {
         best.extend(matches);
         best.sort_by_key(|candidate| candidate.rank);
         best.truncate(round.k);
-        best
     }
 
     /// The indexes' records that are nearest to any vector. The first round of the first page also
     /// learns from them, and from the unindexed records, what counts as near.
-    fn nearest_by_relevance(
+    fn nearest_with_scale(
         &self,
         round: &Round,
         indexes: Indexes<'_>,
-        ranker: &Ranker<'_>,
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
         let Some(point) = &self.point else { return Vec::new() };
-        let mut nearest = self.nearest(round, indexes, point);
+        let nearest = self.nearest(round, indexes, point, None);
         if self.cursor.scale.get().is_none() {
             let mut all = nearest[..nearest.len().min(LEAST_NEAREST)].to_vec();
             self.add_unindexed(&round.with_k(LEAST_NEAREST), None, unindexed, &mut all);
             self.learn_scale(&all);
         }
-        for candidate in &mut nearest {
-            let (words, distance) = (ranker.score(&candidate.payload), candidate.rank.distance);
-            candidate.rank = self.rank_by_words(ranker, words, distance);
-        }
-        nearest.sort_by_key(|candidate| candidate.rank);
         nearest
     }
 
@@ -105,20 +149,6 @@ impl Plan<'_> {
         let others = nearest.iter().filter(|it| !self.is_liked(&it.region, &it.id));
         let distances = Vec::from_iter(others.map(|candidate| candidate.rank.distance));
         self.cursor.scale.get_or_init(|| DistanceScale::of(&distances));
-    }
-
-    /// Each index's best matches of the words.
-    fn best_rows(
-        &self,
-        round: &Round,
-        indexes: Indexes<'_>,
-        ranker: &Ranker<'_>,
-    ) -> Vec<Vec<(Row, WordScore)>> {
-        let wanted = if self.point.is_some() { round.k.max(LEAST_MATCHES) } else { round.k };
-        Vec::from_iter(indexes.iter().enumerate().map(|(index, (_, snapshot))| {
-            let selection = round.filter(self).map(|filter| filter.select(&snapshot.records));
-            ranker.best(index, selection.as_ref(), wanted)
-        }))
     }
 
     /// Ranks each index's best `rows`. It reads their codes, and none of their payloads.

@@ -106,26 +106,40 @@ const LEAST_PRODUCT: f32 = 2e-17;
 
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
+    search_among(parts, query, None)
+}
+
+/// [`search`] among just the `selections`, if given: one for each part, of rows that pass the filter.
+pub(crate) fn search_among<'a>(
+    parts: &[&'a Snapshot],
+    query: Query<'_>,
+    selections: Option<Vec<Selection>>,
+) -> Found<'a> {
     if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
-        return search_as_it_is(parts, query, 0.0);
+        return search_as_it_is(parts, query, selections, 0.0);
     }
     // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
     let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
     let unit = f32::from_bits(largest.to_bits() & f32::INFINITY.to_bits());
     let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
-    let mut found = search_as_it_is(parts, Query { point, ..query }, LEAST_PRODUCT);
+    let mut found = search_as_it_is(parts, Query { point, ..query }, selections, LEAST_PRODUCT);
     found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
     found
 }
 
 /// Leaves can't rank rows whose distances are under `least` in magnitude.
-fn search_as_it_is<'a>(parts: &[&'a Snapshot], query: Query<'_>, least: f32) -> Found<'a> {
+fn search_as_it_is<'a>(
+    parts: &[&'a Snapshot],
+    query: Query<'_>,
+    selections: Option<Vec<Selection>>,
+    least: f32,
+) -> Found<'a> {
     let parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
     let standby = parts.iter().any(scan::is_shared).then(workers::stand_by);
     let filter = query.filter.filter(|filter| !filter.is_empty());
-    let selections: Option<Vec<Selection>> =
-        filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());
+    let select = |filter: &Filter| parts.iter().map(|part| filter.select(part.records)).collect();
+    let selections = selections.or_else(|| filter.map(select));
     let wanted: usize = match &selections {
         None => parts.iter().map(|part| part.records.count()).sum(),
         Some(selections) => selections.iter().map(Selection::at_most).sum(),

@@ -2,7 +2,7 @@
 
 use std::ops::{BitAnd, BitOr};
 
-use super::split::{Span, Split, Word, for_each_term, spaced_codes};
+use super::split::{Span, Split, Word, for_each_term, has_run, spaced_codes};
 use super::term::Term;
 use crate::records::field_index::{Bitmap, Matches};
 use crate::records::set_bits;
@@ -13,21 +13,32 @@ use crate::records::word_index::Postings;
 struct Spellings {
     /// Each is some terms. A string that has all of them has the word.
     sure: Vec<Vec<Term>>,
-    /// A code and its pieces, which a string must have side by side. The index has no term for most
-    /// runs of pieces, so only the string can tell.
-    run: Option<(Term, Vec<Term>)>,
+    /// The index has no term for most runs of pieces, so only the string can tell if it has one.
+    run: Option<Run>,
+}
+
+/// A word's pieces, which a string must have side by side.
+#[derive(Clone, Debug)]
+struct Run {
+    pieces: Vec<Term>,
+    /// The terms that any such string has.
+    signs: Vec<Term>,
 }
 
 impl Spellings {
     fn of(word: &Word<'_>) -> Spellings {
+        let pieces = Vec::from_iter(word.parts().map(Span::term));
         let Some(whole) = word.whole() else {
-            return Spellings { sure: vec![word.pairs().map(Span::term).collect()], run: None };
+            return match Vec::from_iter(word.pairs().map(Span::term)) {
+                pair if pair.len() == 1 => Spellings { sure: vec![pair], run: None },
+                signs => Spellings { sure: Vec::new(), run: Some(Run { pieces, signs }) },
+            };
         };
         let (mut sure, mut run) = (Vec::from_iter(whole.forms().map(|term| vec![term])), None);
         // `oil-filled` is also two words, but a code's pieces may be those of other codes.
-        match Vec::from_iter(word.parts().map(Span::term)) {
+        match pieces {
             pieces if pieces.is_empty() => {}
-            pieces if word.has_digit() => run = Some((whole.term(), pieces)),
+            pieces if word.has_digit() => run = Some(Run { signs: pieces.clone(), pieces }),
             pieces => sure.push(pieces),
         }
         Spellings { sure, run }
@@ -35,7 +46,7 @@ impl Spellings {
 
     /// Each is some terms. A string that has the word has all the terms of one.
     fn possible(&self) -> impl Iterator<Item = &Vec<Term>> {
-        self.sure.iter().chain(self.run.as_ref().map(|(_, pieces)| pieces))
+        self.sure.iter().chain(self.run.as_ref().map(|run| &run.signs))
     }
 }
 
@@ -70,10 +81,8 @@ impl AllWords {
         let mut has = vec![false; self.terms.len()];
         for_each_term(string, |term| _ = self.terms.binary_search(&term).map(|at| has[at] = true));
         let is_spelled = |terms: &Vec<Term>| terms.iter().all(|term| has[self.position(term)]);
-        let has_run = |(code, pieces): &(Term, Vec<Term>)| {
-            is_spelled(pieces) && Split::with(string, |split| split.has_run(*code, pieces))
-        };
-        self.words.iter().all(|it| it.sure.iter().any(is_spelled) || it.run.iter().any(has_run))
+        let is_there = |run: &Run| is_spelled(&run.signs) && has_run(string, &run.pieces);
+        self.words.iter().all(|it| it.sure.iter().any(is_spelled) || it.run.iter().any(is_there))
     }
 
     /// Marks the rows of a shard that pass, given its postings of [`AllWords::terms`].
@@ -94,7 +103,7 @@ impl AllWords {
         let (mut sure, mut possible) = (Vec::new(), Vec::new());
         for word in &self.words {
             let spelled = combine(word.sure.iter().map(with_all), u64::bitor);
-            let with_pieces = word.run.iter().map(|(_, pieces)| with_all(pieces));
+            let with_pieces = word.run.iter().map(|run| with_all(&run.signs));
             possible.push(combine(with_pieces.chain([spelled]), u64::bitor));
             sure.push(spelled);
         }
@@ -116,7 +125,12 @@ impl AllWords {
 fn spellings(split: &Split) -> Vec<Spellings> {
     let words = Vec::from_iter(split.words());
     let mut all = Vec::from_iter(words.iter().map(Spellings::of));
-    for (run, code) in spaced_codes(&words) {
+    // Two numbers don't make one: `1 10kV` is not `110kV`.
+    let joins_no_like_pieces =
+        |run: &[Word<'_>]| run.windows(2).all(|it| it[0].turns_before(it[1]));
+    for (run, code) in
+        spaced_codes(&words).filter(|(run, _)| joins_no_like_pieces(&words[run.clone()]))
+    {
         all[run]
             .iter_mut()
             .for_each(|spellings| spellings.sure.extend(code.forms().map(|term| vec![term])));

@@ -6,6 +6,12 @@ use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed}
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, LineBreak, Script};
 
+/// Unicode counts it as a letter, but people type any apostrophe for it.
+const LETTER_APOSTROPHE: char = '\u{2bc}';
+/// It only stretches an Arabic word.
+const TATWEEL: char = '\u{640}';
+const ZERO_WIDTH_SPACE: char = '\u{200b}';
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
     Letter,
@@ -22,6 +28,8 @@ pub(super) enum Gap {
     /// The punctuation that is usual inside a code.
     Hyphen,
     Punctuation,
+    /// It parts words, but readers of a script with no spaces can't tell where it is.
+    InvisibleSpace,
     Space,
 }
 
@@ -46,7 +54,9 @@ impl Class {
     }
 
     fn beyond_ascii(character: char) -> Class {
-        const UNSPACED: [LineBreak; 5] = [
+        const UNSPACED: [LineBreak; 6] = [
+            // Marks of repetition, such as 々.
+            LineBreak::Nonstarter,
             LineBreak::Ideographic,
             LineBreak::ConditionalJapaneseStarter,
             LineBreak::ComplexContext,
@@ -56,6 +66,8 @@ impl Class {
         let category = CodePointMapData::<GeneralCategory>::new().get(character);
         let letters = GeneralCategoryGroup::Letter.union(GeneralCategoryGroup::Mark);
         match category {
+            _ if character == LETTER_APOSTROPHE => Class::Gap(Gap::Punctuation),
+            _ if character == ZERO_WIDTH_SPACE => Class::Gap(Gap::InvisibleSpace),
             _ if letters.contains(category) => {
                 let breaks = CodePointMapData::<LineBreak>::new().get(character);
                 if UNSPACED.contains(&breaks) { Class::Unspaced } else { Class::Letter }
@@ -73,9 +85,28 @@ pub(super) fn without_accents(text: &str) -> Cow<'_, str> {
     if text.is_ascii() {
         return text.into();
     }
-    let mut plain = DecomposingNormalizerBorrowed::new_nfkd().normalize(text).into_owned();
+    let text = with_symbols_apart(text);
+    let mut plain = DecomposingNormalizerBorrowed::new_nfkd().normalize(&text).into_owned();
     plain.retain(|character| character.is_ascii() || !is_ignored(character));
     ComposingNormalizerBorrowed::new_nfc().normalize(&plain).into_owned().into()
+}
+
+/// Puts punctuation between a word and a symbol such as `™` or `½`, which decomposes into letters or
+/// digits that would join the word.
+fn with_symbols_apart(text: &str) -> String {
+    let is_symbol = |character| {
+        let category = CodePointMapData::<GeneralCategory>::new().get(character);
+        matches!(category, GeneralCategory::OtherSymbol | GeneralCategory::OtherNumber)
+    };
+    let (mut parted, mut was_symbol) = (String::with_capacity(text.len()), false);
+    for character in text.chars() {
+        if is_symbol(character) != was_symbol {
+            parted.push('*');
+            was_symbol = !was_symbol;
+        }
+        parted.push(character);
+    }
+    parted
 }
 
 /// Accents, optional vowel points and invisible characters are. The marks that spell a word, such
@@ -86,7 +117,8 @@ fn is_ignored(character: char) -> bool {
             let script = CodePointMapData::<Script>::new().get(character);
             [Script::Inherited, Script::Arabic, Script::Hebrew].contains(&script)
         }
-        category => category == GeneralCategory::Format,
+        GeneralCategory::Format => character != ZERO_WIDTH_SPACE,
+        _ => character == TATWEEL,
     }
 }
 

@@ -4,6 +4,7 @@
 //! index, among the records, says which rows have each term.
 
 mod all_words;
+mod decimals;
 mod fold;
 mod nearness;
 mod part;

@@ -18,8 +18,7 @@ impl DistanceScale {
     pub fn of(distances: &[f32]) -> DistanceScale {
         let nearest = distances.first().copied().unwrap_or_default();
         let reference = distances.iter().take(REFERENCE_RANK).next_back().unwrap_or(&nearest);
-        // Ten copies of one frame would otherwise make all else infinitely far.
-        let spread = (reference - nearest).max(nearest.abs() / 64.0);
+        let spread = reference - nearest;
         DistanceScale { nearest, spread: if spread > 0.0 { spread } else { 1.0 } }
     }
 

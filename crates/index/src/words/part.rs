@@ -1,15 +1,19 @@
 //! One index, as one search for words reads it.
 
+use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
+use cellsync_kernels::bitmaps::Adder;
 use cellsync_kernels::{Isa, bitmaps};
+use itertools::Itertools;
 
-use super::query::{TextQuery, WordCounts};
+use super::query::{CodeRun, TextQuery, WordCounts};
 use super::term::Term;
-use super::top::Top;
+use super::top::{Top, sums_above};
 use crate::records::field_index::{Bitmap, Shard};
 use crate::records::word_index::{Lookup, Postings, Rows};
-use crate::records::{Records, Row, is_set};
+use crate::records::{Records, Row, is_set, set_bits};
 use crate::search::Workers;
 
 /// Looking up or weighing a term in a shard this many times is worth sharing among the cores.
@@ -19,15 +23,62 @@ const SHARED_TERMS: usize = 180;
 pub(super) struct Part<'a> {
     pub records: &'a Records,
     pub lookup: Lookup<'a>,
+    /// The live rows of sound shards that have a clue which the postings don't show.
+    rows_with_runs: BTreeSet<Row>,
 }
 
 impl<'a> Part<'a> {
     pub fn new(records: &'a Records) -> Part<'a> {
-        Part { records, lookup: Lookup::new(records, records.shards()) }
+        Part {
+            records,
+            lookup: Lookup::new(records, records.shards()),
+            rows_with_runs: BTreeSet::new(),
+        }
+    }
+
+    /// Keeps only what it knows of damage.
+    pub fn forget_clues(&mut self) {
+        self.lookup.forget_postings();
+        self.rows_with_runs.clear();
+    }
+
+    /// The live rows that the postings can't score.
+    pub fn rows_to_read(&self) -> impl Iterator<Item = Row> {
+        self.unindexed_rows().merge(self.rows_with_runs.iter().copied()).dedup()
+    }
+
+    /// The `allowed` rows that the postings of their shards can score.
+    fn without_runs<'r>(&self, allowed: &'r [u64]) -> Cow<'r, [u64]> {
+        let mut rest = Cow::Borrowed(allowed);
+        for &row in self.rows_with_runs.iter().filter(|&&row| is_set(allowed, row)) {
+            rest.to_mut()[row as usize / 64] ^= 1 << (row % 64);
+        }
+        rest
+    }
+
+    /// Finds and counts the live rows that have a run, once its pieces have been looked up.
+    pub fn count_run(&mut self, query: &TextQuery, run: &CodeRun) -> usize {
+        let pieces = BTreeSet::from_iter(run.pieces.iter().map(|piece| query.clue_of(piece)));
+        let (mut count, Part { records, lookup, rows_with_runs }) = (0, self);
+        for (shard, postings) in lookup.sound_shards() {
+            let Some(mut rows) = with_all_in_one_field(postings, &pieces) else { continue };
+            let known = &mut [0; _];
+            let forms = postings.iter().filter(|one| run.forms.contains(&one.term));
+            forms.for_each(|one| one.rows.mark(known));
+            rows.iter_mut().zip(known).for_each(|(rows, known)| *rows &= !*known);
+            let live = rows.iter().zip(shard.bits_in(records.live_words())).map(|(a, b)| a & b);
+            records.visit(set_bits(live).map(|row| shard.rows().start + row), |row, record| {
+                if records.terms_of(row, record.payload).has_run(&run.pieces) {
+                    rows_with_runs.insert(row);
+                    count += 1;
+                }
+            });
+        }
+        count
     }
 
     /// The live rows whose payloads must be read.
-    pub fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
+    fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
         let damaged = self.lookup.damaged_shards().flat_map(Shard::rows);
         damaged.filter(|&row| self.records.is_live(row)).chain(self.records.unindexed_rows())
     }
@@ -71,6 +122,7 @@ impl<'a> Part<'a> {
 
     /// The `wanted` best of the `allowed` rows in its sound shards, by the sums of their clues' `weights`.
     pub fn best_indexed(&self, weights: &[u32], allowed: &[u64], wanted: usize) -> Top {
+        let allowed = &*self.without_runs(allowed);
         let (shards, mut workers) =
             (Vec::from_iter(self.lookup.sound_shards()), Workers::default());
         if shards.iter().map(|(_, postings)| postings.len()).sum::<usize>() >= SHARED_TERMS {
@@ -85,6 +137,37 @@ impl<'a> Part<'a> {
         tops.into_iter().flatten().for_each(|(row, sum)| top.offer(row, sum));
         top
     }
+
+    /// A bit for each of the `allowed` rows in its sound shards whose sum of `weights` is over `least`.
+    pub fn indexed_above(&self, weights: &[u32], allowed: &[u64], least: u32) -> Vec<u64> {
+        let (allowed, mut adder) = (self.without_runs(allowed), Adder::default());
+        let (mut above, mut weighted) = (vec![0; allowed.len()], Vec::new());
+        for (shard, postings) in self.lookup.sound_shards() {
+            let Some(weighted) = weigh(postings, weights, least, &mut weighted) else { continue };
+            let chunks = (0..).flat_map(|chunk| sums_above(&mut adder, least, weighted, chunk));
+            let words = shard.bits_in(&allowed).iter().zip(chunks).map(|(a, b)| a & b);
+            let own = above.iter_mut().skip(shard.rows().start as usize / 64);
+            own.zip(words).for_each(|(own, word)| *own = word);
+        }
+        above
+    }
+}
+
+/// A bit for each row of a shard that has all of some `clues` in one field, unless no field has them.
+fn with_all_in_one_field(postings: &[Postings<'_>], clues: &BTreeSet<usize>) -> Option<Vec<u64>> {
+    let wanted = postings.iter().filter(|one| clues.contains(&one.term));
+    let wanted = Vec::from_iter(wanted.sorted_by_key(|one| one.field));
+    let fields = wanted.chunk_by(|a, b| a.field == b.field).filter(|it| it.len() == clues.len());
+    let bits = |one: &&Postings<'_>| {
+        let mut rows: Bitmap = [0; _];
+        one.rows.mark(&mut rows);
+        rows.to_vec()
+    };
+    let combine = |operator: fn(u64, u64) -> u64| {
+        move |a: Vec<u64>, b: Vec<u64>| a.into_iter().zip(b).map(|(a, b)| operator(a, b)).collect()
+    };
+    let with_all = fields.filter_map(|field| field.iter().map(bits).reduce(combine(|a, b| a & b)));
+    with_all.reduce(combine(|a, b| a | b))
 }
 
 /// How many `live` rows have any of some `postings`.
@@ -107,19 +190,31 @@ fn offer_shards(
     thread_local!(static SPARE: Cell<Vec<(u32, Bitmap)>> = Cell::default());
     let mut weighted = SPARE.take();
     for (shard, postings) in shards {
-        let clues = by_clue(postings).map(|(clue, postings)| (weights[clue], postings));
-        let clues = Vec::from_iter(clues.filter(|&(weight, _)| weight > 0));
-        if clues.iter().map(|(weight, _)| weight).sum::<u32>() <= top.threshold() {
-            continue;
+        if let Some(weighted) = weigh(postings, weights, top.threshold(), &mut weighted) {
+            top.offer_shard(shard.rows().start, shard.bits_in(allowed), weighted);
         }
-        weighted.resize_with(weighted.len().max(clues.len()), || (0, [0; _]));
-        for (&(weight, postings), slot) in clues.iter().zip(&mut weighted) {
-            slot.0 = weight;
-            unite(postings, &mut slot.1);
-        }
-        top.offer_shard(shard.rows().start, shard.bits_in(allowed), &weighted[..clues.len()]);
     }
     SPARE.set(weighted);
+}
+
+/// The weight and the rows of each of a shard's clues, unless all together weigh no more than `least`.
+fn weigh<'s>(
+    postings: &[Postings<'_>],
+    weights: &[u32],
+    least: u32,
+    slots: &'s mut Vec<(u32, Bitmap)>,
+) -> Option<&'s [(u32, Bitmap)]> {
+    let clues = by_clue(postings).map(|(clue, postings)| (weights[clue], postings));
+    let clues = Vec::from_iter(clues.filter(|&(weight, _)| weight > 0));
+    if clues.iter().map(|(weight, _)| weight).sum::<u32>() <= least {
+        return None;
+    }
+    slots.resize_with(slots.len().max(clues.len()), || (0, [0; _]));
+    for (&(weight, postings), slot) in clues.iter().zip(&mut *slots) {
+        slot.0 = weight;
+        unite(postings, &mut slot.1);
+    }
+    Some(&slots[..clues.len()])
 }
 
 fn by_clue<'p, 'a>(

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use super::split::for_each_term;
+use super::split::{for_each_term, has_run};
 use super::strings::for_each_string;
 use super::term::Term;
 use crate::records::field_index::Payload;
@@ -41,9 +41,20 @@ impl PayloadTerms<'_> {
         }
     }
 
+    /// Whether any string has a word's `pieces` side by side.
+    pub(super) fn has_run(self, pieces: &[Term]) -> bool {
+        let mut is_found = false;
+        self.for_each_string(|string| is_found = is_found || has_run(string, pieces));
+        is_found
+    }
+
     fn split(self, visit: &mut impl FnMut(Term)) {
-        Payload::parse(self.payload).for_each_item(|path, item| {
-            for_each_string(path, item, |string| for_each_term(string, &mut *visit));
+        self.for_each_string(|string| for_each_term(string, &mut *visit));
+    }
+
+    fn for_each_string(self, mut visit: impl FnMut(&str)) {
+        Payload::for_each_item(self.payload, |path, item| {
+            for_each_string(path, item, &mut visit);
         });
     }
 }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use itertools::Itertools;
 
 use super::payload_terms::PayloadTerms;
-use super::split::{Span, Split, spaced_codes};
+use super::split::{Span, Split, Word, spaced_codes};
 use super::term::{TERM_BYTES, Term, brevity};
 
 /// The most text in a search. A payload holds no more.
@@ -45,16 +45,28 @@ pub(super) struct Suspect {
     corrections: OnceLock<Vec<Term>>,
 }
 
+/// A code of several pieces. The index has terms for only the usual ways in which a longer word may
+/// contain it, so the payloads that have all its pieces must be read.
+#[derive(Clone, Debug)]
+pub(super) struct CodeRun {
+    pub pieces: Vec<Term>,
+    /// The clues of the code as a word and inside one. A record that has either needn't be read.
+    pub forms: Vec<usize>,
+    /// Whether the pieces may as well be two words, as in `in 1987`.
+    pub may_be_prose: bool,
+}
+
 /// Words and codes to find.
 ///
-/// Its *clues* are what a record may have or lack: each of its terms, and after those, a
-/// correction of each of its suspects.
+/// Its *clues* are what a record may have or lack: each of its terms, then a correction of each of
+/// its suspects, and last each of its runs.
 #[derive(Clone, Debug)]
 pub struct TextQuery {
     /// Rising.
     pub(super) terms: Vec<Term>,
     pub(super) roles: Vec<Role>,
     pub(super) suspects: Vec<Suspect>,
+    runs: Vec<CodeRun>,
 }
 
 impl TextQuery {
@@ -103,7 +115,31 @@ impl TextQuery {
         };
         let suspects = wholes.iter().filter(is_suspect).take(MOST_CORRECTED_CODES).map(suspect);
         let (terms, roles) = roles.into_iter().unzip();
-        TextQuery { terms, roles, suspects: suspects.collect() }
+        let mut query = TextQuery { terms, roles, suspects: suspects.collect(), runs: Vec::new() };
+        let runs = words.iter().filter_map(|&word| query.run_of(word));
+        query.runs = runs.unique_by(|run| run.forms[0]).collect();
+        query
+    }
+
+    fn run_of(&self, word: Word<'_>) -> Option<CodeRun> {
+        let code = word.whole().filter(|&whole| is_code(whole))?;
+        let pieces = Vec::from_iter(word.parts().map(Span::term));
+        let forms = code.forms().map(|term| self.clue_of(&term)).collect();
+        (!pieces.is_empty()).then_some(CodeRun {
+            pieces,
+            forms,
+            may_be_prose: word.falls_apart_if_spaced(),
+        })
+    }
+
+    /// Each run, with its clue.
+    pub(super) fn runs(&self) -> impl Iterator<Item = (usize, &CodeRun)> {
+        (self.terms.len() + self.suspects.len()..).zip(&self.runs)
+    }
+
+    /// The run that `clue` stands for, if any.
+    pub(super) fn run(&self, clue: usize) -> Option<&CodeRun> {
+        self.runs.get(clue.checked_sub(self.terms.len() + self.suspects.len())?)
     }
 
     /// Whether the text has any letter or digit. If not, no record matches it.
@@ -112,7 +148,7 @@ impl TextQuery {
     }
 
     pub(super) fn clues(&self) -> usize {
-        self.terms.len() + self.suspects.len()
+        self.terms.len() + self.suspects.len() + self.runs.len()
     }
 
     /// The clue that is one of its own terms.
@@ -136,6 +172,14 @@ impl TextQuery {
                 clues.extend(suspect.is_corrected_by(term).then_some(clue));
             }
         });
+        for (clue, CodeRun { pieces, forms, .. }) in self.runs() {
+            if !forms.iter().any(|form| clues.contains(form))
+                && pieces.iter().all(|piece| clues.contains(&self.clue_of(piece)))
+                && payload.has_run(pieces)
+            {
+                clues.insert(clue);
+            }
+        }
         (clues, brevity(terms))
     }
 }

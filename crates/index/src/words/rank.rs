@@ -23,6 +23,9 @@ const MOST_RARE_CODES: usize = 100;
 /// A code is rare if at most this many records have it, or one in that many.
 const RARE_RECORDS: usize = 100;
 const RARE_ONE_IN: usize = 500;
+/// A word is rare if a code would be, and if at most this many records have it, or one in that many.
+const RARE_WORD_RECORDS: usize = 3;
+const RARE_WORD_ONE_IN: usize = 100;
 /// A typo's corrections are many codes, which together may be this many times as common.
 const CORRECTIONS_PER_TYPO: usize = 16;
 
@@ -30,6 +33,13 @@ const CORRECTIONS_PER_TYPO: usize = 16;
 const CODE_BONUS: u32 = 16;
 const TYPO_BONUS: u32 = 4;
 const INNER_CODE_BONUS: u32 = 1;
+
+/// Having all of a query's words takes a near record this share of the way to the nearest.
+const LIFT: f32 = 0.6;
+/// That is halved at this nearness, six times as far past the nearest as the tenth, and soon ends.
+const EDGE_OF_LIFT: f32 = 1.0 / 49.0;
+/// The share of its nearness that it gains besides, which decides among records as near as the nearest.
+const TIE_BREAK: f32 = 1e-3;
 
 /// How well a record's strings match a query. Higher is better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,11 +49,6 @@ impl WordScore {
     /// Whether the record has any word that counts.
     pub fn is_match(self) -> bool {
         self.0 >> BREVITY_BITS > 0
-    }
-
-    /// Whether its words weigh as much as another's, however long the two records are.
-    pub(crate) fn ties_with(self, other: WordScore) -> bool {
-        self.0 >> BREVITY_BITS == other.0 >> BREVITY_BITS
     }
 }
 
@@ -55,7 +60,9 @@ pub struct Ranker<'a> {
     weights: Vec<u32>,
     /// A bonus of 1, in a [`WordScore`].
     unit: u32,
-    /// What having all the words is worth, where being the nearest to the vector is worth 1.
+    /// The weight of all the common words. A record whose words weigh more has a rare one.
+    common: u32,
+    /// What having all the words is then worth, where being the nearest to the vector is worth 1.
     worth: f32,
 }
 
@@ -73,7 +80,7 @@ impl<'a> Ranker<'a> {
                 break counts;
             }
             // The next count takes the damaged shards' rows from their payloads.
-            parts.iter_mut().for_each(|part| part.lookup.forget_postings());
+            parts.iter_mut().for_each(Part::forget_clues);
         };
         let brevity = Vec::from_iter((0..BREVITY_BITS).map(Term::of_brevity));
         for part in &mut parts {
@@ -97,9 +104,12 @@ impl<'a> Ranker<'a> {
             weights[clue] = bonus * unit + weight(holders);
         }
         weights.extend((0..BREVITY_BITS).map(|bit| 1 << bit));
-        // Words that few records have outweigh the vector. Ones that hundreds share must not drown it.
+        let rare = most_rare_holders(&counts)
+            .min(RARE_WORD_RECORDS.max(counts.records / RARE_WORD_ONE_IN));
+        let common = all_holders.clone().filter(|&holders| holders > rare).map(weight).sum();
+        // A word that very few records have outweighs the vector.
         let worth = 0.6 + 6.0 / (10 + all_holders.min().unwrap_or(0)) as f32;
-        Ranker { query, parts, weights, unit, worth }
+        Ranker { query, parts, weights, unit, common, worth }
     }
 
     /// A record's score, from its payload.
@@ -115,8 +125,42 @@ impl<'a> Ranker<'a> {
         let Some(nearness) = nearness else { return score as f32 / self.unit as f32 };
         // The vector breaks ties, in place of brevity.
         let [held, all] = [score % self.unit, self.unit - 1].map(|sum| sum >> BREVITY_BITS);
-        let words = self.worth * held as f32 / all.max(1) as f32;
-        (score / self.unit) as f32 + (words + nearness) / 2.25
+        let share = held as f32 / all.max(1) as f32;
+        // So no common word lifts a record past the nearest, or brings in one that is far away.
+        let lift = LIFT * share / (1.0 + (EDGE_OF_LIFT / nearness) * (EDGE_OF_LIFT / nearness));
+        let lifted = (nearness + lift * (1.0 - nearness)) * (1.0 + TIE_BREAK * share);
+        let for_rare_words =
+            if held > self.common >> BREVITY_BITS { self.worth * share } else { 0.0 };
+        (score / self.unit) as f32 + (lifted + for_rare_words) / 2.25
+    }
+
+    /// The highest score that isn't `enough`, given that all higher than one which is are too.
+    pub(crate) fn highest_short_of(&self, enough: impl Fn(WordScore) -> bool) -> WordScore {
+        let (mut short, mut beyond) =
+            ((1 << BREVITY_BITS) - 1, self.weights.iter().sum::<u32>() + 1);
+        while short + 1 < beyond {
+            match u32::midpoint(short, beyond) {
+                middle if enough(WordScore(middle)) => beyond = middle,
+                middle => short = middle,
+            }
+        }
+        WordScore(short)
+    }
+
+    /// Those of a part's live or selected rows that score over `least`.
+    pub(crate) fn above(
+        &self,
+        part: usize,
+        selection: Option<&Selection>,
+        least: WordScore,
+    ) -> Selection {
+        let part = &self.parts[part];
+        let allowed = selection.map_or(part.records.live_words(), Selection::bits);
+        let mut bits = part.indexed_above(&self.weights, allowed, least.0);
+        self.score_by_payloads(part, selection, |row, score| {
+            bits[row as usize / 64] |= u64::from(score > least) << (row % 64);
+        });
+        Selection::of_bits(bits)
     }
 
     /// The `wanted` best matches among a part's live or selected rows, the best first.
@@ -129,18 +173,28 @@ impl<'a> Ranker<'a> {
         let part = &self.parts[part];
         let allowed = selection.map_or(part.records.live_words(), Selection::bits);
         let mut top = part.best_indexed(&self.weights, allowed, wanted);
-        let rows = part.unindexed_rows().filter(|&row| selection.is_none_or(|it| it.contains(row)));
+        self.score_by_payloads(part, selection, |row, score| top.offer(row, score.0));
+        top.into_rows().map(|(row, sum)| (row, WordScore(sum))).collect()
+    }
+
+    /// Visits the matches among the live or selected rows that the postings can't score.
+    fn score_by_payloads(
+        &self,
+        part: &Part<'_>,
+        selection: Option<&Selection>,
+        mut visit: impl FnMut(Row, WordScore),
+    ) {
+        let rows = part.rows_to_read().filter(|&row| selection.is_none_or(|it| it.contains(row)));
         part.records.visit(rows, |row, record| {
             let score = self.score(part.records.terms_of(row, record.payload));
             if score.is_match() {
-                top.offer(row, score.0);
+                visit(row, score);
             }
         });
-        top.into_rows().map(|(row, sum)| (row, WordScore(sum))).collect()
     }
 }
 
-/// Looks up and counts the clues that can matter. A code that is found costs just one term.
+/// Looks up and counts the clues that can matter.
 fn count(
     query: &TextQuery,
     parts: &mut [Part<'_>],
@@ -148,18 +202,17 @@ fn count(
     workers: &mut Workers,
 ) -> WordCounts {
     parts.iter().for_each(|part| part.count_records(query, &mut counts));
-    let mut look_up = |terms: Vec<_>, counts: &mut WordCounts| {
-        parts.iter_mut().for_each(|part| part.count_clues(&terms, counts, workers));
-    };
-    let terms = query.terms.iter().copied().zip(0..);
-    let (mut pieces, wholes): (Vec<_>, _) =
-        terms.partition(|&(_, clue)| matches!(query.roles[clue], Role::PartOf(_)));
-    look_up(wholes, &mut counts);
-    pieces.retain(|&(_, clue)| is_needed(query, &counts, clue));
-    look_up(pieces, &mut counts);
+    let terms = Vec::from_iter(query.terms.iter().copied().zip(0..));
+    parts.iter_mut().for_each(|part| part.count_clues(&terms, &mut counts, workers));
+    for (clue, run) in query.runs() {
+        if is_needed(query, &counts, clue) {
+            parts.iter_mut().for_each(|part| counts.add(clue, part.count_run(query, run)));
+        }
+    }
     for (clue, suspect) in (query.terms.len()..).zip(&query.suspects) {
         if is_needed(query, &counts, clue) {
-            look_up(suspect.corrections().iter().map(|&term| (term, clue)).collect(), &mut counts);
+            let terms = Vec::from_iter(suspect.corrections().iter().map(|&term| (term, clue)));
+            parts.iter_mut().for_each(|part| part.count_clues(&terms, &mut counts, workers));
         }
     }
     counts
@@ -174,28 +227,49 @@ fn weight(holders: usize, records: usize) -> u32 {
 /// False for a clue that only stands in for a code which has been found. Once `ARR-7613` has,
 /// records with just `ARR` or with `ARR-7614` are beside the point.
 fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
+    // The pieces of a common code count by themselves.
+    if let Some(run) = query.run(clue) {
+        return frequency(query, counts, run.forms[0]) <= most_rare_holders(counts);
+    }
     match query.roles.get(clue) {
         Some(Role::PartOf(word)) => bonus(query, counts, query.clue_of(word)) != CODE_BONUS,
         Some(_) => true,
         None => {
-            let mut exact = query.suspects[clue - query.terms.len()].exact.iter();
-            exact.all(|term| counts.holders(query.clue_of(term)) == 0)
+            let has_run = |form| {
+                query.runs().any(|(clue, run)| run.forms[0] == form && counts.holders(clue) > 0)
+            };
+            let exact = query.suspects[clue - query.terms.len()].exact.iter();
+            exact
+                .map(|term| query.clue_of(term))
+                .all(|form| counts.holders(form) == 0 && !has_run(form))
         }
     }
 }
 
 /// How many records have a clue, in either of its forms.
 fn frequency(query: &TextQuery, counts: &WordCounts, clue: usize) -> usize {
-    counts.holders(clue) + query.other_form(clue).map_or(0, |other| counts.holders(other))
+    let in_other_forms = match query.run(clue) {
+        Some(run) => frequency(query, counts, run.forms[0]),
+        None => query.other_form(clue).map_or(0, |other| counts.holders(other)),
+    };
+    counts.holders(clue) + in_other_forms
+}
+
+fn most_rare_holders(counts: &WordCounts) -> usize {
+    RARE_RECORDS.max(counts.records / RARE_ONE_IN)
 }
 
 fn bonus(query: &TextQuery, counts: &WordCounts, clue: usize) -> u32 {
-    let rare = RARE_RECORDS.max(counts.records / RARE_ONE_IN);
+    let rare = most_rare_holders(counts);
     let (most_holders, bonus) = match query.roles.get(clue) {
         Some(Role::Word | Role::PartOf(_)) => return 0,
         Some(Role::Code) => (rare, CODE_BONUS),
         Some(Role::InnerCode) => (rare, INNER_CODE_BONUS),
-        None => (CORRECTIONS_PER_TYPO * rare, TYPO_BONUS),
+        None => match query.run(clue) {
+            Some(run) if run.may_be_prose => return 0,
+            Some(_) => (rare, INNER_CODE_BONUS),
+            None => (CORRECTIONS_PER_TYPO * rare, TYPO_BONUS),
+        },
     };
     if (1..=most_holders).contains(&frequency(query, counts, clue)) { bonus } else { 0 }
 }

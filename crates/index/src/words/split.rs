@@ -1,14 +1,17 @@
 //! Splits a string into terms.
 //!
-//! A *piece* is a run of letters, a run of digits, or one character of a script with no spaces. A
-//! *word* is the pieces between two spaces, so `ARR-7613` and `arr7613` are words of the same two.
+//! A *piece* is a run of letters, a number with any decimals, or one character of a script with no
+//! spaces. A *word* is the pieces between two spaces, so `ARR-7613` and `arr7613` are words of the same two.
 
 use std::cell::Cell;
 
+use super::decimals::{is_decimal_point, second_reading};
 use super::fold::{Class, Gap, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
-/// Letters and digits that take turns more often than this, as in a hash, are one piece.
+/// A hash is one piece, or else its digits would pass for asset codes. It has at least so many bytes,
+/// in which letters and digits take more than so many turns.
+const HASH_BYTES: usize = 20;
 const MOST_TURNS: usize = 4;
 /// The longest label, such as `ARR` or `P/N`, that is joined to a number across a space.
 const LABEL_BYTES: usize = 6;
@@ -17,8 +20,6 @@ const STOP_WORDS: [&str; 24] = [
     "about", "after", "and", "are", "as", "at", "by", "for", "from", "had", "has", "in", "is",
     "of", "on", "or", "over", "since", "than", "the", "to", "until", "was", "with",
 ];
-/// The last is Arabic's.
-const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
 
 #[derive(Clone, Copy)]
 struct Piece {
@@ -32,7 +33,7 @@ struct Piece {
 /// A string's pieces.
 #[derive(Default)]
 pub(super) struct Split {
-    /// The pieces with only decimal points between them, so that a run of them is a slice. A term's
+    /// The pieces with nothing between them, so that a run of them is a slice. A term's
     /// worth of zeros follows.
     folded: Vec<u8>,
     pieces: Vec<Piece>,
@@ -41,9 +42,20 @@ pub(super) struct Split {
 impl Split {
     /// Splits `text` in memory that the thread reuses.
     pub fn with<T>(text: &str, read: impl FnOnce(&Split) -> T) -> T {
+        Split::with_plain(&without_accents(text), read)
+    }
+
+    /// Splits each reading of a payload's string. Few have a [`second_reading`].
+    fn for_each_reading(text: &str, mut read: impl FnMut(&Split)) {
+        let plain = without_accents(text);
+        Split::with_plain(&plain, &mut read);
+        second_reading(&plain).inspect(|second| Split::with_plain(second, read));
+    }
+
+    fn with_plain<T>(text: &str, read: impl FnOnce(&Split) -> T) -> T {
         thread_local!(static SPARE: Cell<Split> = Cell::default());
         let mut split = SPARE.take();
-        split.fill(&without_accents(text));
+        split.fill(text);
         let outcome = read(&split);
         SPARE.set(split);
         outcome
@@ -55,18 +67,16 @@ impl Split {
         let (mut rest, mut gap, mut unbroken_from) = (text, Gap::Space, 0);
         while let Some(first) = rest.chars().next() {
             match Class::of(first) {
-                Class::Gap(more) => {
-                    if is_decimal_point(text, text.len() - rest.len()) {
-                        self.folded.push(b'.');
-                    }
-                    (gap, rest) = (gap.max(more), &rest[first.len_utf8()..]);
-                }
+                Class::Gap(more) => (gap, rest) = (gap.max(more), &rest[first.len_utf8()..]),
                 class => {
                     if gap != Gap::None || class == Class::Unspaced {
                         self.merge_turns(unbroken_from);
                         unbroken_from = self.pieces.len() + usize::from(class == Class::Unspaced);
                     }
                     rest = self.take_piece(rest, class, std::mem::replace(&mut gap, Gap::None));
+                    if class == Class::Digit && is_decimal_point(text, text.len() - rest.len()) {
+                        rest = self.take_decimals(rest);
+                    }
                 }
             }
         }
@@ -96,10 +106,22 @@ impl Split {
         &text[len..]
     }
 
-    /// Makes one piece of those from `first` on, if they are over [`MOST_TURNS`].
+    /// Extends the last piece by the point and the digits that `text` starts with.
+    fn take_decimals<'t>(&mut self, text: &'t str) -> &'t str {
+        self.folded.push(b'.');
+        let digits = text.trim_start_matches(|it| Class::of(it) != Class::Digit);
+        let rest = self.take_piece(digits, Class::Digit, Gap::None);
+        self.pieces.pop();
+        self.pieces.last_mut().expect("digits came before").end = self.folded.len();
+        rest
+    }
+
+    /// Makes one piece of those from `first` on, if they are a hash.
     #[inline]
     fn merge_turns(&mut self, first: usize) {
-        if self.pieces.len() > first + MOST_TURNS {
+        if self.pieces.len() > first + MOST_TURNS
+            && self.folded.len() >= self.pieces[first].start + HASH_BYTES
+        {
             let end = self.pieces[self.pieces.len() - 1].end;
             self.pieces.truncate(first + 1);
             let merged = &mut self.pieces[first];
@@ -107,38 +129,28 @@ impl Split {
         }
     }
 
-    /// Whether it has a code's `pieces` side by side, whatever spaces or punctuation part them.
-    pub fn has_run(&self, code: Term, pieces: &[Term]) -> bool {
+    /// Whether it has a word's pieces side by side. Spaces and punctuation may part those of a code.
+    fn has_run(&self, pieces: &[Term]) -> bool {
         self.pieces.windows(pieces.len()).any(|run| {
-            let run = Word { folded: &self.folded, pieces: run };
-            run.parts().map(Span::term).eq(pieces.iter().copied())
-                && run.through(run).term() == code
+            let word = Word { folded: &self.folded, pieces: run };
+            word.parts().map(Span::term).eq(pieces.iter().copied())
+                && (!word.is_unspaced() || run.chunk_by(is_one_word).count() == 1)
         })
     }
 
     pub fn words(&self) -> impl Iterator<Item = Word<'_>> {
-        let is_one_word = |a: &Piece, b: &Piece| match (a.class, b.class) {
-            (Class::Unspaced, Class::Unspaced) => b.gap_before == Gap::None,
-            (Class::Unspaced, _) | (_, Class::Unspaced) => false,
-            _ => b.gap_before != Gap::Space,
-        };
         self.pieces.chunk_by(is_one_word).map(|pieces| Word { folded: &self.folded, pieces })
     }
 }
 
-/// Whether the character at byte `at` starts a fraction. One before exactly three digits may only
-/// group thousands, and one of several is part of a date or a code, as in `15.03.25`.
-fn is_decimal_point(text: &str, at: usize) -> bool {
-    let is_digit = |character| Class::of(character) == Class::Digit;
-    let (before, rest) = text.split_at(at);
-    let Some(after) = rest.strip_prefix(DECIMAL_POINTS) else { return false };
-    let earlier = before.trim_end_matches(is_digit).strip_suffix('.');
-    let later = after.trim_start_matches(is_digit).strip_prefix('.');
-    let is_one_of_several = (rest.starts_with('.')
-        && earlier.is_some_and(|it| it.ends_with(is_digit)))
-        || later.is_some_and(|it| it.starts_with(is_digit));
-    let decimals = after.chars().take_while(|&character| is_digit(character)).count();
-    before.ends_with(is_digit) && !matches!(decimals, 0 | 3) && !is_one_of_several
+fn is_one_word(first: &Piece, next: &Piece) -> bool {
+    match (first.class, next.class) {
+        (Class::Unspaced, Class::Unspaced) => {
+            matches!(next.gap_before, Gap::None | Gap::InvisibleSpace)
+        }
+        (Class::Unspaced, _) | (_, Class::Unspaced) => false,
+        _ => next.gap_before <= Gap::Punctuation,
+    }
 }
 
 /// A stretch of folded text.
@@ -238,6 +250,11 @@ impl<'a> Word<'a> {
         self.pieces.len() == 1 && self.has_digit()
     }
 
+    /// Whether a letter meets a digit between it and the `next` word.
+    pub fn turns_before(self, next: Word<'_>) -> bool {
+        self.pieces[self.pieces.len() - 1].class != next.pieces[0].class
+    }
+
     /// Whether it is a few letters.
     pub fn is_label(self) -> bool {
         self.through(self).len <= LABEL_BYTES && !self.has_digit() && !self.is_unspaced()
@@ -261,7 +278,7 @@ impl<'a> Word<'a> {
 
 /// Visits the terms by which a payload's string is found. Some may come twice.
 pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
-    Split::with(text, |split| {
+    Split::for_each_reading(text, |split| {
         let mut before = None::<Word<'_>>;
         for word in split.words() {
             word.whole().inspect(|whole| visit(whole.term()));
@@ -274,6 +291,13 @@ pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
             }
         }
     });
+}
+
+/// Whether a payload's string has a word's `pieces` side by side.
+pub(super) fn has_run(text: &str, pieces: &[Term]) -> bool {
+    let mut is_found = false;
+    Split::for_each_reading(text, |split| is_found |= split.has_run(pieces));
+    is_found
 }
 
 /// The runs of a query's `words` that may be one code typed with spaces, and that code.

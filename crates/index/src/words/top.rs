@@ -42,16 +42,12 @@ impl Top {
 
     /// Offers the `allowed` rows of a shard that starts at `first`, and follows all offered so far.
     pub fn offer_shard(&mut self, first: Row, allowed: &[u64], weighted: &[(u32, Bitmap)]) {
-        let mut lanes = Vec::with_capacity(weighted.len());
         for (chunk, allowed) in allowed.chunks(size_of::<Lanes>() / 8).enumerate() {
             if allowed.iter().all(|&word| word == 0) {
                 continue;
             }
-            lanes.clear();
-            lanes.extend(
-                weighted.iter().map(|(weight, rows)| (*weight, &rows.as_chunks().0[chunk])),
-            );
-            let above = self.adder.sums_above(Isa::best(), self.threshold(), &lanes);
+            let threshold = self.threshold();
+            let above = sums_above(&mut self.adder, threshold, weighted, chunk);
             for lane in set_bits(above.iter().zip(allowed).map(|(above, allowed)| above & allowed))
             {
                 let row = (chunk * 8 * size_of::<Lanes>()) as Row + lane;
@@ -66,4 +62,15 @@ impl Top {
     pub fn into_rows(self) -> impl Iterator<Item = (Row, u32)> {
         self.heap.into_sorted_vec().into_iter().map(|(Reverse(sum), row)| (row, sum))
     }
+}
+
+/// The rows of one `chunk` of a shard whose sums are over `least`.
+pub(super) fn sums_above(
+    adder: &mut Adder,
+    least: u32,
+    weighted: &[(u32, Bitmap)],
+    chunk: usize,
+) -> Lanes {
+    let lanes = weighted.iter().map(|(weight, rows)| (*weight, &rows.as_chunks().0[chunk]));
+    adder.sums_above(Isa::best(), least, &Vec::from_iter(lanes))
 }

@@ -404,3 +404,102 @@ fn text_finds_a_code_with_a_space_though_another_record_has_it_with_a_hyphen() {
         assert_eq!(found(&notes(&[&code, spaced]), &code).len(), 2, "{code}");
     }
 }
+
+#[test]
+fn text_is_found_in_a_payload_that_is_a_string_or_a_list() {
+    let payloads =
+        [r#""a needle""#, r#" ["x", "needle"]"#, r#"[{"a": "needle"}]"#, r#"[{"needle": 1}]"#];
+    let mut unindexed = open(&MemoryDisk::new(0));
+    insert(&mut unindexed, payloads.into_iter().enumerate());
+    for index in [index_of(payloads), unindexed] {
+        assert_eq!(BTreeSet::from_iter(found(&index, "needle")), [0, 1, 2].into());
+    }
+}
+
+#[test]
+fn match_passes_no_other_number() {
+    for note in ["busbar 0.4kV", "busbar 0,4 kV"] {
+        assert_matches(note, &["0.4kV", "0,4 kV"], &["4kV", "4 kV", "04kV", "0 kV"]);
+    }
+    assert_matches("shim 6.350 mm", &["6.350", "6,350mm"], &["6350", "350"]);
+    assert_matches("gap 0,125 in", &["0.125"], &["0125", "125"]);
+    assert_matches("cable 3x2.5mm", &["2.5mm", "3x2,5"], &["5mm", "3x2", "3x25"]);
+    assert_matches("feeder 7 110kV", &["feeder 110 kV"], &["feeder 1 10kV"]);
+}
+
+#[test]
+fn a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways() {
+    assert_matches("1,500V", &["1500V", "1.500 V"], &["500V"]);
+    assert_matches("poles 7613,7614", &["7613", "7614", "7613.7614"], &["761"]);
+    assert_matches("photos/ARR-7613.2.jpg", &["ARR-7613", "ARR-7613.2"], &["ARR-7613.3"]);
+    assert_matches("bays 1,2,3 at 1.5,2.5", &["2", "3", "2.5"], &["1.2", "5"]);
+}
+
+#[test]
+fn match_needs_the_characters_of_a_script_with_no_spaces_side_by_side() {
+    assert_matches("高电压，低电流", &["高电压", "低电流", "电流 高"], &["高电流", "电压低"]);
+    assert_matches("เสาเสียหาย", &["เสา", "เสียหาย"], &["สาย"]);
+    assert_matches("东京，京都，东京 都", &["东京", "京都"], &["东京都"]);
+}
+
+#[test]
+fn a_symbol_does_not_join_the_word_beside_it() {
+    assert_matches("Megger™ of 7613¹", &["megger", "Megger™", "7613"], &["761"]);
+    assert_matches("1½ inch", &["1 1/2", "1½"], &["11"]);
+    assert_matches("SF₆ in 16mm²", &["sf6", "16mm2", "16mm"], &[]);
+}
+
+#[test]
+fn marks_that_spell_nothing_hide_no_word() {
+    assert_matches("مح\u{640}\u{640}ول", &["محول"], &[]);
+    assert_matches("з\u{2bc}єднання", &["з'єднання", "з’єднання"], &[]);
+    assert_matches("時々OFFになる", &["off", "時々"], &[]);
+    assert_matches("oil\u{200b}leak", &["leak", "oil"], &[]);
+    assert_matches("น้ำ\u{200b}มัน", &["น้ำมัน"], &[]);
+}
+
+#[test]
+fn a_size_or_a_type_is_found_by_its_parts_and_a_hash_only_whole() {
+    assert_matches("M12x50mm 3AP1FG145", &["M12", "50mm", "3AP1", "145"], &["M50"]);
+    let hash = "d41d8cd98f00b7613e9800998ecf8427";
+    assert_matches(hash, &[hash], &["7613"]);
+}
+
+#[test]
+fn text_finds_a_code_in_any_longer_word_whatever_other_records_there_are() {
+    let cases = [
+        (
+            "ARR-7613",
+            &["photos/ARR 7613.jpg", "Asset:ARR 7613", "ARR 7613-02", "ARR 7613/7614"][..],
+        ),
+        ("4410-TX", &["photos/4410-TX.jpg", "4410-TX-02"]),
+        ("17424-580", &["17424-580-02", "9-17424-580"]),
+        ("AB12-CD34", &["AB-12-CD-34-EF-56"]),
+    ];
+    for (code, longer) in cases {
+        for other in ["7613 ARR TX 4410", code] {
+            let mut index = notes(&[longer, &[other, longer[0]]].concat());
+            remove(&mut index, [longer.len() + 1]);
+            let hits = search(&[&index.snapshot()], code, json!({}), 100);
+            let inner = hits.iter().filter(|(_, score)| (1.0..4.0).contains(score));
+            let numbers = BTreeSet::from_iter(inner.map(|hit| hit.0));
+            assert_eq!(numbers, BTreeSet::from_iter(0..longer.len()), "{code}: {hits:?}");
+        }
+    }
+}
+
+#[test]
+fn nearness_does_not_depend_on_an_offset_of_all_distances() {
+    for offset in [0.0, 2.0, -64.0] {
+        let distances = Vec::from_iter((0..10u8).map(|rank| offset + f32::from(rank) / 1024.0));
+        let scale = cellsync_index::DistanceScale::of(&distances);
+        assert_eq!([distances[0], distances[9]].map(|it| scale.nearness(it)), [1.0, 0.25]);
+    }
+}
+
+#[test]
+fn a_code_is_no_typo_while_a_record_has_it_with_a_space() {
+    for (spaced, other) in [("BREAKER 7613", "BREAKER-7614"), ("17424 580", "17424-581")] {
+        assert_eq!(found(&notes(&[other, spaced]), &spaced.replace(' ', "-"))[0], 1, "{spaced}");
+    }
+}

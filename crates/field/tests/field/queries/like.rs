@@ -73,3 +73,18 @@ async fn like_refuses_a_deleted_record() {
     }
     assert!(search(&tablet, &like("2", None)).hits.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic]
+async fn two_regions_unrelated_vectors_are_two_records_though_their_fingerprints_agree() {
+    let mut met = std::collections::BTreeMap::new();
+    let twin = |n| Some([met.insert(cellsync_codec::fingerprint(&vector(n, DIM)), n)?, n]);
+    let twins = (0..).find_map(twin).unwrap();
+    let [one, other] = twins.map(|n| Given { id: "u/photo".into(), ..given(n, json!("same")) });
+    let (site, _) = synced(&[one]).await;
+    upsert(&site, "b", &[other]).await;
+    let tablet = site.tablet_of(&["a", "b"]).await;
+    tablet.sync().await;
+    assert!(matches!(tablet.engine.get("u/photo"), Err(Error::Ambiguous { .. })));
+    assert!(matches!(try_search(&tablet, &like("u/photo", None)), Err(Error::Ambiguous { .. })));
+}

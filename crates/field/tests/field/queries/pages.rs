@@ -143,3 +143,33 @@ async fn a_cursor_stays_small_and_is_refused_past_its_limit() {
         assert!(error.contains("limit of 10000 hits"), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_group_gets_its_hit_though_an_earlier_hit_has_been_patched_into_it() {
+    let (mut site, tablet) = synced(&assets(100)).await;
+    let mut request = json!({"vector": vector(0, DIM), "k": 1, "group_by": "asset"});
+    assert_eq!(turn_page(&tablet, &mut request)[0].id, "0");
+    let patch = json!([{"id": "0", "payload": {"asset": 7}}]);
+    site.call("POST", "regions/a/changes", json!({"patch": patch})).await;
+    tablet.sync().await;
+    request["k"] = 50.into();
+    for found in search_cloud(&mut site, &request).await.iter().chain([&search(&tablet, &request)])
+    {
+        let groups = ids(found).into_iter().map(|id| id.parse::<u64>().unwrap() / 5);
+        assert_eq!((BTreeSet::from_iter(groups), found.hits.len()), ((1..20).collect(), 19));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic]
+async fn pages_give_both_records_of_an_own_id_that_two_regions_have() {
+    let (site, _) = synced(&assets(10)).await;
+    upsert(&site, "b", &[given(901, json!({}))]).await;
+    let tablet = site.tablet_of(&["a", "b"]).await;
+    let own = capture(&tablet, given(900, json!({})));
+    tablet.sync().await;
+    upsert(&site, "b", &[Given { id: own.id.clone(), ..given(902, json!("filed")) }]).await;
+    tablet.sync().await;
+    let shown = remaining_pages(&tablet, &mut json!({"vector": own.vector, "k": 1}));
+    assert_eq!((shown.iter().filter(|hit| hit.id == own.id).count(), shown.len()), (2, 13));
+}

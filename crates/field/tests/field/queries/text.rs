@@ -99,3 +99,55 @@ async fn text_works_with_groups_and_pages() {
         assert!(try_search(&tablet, &request).unwrap_err().to_string().contains("another query"));
     }
 }
+
+/// Records on 20 topics, each with the note that its topic and its number give it.
+fn topics(count: u64, note: impl Fn(u64, u64) -> &'static str) -> Vec<Given> {
+    let record = |n| Given {
+        vector: frame(n % 20, n, 0.5),
+        ..given(n, json!({"note": note(n % 20, n / 20)}))
+    };
+    (0..count).map(record).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_common_word_brings_in_no_unrelated_record_and_a_rare_one_does() {
+    let note = |topic, number| match (topic, number) {
+        (19, 0) => "flashover",
+        (10.., _) => "oil at the base",
+        _ => "paint",
+    };
+    let (mut site, tablet) = synced(&topics(2000, note)).await;
+    for topic in 0..4 {
+        let mut request = json!({"vector": frame(topic, 5000, 0.5)});
+        let nearest = search(&tablet, &request);
+        for (text, rare) in
+            [("oil", None), ("oil at the base", None), ("oil flashover", Some("19"))]
+        {
+            request["text"] = text.into();
+            let expected = BTreeSet::from_iter(rare.into_iter().chain(ids(&nearest)).take(10));
+            for found in
+                search_cloud(&mut site, &request).await.iter().chain([&search(&tablet, &request)])
+            {
+                assert_eq!(BTreeSet::from_iter(ids(found)), expected, "{text}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_best_hits_are_found_however_many_records_tie_on_their_words() {
+    let note = |_, number: u64| match number % 12 {
+        0 => "oil leak",
+        1 => "leak",
+        _ => "fine",
+    };
+    let records = topics(9600, note).into_iter().zip(0..);
+    let records = Vec::from_iter(records.map(|(it, n)| Given { vector: vector(n, DIM), ..it }));
+    let (mut site, tablet) = synced(&records).await;
+    for (query, text) in (30..36).zip(["oil", "leak", "oil leak"].into_iter().cycle()) {
+        let request = json!({"vector": vector(100 + query, DIM), "text": text});
+        // A scan ranks every record.
+        let [scanned, _] = search_cloud(&mut site, &request).await;
+        assert_eq!(ids(&search(&tablet, &request)), ids(&scanned), "{text}");
+    }
+}

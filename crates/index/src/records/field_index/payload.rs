@@ -56,11 +56,16 @@ impl<'a> Payload<'a> {
         self.0.iter().map(|(Text(name), json)| (&name[..], &json.0[..]))
     }
 
-    /// Visits every item with its path. JSON that no path reaches comes with none: a list in a
-    /// list, a field past the limits, and one whose path is a top-level field's name.
-    pub fn for_each_item(&self, visit: impl FnMut(Option<&str>, &str)) {
-        let mut walk = Walk { top: self, visit };
-        self.fields().for_each(|(name, json)| walk.field(name, 1, json));
+    /// Visits every item of a payload with its path. JSON that no path reaches comes with none: a
+    /// payload that is a string or a list, a list in a list, a field past the limits, and one whose
+    /// path is a top-level field's name.
+    pub fn for_each_item(json: &str, mut visit: impl FnMut(Option<&str>, &str)) {
+        if json.trim_ascii_start().starts_with(['"', '[']) {
+            return visit(None, json);
+        }
+        let top = &Payload::parse(json);
+        let mut walk = Walk { top, visit };
+        top.fields().for_each(|(name, json)| walk.field(name, 1, json));
     }
 
     /// Visits the items at one path.

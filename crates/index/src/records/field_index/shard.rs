@@ -24,7 +24,7 @@ use crate::records::word_index::WordWriter;
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
 /// their form changes, or the values or terms that a payload gives.
-const LAYOUT: u64 = 8;
+const LAYOUT: u64 = 9;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
@@ -161,7 +161,7 @@ impl FieldWriter {
 
 impl ShardWriter {
     pub fn push(&mut self, row: u16, record: Record<'_>) {
-        Payload::parse(record.payload).for_each_item(|path, item| {
+        Payload::for_each_item(record.payload, |path, item| {
             path.and_then(|path| with_value(item, |value| self.push_value(row, path, value)));
             self.words.push_item(row, path, item);
         });

@@ -1,0 +1,12 @@
+# A common word pushed the nearest records out
+
+**How it showed.** An independent test of queries: a word that half of the records have replaced eight of the ten nearest by unrelated ones. Under dot, the very nearest went in half of the searches.
+
+**Cause.** Any word was worth 0.6 at any distance, while the tenth nearest had 0.25. And the scale of nearness had a floor of a 64th of the nearest distance, which under dot is a whole product.
+
+**Fix.** Common words take a record a share of the way to the nearest, and that fades at six times the tenth's distance past the nearest. The floor is gone.
+Multiplying the odds of nearness was tried first, by 4 and by 9. Both lifted too few records of the query's own subject for an older test.
+
+**Test.** `a_common_word_brings_in_no_unrelated_record_and_a_rare_one_does`, and `nearness_does_not_depend_on_an_offset_of_all_distances`.
+
+**Cost.** A far record comes in by a rare word only if its words outweigh all of the query's common ones. Asset codes rank as before.

@@ -17,7 +17,13 @@ async fn recall(regions: &[Arc<Publication>], records: &[RawRecord]) -> f32 {
         let request = SearchRequest { vector: Some(vector.clone().into()), ..Default::default() };
         let plan = Arc::new(Plan::new(request.k(K), &space, None).unwrap());
         let rounds = Rounds::new(&plan);
-        let outcome = search_regions(regions.into(), &plan, rounds.next_round().unwrap()).await;
+        let outcome = search_regions(
+            regions.into(),
+            &Default::default(),
+            &plan,
+            rounds.next_round().unwrap(),
+        )
+        .await;
         assert_eq!(outcome.versions.iter().filter(|(_, it)| it.is_ok()).count(), regions.len());
         let distance = |other: &RawRecord| -> f32 {
             other.vector.iter().zip(vector).map(|(a, b)| (a - b).powi(2)).sum()

@@ -35,4 +35,5 @@ Past that range, 5020020 fails with "t0 has become incomplete", and has not been
 **The lifts.** An announcement is a poor sign that an open has made a survey: 4101638 has a survey with no announcement, and 4109842 has the reverse.
 Instead, the journal can name the streams of the last open that made a survey, and a later open can take those as final. That replaces `finalize_surveyed_opens`, and costs at most one save for each open.
 With that change, `a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete` passed, as did the other tests of the targets `device` and `field`.
-It was left out because it adds a field to a format that was already frozen, and no seed had been played on it.
+It was left out because it adds a field to a format that was already frozen, and no seed had been played on it. It has [since been made](old-writes-lifted.md).
+Seed 4109558 then played differently, so `tests/faults/seeds/snapshots_write_revives_a_deleted_regions_held_captures.py` took the place of its test.

@@ -159,4 +159,3 @@ pub trait History: Send + Sync {
     /// The first slot that the store still has, whatever this node remembers.
     async fn floor(&self) -> Result<u64>;
 }
-pub use super::timestamps::{KnownTime, KnownTimes};

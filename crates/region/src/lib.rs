@@ -67,7 +67,7 @@ pub use retention::Unacknowledged;
 pub use salvaged::Salvaged;
 pub use state::{Headline, RegionState};
 pub use streams::{Stream, Streams};
-pub use timestamps::{DeviceTimes, Timestamps};
+pub use timestamps::{DeviceTimes, KnownTime, KnownTimes, Timestamps};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 pub use undone::Undone;

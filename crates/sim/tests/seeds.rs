@@ -30,12 +30,7 @@ fn a_running_node_keeps_the_captures_that_a_restore_carries_over() {
     assert_keeps_every_promise(4_104_954);
 }
 
-#[test]
-#[should_panic(expected = "t1/k101 can't be Some(101)")]
-fn a_restore_does_not_revive_the_held_captures_of_a_deleted_region() {
-    assert_keeps_every_promise(4_109_558);
-}
-
+/// This one once failed.
 #[test]
 fn a_newer_backups_add_is_lifted_after_an_older_backup_has_synced() {
     assert_keeps_every_promise(4_109_842);

@@ -163,7 +163,10 @@ impl<T: Tablet> Syncer<T> {
         }
         if !damaged_regions.is_empty() {
             // A log that can't be read may have the device's writes of any time until now.
-            let now = standing.store_ms.saturating_mul(TIME_UNITS_PER_MS);
+            let now = standing
+                .store_ms
+                .max(standing.node_ms.unwrap_or(0))
+                .saturating_mul(TIME_UNITS_PER_MS);
             standing.highest_time = standing.highest_time.max(now);
         }
         self.take_survey(uploads, standing, survey.statuses).await?;

@@ -3,7 +3,7 @@
 //! A write that a restore has lost may be sent again. It must beat nothing that is written after the
 //! restore, whether or not its device is enrolled by then, and however many restores follow.
 
-use cellsync_region::DeviceTimes;
+use cellsync_region::{DeviceTimes, RegionState};
 
 use super::History;
 
@@ -26,6 +26,11 @@ fn raise<'a>(times: &mut DeviceTimes, others: impl Iterator<Item = (&'a str, u64
 }
 
 impl TimeFloors {
+    /// Takes in a region of the restored store or of the lost one.
+    pub fn note(&mut self, state: &RegionState) {
+        raise(&mut self.used, state.highest_times());
+    }
+
     /// Keeps the floors of a history that the new one follows.
     pub fn inherit(&mut self, history: Option<&History>) {
         let Some(History { time_floor, device_floors, .. }) = history else { return };

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use cellsync_admin::RegionSettings;
 use cellsync_protocol::v2::{LogPosition, WriteId};
 use cellsync_protocol::{StreamId, check_name};
-use cellsync_region::history::{KnownTime, KnownTimes};
-use cellsync_region::{Head, Part, Stream, Upload, Write};
+use cellsync_region::{Head, KnownTime, KnownTimes, Part, Stream, Upload, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 

@@ -26,14 +26,13 @@ impl Cloud {
         &self,
         author: Author,
         version: u64,
-        time_floor: u64,
+        floors: &TimeFloors,
         merged_version: u64,
         other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
         self.require_history().await?;
         let edits = |control: &Control| {
-            let (mut edits, mut floors) = (other_edits(control)?, TimeFloors::default());
-            floors.pass_losses(time_floor);
+            let (mut edits, mut floors) = (other_edits(control)?, floors.clone());
             let mut history = History::new(&self.context.host, version);
             floors.inherit(control.history());
             floors.apply_to(&mut history);

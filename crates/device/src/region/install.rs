@@ -157,7 +157,7 @@ impl Region {
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
         let held = manifest.filter(|it| it.version == version).map(Manifest::held);
         let (store_ms, home) = (state.table.clock.now.store_ms, state.home_mut());
-        home.in_step_ms = store_ms;
+        home.facts.edit_lazily().in_step_ms = Some(store_ms);
         let is_behind = home.facts.receipts_through < version;
         if is_behind {
             home.facts.edit().receipts_through = version;

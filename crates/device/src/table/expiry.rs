@@ -22,8 +22,7 @@ const SAVES: u32 = 256;
 pub enum Urgency {
     /// Once the retention has passed.
     Routine,
-    /// Also an add that the device has deleted, at once, and in their time the captures of regions
-    /// that it has left.
+    /// Also an add that the device has deleted, at once. No original waits for news of a rollback.
     ShortOfSpace,
     /// All at once.
     Wipe,
@@ -37,6 +36,8 @@ struct Judge {
     is_plain: bool,
     /// The store's time up to which the device has heard of rollbacks.
     in_step_ms: u64,
+    /// Whether it hears of none until it comes back. What the cloud has ended is erased all the same.
+    has_left: bool,
 }
 
 impl Judge {
@@ -68,7 +69,8 @@ impl Judge {
             _ if self.is_plain => true,
             (WriteState::Replaced, _) if writes.notes.refusals.contains_key(&slot.number) => true,
             (WriteState::Replaced, _) if is_add && is_pressed => confirmed().is_some(),
-            (WriteState::Away, _) if !is_pressed => false,
+            (WriteState::Away, _) => self.urgency == Urgency::Wipe,
+            (WriteState::Promoted, _) if self.has_left && !is_pressed => false,
             // A rollback that has yet to be downloaded may have made it live again.
             (WriteState::Promoted | WriteState::EndedByCloud, _) if !is_pressed => {
                 let then = Judge { now: Moment { store_ms: self.in_step_ms, ..self.now }, ..*self };
@@ -157,15 +159,17 @@ impl Table {
     /// Expires the writes that are spent, and forgets those that it can. It reads the whole table.
     pub fn expire(&mut self, retention: Duration, urgency: Urgency) {
         let (now, is_plain) = (self.clock.now, self.is_plain);
-        let judge = Judge { now, retention, urgency, is_plain, in_step_ms: now.store_ms };
+        let judge =
+            Judge { now, retention, urgency, is_plain, in_step_ms: now.store_ms, has_left: false };
         // An add that turns up with no entry must find the writes that came after it.
         let unseen = self.homes.values().flat_map(|home| &home.facts.unseen);
         let unseen_time = unseen.filter(|it| it.may_return()).map(|it| it.latest_time).min();
         let follows_unseen = |slot: &Slot| unseen_time.is_some_and(|time| slot.time > time);
 
         for (region, home) in &mut self.homes {
-            let in_step_ms = if home.facts.has_left { now.store_ms } else { home.in_step_ms };
-            let judge = Judge { in_step_ms, ..judge };
+            let in_step_ms =
+                if home.facts.has_left { now.store_ms } else { home.facts.in_step_ms.unwrap_or(0) };
+            let judge = Judge { in_step_ms, has_left: home.facts.has_left, ..judge };
             for at in judge.spent(&home.adds, true) {
                 if home.adds.slots[at].state.is_held() {
                     home.set_state(at, WriteState::Evicted);

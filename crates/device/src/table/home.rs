@@ -36,8 +36,6 @@ pub struct Home {
     pub(super) held: usize,
     /// A version that has all the [forgotten deletes](Reread::ForgottenDeletes), if this open knows one.
     pub(super) doubts_until: Option<u64>,
-    /// The store's time when this open last found the region in step.
-    pub in_step_ms: u64,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.
@@ -71,6 +69,9 @@ pub struct HomeFacts {
     /// until they are lifted, so they don't compare with another region's.
     #[n(6)]
     pub converted_through: u64,
+    /// The store's time when the region was last found in step.
+    #[n(7)]
+    pub in_step_ms: Option<u64>,
 }
 
 /// The records that local writes hid in one version of a region.

@@ -231,6 +231,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         keep_captures: ledger.evicted_under,
         unseen,
         converted_through: last,
+        in_step_ms: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

@@ -177,6 +177,7 @@ impl Cloud {
         }
         report.absorb(lost.cloud.side_by_side(theirs, jobs).await?);
         issued.version = issued.version.max(theirs.restored_version());
+        issued.floors.inherit(theirs.history());
         let control = &Box::pin(self.carry_control(lost, &versions, author, &mut report)).await?;
         self.adopt_requests(lost.cloud).await?;
         if let Some(authority) = authority.flatten() {

@@ -25,7 +25,7 @@ use object_store::path::Path;
 
 use super::side_by_side::all_at_once;
 use super::{Cloud, Command};
-use crate::control::{Control, Edit};
+use crate::control::{Control, Edit, TimeFloors};
 use crate::{Error, Result};
 
 /// A restore jumps to the time in milliseconds, times this. So it passes every version that an
@@ -39,17 +39,17 @@ const VERSION_MARGIN: u64 = 1 << 32;
 /// The version that a restore by release 0.2.0 led to, if the store had no region to show it.
 pub(super) const RESTORED_VERSION: &str = "control/restored-version";
 
-/// The highest version and the highest time of a device that a store is known to have issued.
-#[derive(Clone, Copy, Default)]
+/// The highest version and the highest times of devices that a store is known to have issued.
+#[derive(Default)]
 struct Issued {
     version: u64,
-    time: u64,
+    floors: TimeFloors,
 }
 
 impl Issued {
     fn note(&mut self, state: &cellsync_region::RegionState) {
         self.version = self.version.max(state.version);
-        self.time = state.highest_times().map(|(_, time)| time).fold(self.time, u64::max);
+        self.floors.note(state);
     }
 }
 
@@ -82,8 +82,10 @@ impl Cloud {
         self.check_nodes_read(Format::NEWEST).await?;
 
         let restore = async {
-            let mut issued =
-                Issued { version: above.max(self.doubted_history_version().await?), time: 0 };
+            let mut issued = Issued {
+                version: above.max(self.doubted_history_version().await?),
+                ..Issued::default()
+            };
             let outcome = match lost {
                 Some(lost) => Some(
                     Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))
@@ -100,7 +102,9 @@ impl Cloud {
             }
             let has_every_write =
                 !accept_loss && carried.as_ref().is_some_and(|it| it.faults.is_empty());
-            let time_floor = if has_every_write { 0 } else { version.max(issued.time) };
+            if !has_every_write {
+                issued.floors.pass_losses(version);
+            }
             let last_edits = |control: &Control| {
                 let mut edits = if drill { control.revoke_all() } else { vec![] };
                 edits.extend(accept_loss.then_some(Edit::MayLackTokens));
@@ -109,7 +113,7 @@ impl Cloud {
             self.begin_history(
                 command.author,
                 version,
-                time_floor,
+                &issued.floors,
                 merged_version.unwrap_or(0),
                 last_edits,
             )

@@ -166,3 +166,28 @@ async fn a_late_add_is_not_promoted_over_a_delete_or_a_deletion_of_its_region() 
     let answer = node.promote_newest(["t/cleared", "t/live", "t/deleted"]).await;
     assert_eq!(answer["promoted"], json!(["t/live"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_beats_a_delete_that_went_ahead_and_loses_to_the_correction_behind_it() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let device = Device::enroll(&node, "north").await;
+    let head = UploadHead { announced: vec![write_id((1, 2))], ..asking(&[(1, NORTH)]) };
+    device.ask(&node, &head, &[everywhere((2, 1), &[delete("a", 30), delete("b", 50)])]).await;
+    import(&node, "t/a").await;
+    import(&node, "t/b").await;
+    device.upload(&node, &[home((1, 1), &[add("b", 20), add("a", 40)])]).await;
+    assert_eq!(node.promote_newest(["t/a", "t/b"]).await["promoted"], json!(["t/a"]));
+    assert_eq!(payload(&node, "north", "t/b").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_after_a_lossy_restore_beats_the_resends_of_a_tablet_that_is_enrolled_later() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    node.upsert("north", &["a"]).await;
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    import(&node, "t/a").await;
+    Device::enroll(&node, "north").await.upload(&node, &[home((1, 1), &[add("a", 40)])]).await;
+    assert_eq!(node.promote_newest(["t/a"]).await["promoted"], json!([]));
+}

@@ -92,3 +92,43 @@ async fn an_old_held_capture_outlasts_its_promotion_for_as_long_as_that_can_be_r
         assert_eq!(own(&tablet), set([100, 101]), "after {days_offline} days");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lent_tablet_gets_back_a_capture_whose_promotion_was_rolled_back_meanwhile() {
+    let site = Site::new("hold").await;
+    site.insert("s", [50]).await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let good = tablet.sync().await.versions["r"];
+    promote(&site, &["t/100"]).await;
+    tablet.sync().await;
+    move_to(&site, &tablet, "s").await;
+    roll_back(&site, good).await;
+    pass(&tablet, 20 * DAY).await;
+    move_to(&site, &tablet, "r").await;
+    assert_eq!(own(&tablet), set([100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_drops_no_held_capture_of_a_region_that_was_left() {
+    let site = Site::new("hold").await;
+    site.insert("s", [50]).await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    move_to(&site, &tablet, "s").await;
+    pass(&tablet, 10 * DAY).await;
+
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    // Deletes use up the journal's room, and then the reserve.
+    (1000..3000).for_each(|number| _ = tablet.engine.delete(&[format!("t/{number}")]));
+    (0..5).for_each(|_| _ = tablet.engine.maintain());
+    tablet.disk.set_capacity(None);
+    move_to(&site, &tablet, "r").await;
+    assert_eq!(own(&tablet), set([100]));
+}
+
+async fn move_to(site: &Site, tablet: &Tablet, region: &str) {
+    site.call("PUT", "devices/t", json!({"regions": [region]})).await;
+    tablet.sync().await;
+}

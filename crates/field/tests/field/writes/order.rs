@@ -1,5 +1,6 @@
 //! Only writes that a wrong calendar has dated are lifted above another folder's.
 
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::advance;
 
 use super::*;
@@ -96,6 +97,30 @@ async fn a_poll_of_one_write_region_does_not_stand_in_for_a_survey_of_two() {
     });
     _ = tokio::time::timeout(MINUTE, tablet.engine.download_forever()).await;
     tablet.link.heal();
+    tablet.sync().await;
+    assert!(own(&tablet).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_that_lacks_a_damaged_log_still_lifts_a_flat_batterys_delete() {
+    let mut site = Site::new("share").await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    advance(MINUTE).await;
+    let slots = site.store.list_with_delimiter(Some(&"regions/r/slots".into())).await.unwrap();
+    let last = slots.objects.into_iter().map(|it| it.location).max().unwrap();
+    let sound = site.store.get(&last).await.unwrap().bytes().await.unwrap();
+    let mut damaged = sound.to_vec();
+    damaged[sound.len() / 8] ^= 1;
+    site.store.put(&last, damaged.into()).await.unwrap();
+    site.restart_node().await;
+
+    let tablet = with_calendar(new_image(&first), -9000);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    site.store.put(&last, sound.into()).await.unwrap();
+    site.restart_node().await;
     tablet.sync().await;
     assert!(own(&tablet).is_empty());
 }

@@ -39,8 +39,10 @@ pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
 
 /// Whether scoring all of a `part`'s `matches` is quicker than scanning this `share` of its leaves.
 pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f32) -> bool {
-    let passing = matches.at_most() as f32 / part.rows as f32;
-    passing * MATCH_COST < share * (1.0 + ROW_COST) && part.records.are_codes_in_memory()
+    let passing = (matches.at_most() as f32 / part.rows as f32).min(1.0);
+    // Blocks that have no match are often passed over.
+    let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
+    passing * MATCH_COST < share * cost && part.records.are_codes_in_memory()
 }
 
 /// Scans the primary copies of the selected rows in some leaves.

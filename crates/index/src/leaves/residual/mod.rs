@@ -3,7 +3,8 @@
 //! A query misses a row's leaf when it asks for what sets the row apart there: its *residual*, the
 //! row minus the leaf's centroid. Rows of many leaves have residuals that point the same way, as
 //! notes on different machines do that name one fault. A residual list gathers such rows. It is
-//! stored and searched as a leaf around their mean, but it is no row's own.
+//! stored as a leaf around their mean, but it is no row's own. Only release 0.3.0 searches these
+//! lists, and its tablets get them in hints.
 //!
 //! A rebuild trains the `directions`, and `pursuit` then chooses each row's, if it needs any. Both
 //! work on residuals after their `whitening`.

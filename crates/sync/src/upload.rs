@@ -227,7 +227,10 @@ impl<T: Tablet> Syncer<T> {
         head: UploadHead,
         budget: &Budget,
     ) -> Attempt<Answer> {
-        let head = UploadHead { questions: uploads.fitting(head.questions, budget), ..head };
+        // Parts cost more in all, and an app may close before its next sync.
+        let is_affordable = budget.allows(seal(&head).len() as u64 + 2 * MESSAGE_BYTES);
+        let limit = if is_affordable { &Budget::default() } else { budget };
+        let head = UploadHead { questions: uploads.fitting(head.questions, limit), ..head };
         let (head, started) = (UploadHead { nonce: self.host.random(), ..head }, Instant::now());
         let (body, inquiry) = (seal(&head).into(), Inquiry::of(&head));
         let (room, taken) = (

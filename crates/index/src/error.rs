@@ -17,6 +17,9 @@ pub enum Error {
     /// Stored bytes failed a check.
     #[error("the index is damaged: {0}")]
     Damaged(String),
+    /// The disk refused a read in the middle of a change. The next try reads those bytes again first.
+    #[error("the disk refused a read of the index")]
+    FailedRead,
     /// The files are of a newer format.
     #[error("the index has format {0}, which this build can't read")]
     Format(u32),

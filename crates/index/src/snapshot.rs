@@ -84,7 +84,7 @@ impl Snapshot {
         Some(point)
     }
 
-    /// Whether a record has this key. It reads no record.
+    /// Whether a record has this key, or one that can't be read may have. Without damage, it reads no record.
     pub fn contains(&self, key: Key) -> bool {
         !self.records.rows_of([key]).is_empty()
     }
@@ -96,6 +96,7 @@ impl Snapshot {
     }
 
     /// The same commit, with these keys hidden from everything but `cells`. Nothing is written.
+    /// It also hides any record that can't be read and may have one of the keys.
     pub fn without(&self, keys: impl IntoIterator<Item = Key>) -> Snapshot {
         let mut rest = self.clone();
         rest.records.hide(&self.records.rows_of(keys));
@@ -120,7 +121,8 @@ impl Snapshot {
         self
     }
 
-    /// Whether a reader has met damage that [`crate::Index::maintain`] has yet to drop.
+    /// Whether a page or a checksum has failed, which [`crate::Index::maintain`] has yet to make up for.
+    /// If it is false after a read, that read has left nothing out.
     pub fn is_damaged(&self) -> bool {
         self.records.is_damaged()
     }

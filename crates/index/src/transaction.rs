@@ -59,7 +59,9 @@ impl<'a> Transaction<'a> {
         if self.has_failed {
             return Err(io::Error::other("an earlier step of this transaction failed").into());
         }
-        step(self).inspect_err(|error| self.has_failed = !matches!(error, Error::Invalid(_)))
+        // Zeros in the place of an anchor, say, would otherwise be blamed on the caller's data.
+        let outcome = step(self).map_err(|error| self.store.check_pages().err().unwrap_or(error));
+        outcome.inspect_err(|error| self.has_failed = !matches!(error, Error::Invalid(_)))
     }
 
     /// Adds or replaces an anchor.
@@ -77,7 +79,9 @@ impl<'a> Transaction<'a> {
     /// Adds a record, after its anchors. The caller removes any other with its id.
     pub fn insert(&mut self, cell: Cell, record: Record<'_>) -> Result<()> {
         check_text(record.id, record.payload)?;
-        self.anchors().check(record.code).map_err(|error| invalid(record.id, error))?;
+        self.attempt(|this| {
+            this.anchors().check(record.code).map_err(|it| invalid(record.id, it))
+        })?;
         self.store.set_purpose(self.adding);
         self.attempt(|this| this.draft.insert(cell, record, this.store))
     }
@@ -150,19 +154,33 @@ impl<'a> Transaction<'a> {
 
     /// Makes the change durable, with a `note` of the caller's. After an error the index is as it
     /// was, though a crash before the next commit may leave it with the whole change.
-    pub fn commit(self, note: &[u8]) -> Result<Snapshot> {
-        self.commit_with(Bytes::copy_from_slice(note))
+    pub fn commit(mut self, note: &[u8]) -> Result<Snapshot> {
+        let next = self.attempt(|this| this.finish(Bytes::copy_from_slice(note)))?;
+        self.commit_as(next)
     }
 
     /// Commits upkeep, which leaves the note alone.
-    pub(crate) fn commit_upkeep(self) -> Result<()> {
+    pub(crate) fn commit_upkeep(mut self) -> Result<()> {
+        let next = self.attempt(|this| this.finish(this.last.note.clone()))?;
         self.store.spare_failed_files()?;
-        let note = self.last.note.clone();
-        self.commit_with(note).map(drop)
+        self.commit_as(next).map(drop)
     }
 
-    fn commit_with(mut self, note: Bytes) -> Result<Snapshot> {
-        let next = self.attempt(|this| this.preview(note))?;
+    /// The last preview. New leaves and shards lack the records that couldn't be read, and get good
+    /// checksums all the same. So those records are dropped with them, or nothing would notice if the
+    /// disk gave them again.
+    fn finish(&mut self, note: Bytes) -> Result<Snapshot> {
+        let mut next = self.preview(note)?;
+        self.store.check_pages()?;
+        if self.store.has_derived() && next.is_damaged() {
+            self.repair()?;
+            next = self.preview(next.note)?;
+            self.store.check_pages()?;
+        }
+        Ok(next)
+    }
+
+    fn commit_as(self, next: Snapshot) -> Result<Snapshot> {
         self.store.commit(Label { head: next.records.head(), note: next.note.clone() })?;
         *self.last = next.clone();
         Ok(next)

@@ -11,11 +11,13 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, Result, Snapshot, Transaction, early_checks};
+use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
 const AMPLE_ROOM_BYTES: u64 = 128 << 20;
+/// One meets a bad sector, the repair in the next meets all the others, and the last knows them.
+const TRIES_OF_A_CHANGE: usize = 3;
 
 /// An open index folder. The caller holds the folder's lock.
 ///
@@ -31,6 +33,9 @@ pub struct Index {
     /// Tasks that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
     room_needed: BTreeMap<Task, u64>,
+    owners_room: Option<OwnersRoom>,
+    /// The bytes that the last rebuild had written when it was given up. The next waits for room for more.
+    too_few_for_rebuild: u64,
     /// Whether blobs may have been written or mapped since the last [`early_checks`].
     has_unchecked_blobs: bool,
 }
@@ -60,6 +65,7 @@ impl Index {
             draft.repair(&mut store)?;
         }
         let search_index = SearchIndex::load(&space, &draft.records, &mut store)?;
+        search_index.drop_unused_leaves(&mut store);
         let (note, reserve) = (store.label().note.clone(), store.reserve());
         let last = Snapshot { records: draft.records, search_index, note, reserve };
         let damaged = store.missing();
@@ -69,6 +75,8 @@ impl Index {
             maintenance: Maintenance::default(),
             purge_cursor: 0,
             room_needed: BTreeMap::new(),
+            owners_room: None,
+            too_few_for_rebuild: 0,
             has_unchecked_blobs: true,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
@@ -115,7 +123,12 @@ impl Index {
 
     /// Lets go of the zeros that stand for pages which the disk refused, where it now gives them.
     fn read_again(&mut self) {
-        for (id, blob) in self.store.read_again() {
+        let reread = self.store.read_again();
+        self.last.records.page_watch = self.store.page_watch();
+        if reread.has_damage {
+            self.last.records.note_damage();
+        }
+        for (id, blob) in reread.intact {
             if id.is_of_leaves() {
                 self.last.search_index.moved(id, blob);
             } else {
@@ -130,9 +143,23 @@ impl Index {
         self.store.set_loading(is_loading);
     }
 
-    /// Whether searches are slow for want of upkeep that memory has room to do quickly.
+    /// Has the upkeep that only makes search quick wait, rather than take this `room`.
+    pub fn leave_room(&mut self, room: OwnersRoom) {
+        self.owners_room = Some(room);
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.owners_room.map_or(u64::MAX, |room| self.store.spare_bytes(room))
+    }
+
+    /// A rebuild writes all its leaves before it frees the old ones, which may lack second copies.
+    fn has_room_for_rebuild(&self) -> bool {
+        self.spare_bytes() > self.store.leaf_bytes().max(self.too_few_for_rebuild) / 4 * 5
+    }
+
+    /// Whether searches are slow for want of upkeep that the disk has room for, and memory to do quickly.
     pub fn awaits_leaves(&self) -> bool {
-        !self.last.is_settled() && !self.store.is_starved()
+        !self.last.is_settled() && !self.store.is_starved() && self.is_busy()
     }
 
     /// Whether [`Index::maintain`] has anything to do.
@@ -147,16 +174,17 @@ impl Index {
             true => Garbage::Slight,
             false => store.garbage(&records.dead_bytes()),
         };
+        let may_rebuild = || self.has_room_for_rebuild();
         let tasks = [
             (Task::Repair, records.is_damaged()),
             (Task::Warm, store.is_cold()),
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
-            (Task::SaveFromHeap, store.has_blobs_on_heap()),
+            (Task::SaveFromHeap, store.has_blobs_on_heap() && self.spare_bytes() > 0),
             // Until then, each filtered search reads every record.
-            (Task::IndexFields, records.lacks_field_index()),
-            (Task::Convert, records.needs_conversion()),
-            (Task::MaintainLeaves, self.maintenance.has_work(search_index, records)),
+            (Task::IndexFields, records.lacks_field_index() && self.spare_bytes() > 0),
+            (Task::Convert, records.needs_conversion() && self.spare_bytes() > 0),
+            (Task::MaintainLeaves, self.maintenance.has_work(search_index, records, may_rebuild)),
             (Task::Purge, records.needs_purge()),
             (Task::Compact, garbage == Garbage::Due),
             (
@@ -177,11 +205,13 @@ impl Index {
                 outcome = Err(io::Error::from(ErrorKind::StorageFull).into());
                 continue;
             }
-            outcome = self.run_task(task);
+            outcome = retry_failed_reads(|| self.run_task(task));
             // A task that the disk has no room for must not block one that would make room.
             if !outcome.as_ref().is_err_and(Error::is_disk_full) {
                 break;
             }
+            // A rebuild that fails gives back what it had taken.
+            let room = room.max(self.store.room()?);
             self.room_needed.insert(task, (room + MORE_ROOM_BYTES).min(AMPLE_ROOM_BYTES));
         }
         outcome
@@ -189,16 +219,19 @@ impl Index {
 
     fn run_task(&mut self, task: Task) -> Result<()> {
         self.read_again();
+        let task = match (task, self.last.is_damaged()) {
+            // The disk has given every page again.
+            (Task::Repair, false) => return Ok(()),
+            // A job of many steps would remember what it made of the damage.
+            (Task::MaintainLeaves, true) => Task::Repair,
+            _ => task,
+        };
         // A repair that leaves damage would otherwise take turns with the checks for ever.
         self.has_unchecked_blobs |= !matches!(task, Task::Repair | Task::Warm | Task::ReviewCache);
         let mut change = Transaction::new(&mut self.store, &mut self.last);
-        let Transaction { store, draft, search_index, .. } = &mut change;
+        let Transaction { store, draft, .. } = &mut change;
         match task {
-            Task::Repair => {
-                draft.repair(store)?;
-                let damaged = search_index.damaged(store);
-                change.apply_findings(&Findings::of_damage(damaged))?;
-            }
+            Task::Repair => change.repair()?,
             Task::Warm => {
                 store.warm();
                 return Ok(());
@@ -234,15 +267,42 @@ impl Index {
                 draft.purge(&mut self.purge_cursor, store)?;
             }
             Task::MaintainLeaves => {
-                store.set_purpose(Purpose::Growing);
-                // A job that fails, or whose commit does, starts again.
-                let mut maintenance = std::mem::take(&mut self.maintenance);
-                maintenance.step(search_index, &draft.records, store)?;
-                change.commit_upkeep()?;
-                self.maintenance = maintenance;
-                return Ok(());
+                drop(change);
+                return self.maintain_leaves();
             }
         }
+        change.commit_upkeep()
+    }
+
+    /// Takes a step. A job that fails, or whose commit does, starts again.
+    fn maintain_leaves(&mut self) -> Result<()> {
+        let mut maintenance = std::mem::take(&mut self.maintenance);
+        let (was_rebuilding, may_rebuild) =
+            (maintenance.is_rebuilding(), self.has_room_for_rebuild());
+        if was_rebuilding && self.spare_bytes() == 0 {
+            return self.give_up_rebuild();
+        }
+        let mut change = Transaction::new(&mut self.store, &mut self.last);
+        let Transaction { store, draft, search_index, .. } = &mut change;
+        store.set_purpose(Purpose::Growing);
+        let stepped = maintenance.step(search_index, &draft.records, store, may_rebuild);
+        let outcome = stepped.and_then(|()| change.commit_upkeep());
+        match outcome {
+            Ok(()) => self.maintenance = maintenance,
+            // If this fails too, the next rebuild or open frees its leaves.
+            Err(_) if was_rebuilding => _ = self.give_up_rebuild(),
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    fn give_up_rebuild(&mut self) -> Result<()> {
+        self.read_again();
+        self.store.set_leaves_unreached(false);
+        let before = self.store.leaf_bytes();
+        let change = Transaction::new(&mut self.store, &mut self.last);
+        change.search_index.drop_unused_leaves(change.store);
+        self.too_few_for_rebuild = before - change.store.leaf_bytes();
         change.commit_upkeep()
     }
 
@@ -250,8 +310,10 @@ impl Index {
     /// Returns true at the end of each full pass. A pass goes on where it was after a restart.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         let (findings, is_done) = self.store.scrub(bytes)?;
-        self.read_again();
-        self.apply_findings(&findings)?;
+        retry_failed_reads(|| {
+            self.read_again();
+            self.apply_findings(&findings)
+        })?;
         // If this fails, the next open only checks some blobs again.
         let _ = self.store.save_scrub_cursor();
         Ok(is_done)
@@ -271,7 +333,20 @@ impl Index {
     }
 }
 
+/// Makes a change again if it has met a bad sector, which the next try knows of from its start.
+fn retry_failed_reads(mut change: impl FnMut() -> Result<()>) -> Result<()> {
+    let mut tries = std::iter::repeat_with(&mut change).take(TRIES_OF_A_CHANGE);
+    tries.find(|it| !matches!(it, Err(Error::FailedRead))).unwrap_or(Err(Error::FailedRead))
+}
+
 impl Transaction<'_> {
+    /// Drops the records that can't be read, and makes all else that is damaged again.
+    pub(crate) fn repair(&mut self) -> Result<()> {
+        self.draft.repair(self.store)?;
+        let damaged = self.search_index.damaged(self.store);
+        self.apply_findings(&Findings::of_damage(damaged))
+    }
+
     /// Passes the blob store's findings to the owners of the blobs.
     fn apply_findings(&mut self, findings: &Findings) -> Result<()> {
         let Transaction { store, draft, search_index, .. } = self;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Index, Load, Snapshot};
+use cellsync_index::{Index, Load, OwnersRoom, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
 
@@ -227,6 +227,7 @@ impl Replica {
             Err(Error::Index(error)) if error.is_disk_full() && hint.is_some() => {
                 self.commit(&part, None)
             }
+            Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part, hint),
             outcome => outcome,
         };
         match outcome {
@@ -337,6 +338,11 @@ impl Replica {
     /// Forgets the pending step. A restart may bring it back, to be abandoned again.
     pub fn abandon(&mut self) {
         self.note.pending = None;
+    }
+
+    /// See [`Index::leave_room`].
+    pub fn leave_room(&mut self, room: OwnersRoom) {
+        self.index.leave_room(room);
     }
 
     /// Whether [`Replica::maintain`] has anything to do.

@@ -52,6 +52,7 @@ faults! {
     LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
     LogOutage: "a tablet works on while a file of its capture log is away or can't be read",
     ReadsFail: "a tablet's next reads fail, of whatever file",
+    ReadErrorPasses: "mapped pages fail once, in the middle of a tablet's call or commit",
     IndexFileRemoved: "a file of an open index is removed",
     BundleGone: "the bundle that an app names is gone",
     BundleDamaged: "the bundle that an app names is cut short, or has a flipped bit",

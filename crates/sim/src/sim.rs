@@ -35,11 +35,13 @@ impl Sim {
     pub fn new(seed: u64, mix: &Mix) -> Sim {
         let (start, trace) = (Instant::now(), DefaultHasher::new());
         let rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut mix = mix.clone();
+        mix.often.extend((seed % 8 == 5).then_some(Fault::ReadErrorPasses));
         let state = State {
             rng,
             start,
             weights: BTreeMap::new(),
-            mix: mix.clone(),
+            mix,
             tally: Tally::new(),
             trace,
             failure: None,
@@ -53,7 +55,9 @@ impl Sim {
             let weight = self.pick([0., 0., 0.3, 1., 1., 3.]).unwrap_or_default();
             (fault, if self.favours(fault) { 5. } else { weight })
         };
-        let weights = Fault::ALL.iter().map(weigh).collect();
+        // One run in eight favours this one instead, so that known seeds play as they always have.
+        let weighed = Fault::ALL.iter().filter(|&&fault| fault != Fault::ReadErrorPasses);
+        let weights = weighed.map(weigh).chain([(Fault::ReadErrorPasses, 1.)]).collect();
         self.0.lock().weights = weights;
     }
 

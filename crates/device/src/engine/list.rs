@@ -19,7 +19,7 @@ use crate::{Error, List, MAX_LIST, Page, Record, Result};
 /// How many times as many pending captures are read when too few of the last have matched.
 const ROUND_GROWTH: usize = 32;
 
-/// Begins the cursor of a list whose earlier pages may have passed over captures. No region's name has it.
+/// Begins the cursor of a list whose earlier pages may have passed over records. No region's name has it.
 const GAP_MARK: &str = "~";
 
 pub fn list(core: &Core, list: List<'_>) -> Result<Page> {
@@ -60,16 +60,20 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
-    let lacks_captures = view.regions_in(scope)?.iter().any(|region| region.lacks_captures);
+    // A short page would pass for the last.
+    if view.regions_in(scope)?.iter().flat_map(|it| it.snapshots()).any(|it| it.is_damaged()) {
+        return Err(Error::Damaged("the disk doesn't give some records for now".into()));
+    }
+    let hides_records = view.regions_in(scope)?.iter().any(|region| region.hides_records());
     let cant_end = |why| Err(Error::Damaged(format!("the list can't end, as {why}")));
     let next = match records.last() {
         Some(last) => {
-            let mark = if has_gap || lacks_captures { GAP_MARK } else { "" };
+            let mark = if has_gap || hides_records { GAP_MARK } else { "" };
             format!("{mark}{}/{}", last.region, last.id)
         }
         // An empty page says that the list is whole.
-        None if lacks_captures => return cant_end("the disk doesn't give some captures for now"),
-        None if has_gap => return cant_end("its earlier pages may lack captures: start it again"),
+        None if hides_records => return cant_end("the disk doesn't give some records for now"),
+        None if has_gap => return cant_end("its earlier pages may lack records: start it again"),
         None => after.to_owned(),
     };
     Ok(Page { records, next })

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use cellsync_host::Disk;
+use cellsync_index::OwnersRoom;
 use cellsync_protocol::{Route, Step};
 use cellsync_replica::{Download, Part, Replica};
 
@@ -63,6 +64,22 @@ impl Region {
         self.admission.lock().target_count
     }
 
+    /// What first downloads and upkeep leave for captures.
+    pub(super) fn captures_room(&self) -> OwnersRoom {
+        let vector_bytes = (self.context.collection.dim * size_of::<f32>()) as u64;
+        OwnersRoom {
+            margin_bytes: self.context.tuning.reserve_bytes,
+            wanted_bytes: WEEK_OF_CAPTURES * (vector_bytes + CAPTURE_OVERHEAD_BYTES),
+        }
+    }
+
+    /// Tells the replica of that room, unless a sync has it. It may have been opened anew.
+    pub(super) fn keep_captures_room(&self) {
+        if let Some(Some(replica)) = self.replica.try_lock().as_deref_mut() {
+            replica.leave_room(self.captures_room());
+        }
+    }
+
     /// Starts a step of a sync.
     pub(super) fn begin_if_room(&self, step: Step) -> Result<cellsync_replica::Result<Download>> {
         let mut replica = self.replica.lock();
@@ -70,6 +87,7 @@ impl Region {
         if let Err(error) = replica.accept_loss() {
             return Ok(Err(error));
         }
+        replica.leave_room(self.captures_room());
         let room_for_captures = self.room_for_captures(replica, &step)?;
         let (reserve, lender) = (&self.context.reserve, replica.view().snapshot.reserve().clone());
         let bytes = pack_bytes(&step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE);
@@ -97,7 +115,13 @@ impl Region {
         if uses_reserve {
             Ok(replica.begin_in_memory(step))
         } else {
-            admitted.map(|()| replica.begin(step))
+            let was_damaged = replica.view().snapshot.is_damaged();
+            let download = admitted.map(|()| replica.begin(step));
+            if was_damaged {
+                // Its commit reads failed pages again, and so leaves upkeep nothing to do and show.
+                self.show_maintained(replica);
+            }
+            download
         }
     }
 
@@ -111,9 +135,8 @@ impl Region {
         }
         let (free, dim) = (context.reserve.free_bytes()?, context.collection.dim as u64);
         let taken = bytes_under(&*context.host.disk, &context.folder.replica(&self.name));
-        let week = WEEK_OF_CAPTURES * (dim * size_of::<f32>() as u64 + CAPTURE_OVERHEAD_BYTES);
         // Any later step may bring a delete, which nothing may hold up.
-        let room = view.manifest.is_none().then(|| week.min((free + taken) / 2));
+        let room = view.manifest.is_none().then(|| self.captures_room().share(free, taken));
         // The coarsest codes and the leaves take five bits a value.
         let least_bytes = new_records.saturating_mul(dim * 5 / 8);
         if least_bytes.saturating_add(room.unwrap_or(0)) > free && new_records > 0 {

@@ -268,6 +268,7 @@ impl Region {
         if index.is_provisional() && is_whole(self.state()) {
             index.give_up_refused_files();
         }
+        index.leave_room(self.captures_room());
         let is_busy = index.is_busy();
         self.state().captures.is_busy = is_busy;
         if is_busy {

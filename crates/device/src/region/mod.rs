@@ -262,6 +262,7 @@ impl Region {
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
     pub fn maintain(&self) -> Result<()> {
         let log_bytes = self.shown_state().home().log_bytes();
+        self.keep_captures_room();
         let has_maintained = self.maintain_index();
         // On a full disk the index's own upkeep goes first, since it makes the room for a flush.
         let is_short = self.context.reserve.is_short();

@@ -107,7 +107,18 @@ impl RegionView {
             let take = |capture: &Original| found = Some(Held::Unindexed(capture.clone()));
             unloaded.visit_all(|other| other == key, take)?;
         }
+        let may_have_it = |index: &Snapshot| index.is_damaged() && index.contains(Key::of(id));
+        if found.is_none() && self.snapshots().any(may_have_it) {
+            return Err(Error::Damaged(format!(
+                "the disk doesn't give some records for now, and {id:?} may be one of them"
+            )));
+        }
         Ok(found)
+    }
+
+    /// Whether the device has records that it can't read for now. Ask it after reading.
+    pub fn hides_records(&self) -> bool {
+        self.lacks_captures || self.snapshots().any(Snapshot::is_damaged)
     }
 
     /// Visits each capture that no index has, and says whether all could be read.

@@ -91,9 +91,4 @@ impl RegionView {
             }),
         }))
     }
-
-    /// Whether the device has records that it can't read for now.
-    fn hides_records(&self) -> bool {
-        self.lacks_captures || self.snapshots().any(|index| index.is_damaged())
-    }
 }

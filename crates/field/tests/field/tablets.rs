@@ -11,10 +11,12 @@ mod long_past;
 mod moves;
 mod outages;
 mod passed;
+mod read_errors;
 mod reused;
 mod room;
 mod stuck;
 mod unreadable;
+mod upkeep_room;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

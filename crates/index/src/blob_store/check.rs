@@ -20,7 +20,12 @@ impl Trust {
 
     /// Those since the process last met a page that the disk couldn't read.
     pub fn current() -> Trust {
-        Trust(1 + unreadable_pages() as u32 % PASSED)
+        Trust::after(unreadable_pages())
+    }
+
+    /// Those since a count of lost pages last changed.
+    pub fn after(lost_pages: usize) -> Trust {
+        Trust(1 + lost_pages as u32 % PASSED)
     }
 }
 

@@ -27,14 +27,15 @@ use cellsync_host::{Disk, ReserveFile, fetch, fetch_all, is_unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Result;
 use crate::error::is_lack_of_room;
+use crate::{OwnersRoom, Result};
 use cache::Cache;
 pub(crate) use check::{Check, Trust};
 use folder::Folder;
 pub(crate) use garbage::Garbage;
 use journal::{Commit, Condition, Journal};
 use kind::Stream;
+pub(crate) use outage::PageWatch;
 use reserve::Reserve;
 pub use reserve::ReserveHandle;
 use segment_files::{ALIGNMENT, SegmentFiles};
@@ -162,6 +163,8 @@ pub(crate) struct BlobStore {
     written_bytes: usize,
     /// Whether it gives up data that it couldn't read.
     has_loss: bool,
+    has_derived: bool,
+    page_watch: PageWatch,
     /// The files that couldn't be read, for as long as the store is provisional.
     refused_files: BTreeSet<String>,
     cache: Cache,
@@ -182,8 +185,10 @@ impl BlobStore {
                 };
             }
         }
+        let segments = SegmentFiles::open(folder.clone(), locations.values())?;
         Ok(BlobStore {
-            segments: SegmentFiles::open(folder.clone(), locations.values())?,
+            page_watch: PageWatch::new(&segments.lost_pages),
+            segments,
             journal,
             condition_at_open,
             reserve: Reserve(Arc::new(ReserveFile::open(disk, dir)?)),
@@ -195,6 +200,7 @@ impl BlobStore {
             scrubbed: None,
             written_bytes: 0,
             has_loss: false,
+            has_derived: false,
             refused_files: BTreeSet::new(),
             cache: Cache::default(),
         })
@@ -290,6 +296,7 @@ impl BlobStore {
         // A spare is of no use in the same file as its original.
         let is_short_lived = is_small && !id.is_of_leaves() && id.kind != kind::SPARE_DICTIONARY;
         let stream = if is_short_lived { Stream::ShortLived } else { Stream::of(id.kind) };
+        self.has_derived |= id.is_of_leaves() || id.kind == kind::SHARD;
         self.store(id, stream, bytes, xxh3_64(bytes))
     }
 
@@ -347,6 +354,7 @@ impl BlobStore {
 
     /// Makes the changes durable.
     pub fn commit(&mut self, label: Label) -> Result<()> {
+        self.check_pages()?;
         if self.replaced.is_empty() && label == self.label && self.journal.is_certain() {
             self.segments.remove_unused();
             return Ok(());
@@ -411,7 +419,8 @@ impl BlobStore {
         if has_written {
             self.reclaim_space();
         }
-        (self.purpose, self.written_bytes, self.has_loss) = (Purpose::default(), 0, false);
+        (self.purpose, self.written_bytes) = (Purpose::default(), 0);
+        (self.has_loss, self.has_derived) = (false, false);
     }
 
     fn reclaim_space(&mut self) {
@@ -442,6 +451,17 @@ impl BlobStore {
     /// The free bytes of the disk and the reserve.
     pub fn room(&self) -> Result<u64> {
         Ok(self.reserve.room()?)
+    }
+
+    /// How much more it may write, if it leaves the `owners` room.
+    pub fn spare_bytes(&self, owners: OwnersRoom) -> u64 {
+        owners.spare_bytes(self.reserve.0.free_bytes().unwrap_or(0), self.segments.live_bytes())
+    }
+
+    /// What the blobs of the leaves take.
+    pub fn leaf_bytes(&self) -> u64 {
+        let leaves = self.locations.range(BlobId { kind: kind::FIRST_OF_LEAVES, number: 0 }..);
+        leaves.map(|(_, location)| location.padded_len()).sum()
     }
 
     /// Whether the change under way can write more than it must, without spending the reserve.

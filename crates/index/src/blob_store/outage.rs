@@ -1,7 +1,8 @@
 //! Telling a disk that refused reads for a while from one that has lost them.
 //!
 //! A mapped page that fails once stays zeros. So a change starts from new mappings of any file that
-//! has failed, and one that drops records is committed only if its own failures last.
+//! has failed. One during which a page fails is not committed, and one that drops records is committed
+//! only if its own failures last.
 //!
 //! Even that may pass. So if an open or upkeep drops records because the disk refuses some files, the
 //! store is *provisional*: the last commit stays on the disk as it is, and a later open may find them again.
@@ -9,7 +10,7 @@
 use std::io;
 
 use cellsync_host::files::insist;
-use cellsync_host::{Advice, is_unreadable};
+use cellsync_host::{Advice, LostPages, is_unreadable};
 
 use super::folder::is_readable;
 use super::journal::{Condition, MIRRORS};
@@ -17,17 +18,84 @@ use super::{Blob, BlobId, BlobStore, Purpose};
 
 const PROBE_FILE: &str = "probe";
 
+/// Says whether any of an index's mapped pages has turned into zeros since some moment.
+#[derive(Clone, Debug)]
+pub(crate) struct PageWatch {
+    lost_pages: LostPages,
+    count_then: usize,
+}
+
+impl PageWatch {
+    /// Since before any page was mapped.
+    pub(super) fn new(lost_pages: &LostPages) -> PageWatch {
+        PageWatch { lost_pages: lost_pages.clone(), count_then: 0 }
+    }
+
+    fn restart(&mut self) {
+        self.count_then = self.count();
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.lost_pages.count()
+    }
+
+    pub fn has_lost_pages(&self) -> bool {
+        self.count() != self.count_then
+    }
+}
+
+/// The blobs of the files that had failed.
+#[derive(Default)]
+pub(crate) struct Reread {
+    /// For their owners to take again.
+    pub intact: Vec<(BlobId, Blob)>,
+    /// Whether there are others.
+    pub has_damage: bool,
+}
+
 impl BlobStore {
-    /// Maps the files that have failed anew, and returns their intact blobs, for their owners to
-    /// take again. Call it between changes.
-    pub fn read_again(&mut self) -> Vec<(BlobId, Blob)> {
-        let reopened = self.segments.reopen_failed();
-        if reopened.is_empty() {
-            return Vec::new();
+    /// Maps the files that have failed anew, and checks their blobs. That accounts for every page that
+    /// has failed so far, so the [watch](BlobStore::page_watch) starts again. Call it between changes.
+    pub fn read_again(&mut self) -> Reread {
+        self.page_watch.restart();
+        let failed = self.segments.failed_numbers();
+        if failed.is_empty() {
+            return Reread::default();
         }
-        let inside = self.locations.iter().filter(|(_, it)| reopened.contains(&it.segment));
-        let blobs = inside.map(|(&id, location)| (id, self.blob_at(location)));
-        blobs.filter(|(_, blob)| blob.checked().is_some()).collect()
+        self.segments.reopen_failed(&failed);
+        let inside = self.locations.iter().filter(|(_, it)| failed.contains(&it.segment));
+        let mut intact = Vec::from_iter(inside.map(|(&id, location)| (id, self.blob_at(location))));
+        let count = intact.len();
+        loop {
+            intact.retain(|(_, blob)| blob.checked().is_some());
+            if !self.page_watch.has_lost_pages() {
+                break;
+            }
+            // A bad sector fails the new mapping too, but only once.
+            self.page_watch.restart();
+        }
+        let has_others = !self.segments.failed_numbers().is_subset(&failed);
+        Reread { has_damage: intact.len() < count || has_others, intact }
+    }
+
+    /// Since the last [`BlobStore::read_again`].
+    pub fn page_watch(&self) -> PageWatch {
+        self.page_watch.clone()
+    }
+
+    /// Fails if a page has failed during the change, which may have taken its zeros for data. An
+    /// open must succeed, and makes up for them by a repair.
+    pub fn check_pages(&self) -> crate::Result<()> {
+        match self.page_watch.has_lost_pages() && self.purpose != Purpose::Opening {
+            true => Err(crate::Error::FailedRead),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the change under way has made leaves or shards. They leave out what they can't read.
+    pub fn has_derived(&self) -> bool {
+        self.has_derived
     }
 
     /// Makes the store provisional if the disk has refused its journal, or wouldn't open a file in use.

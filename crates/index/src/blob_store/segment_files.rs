@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::{Advice, File, is_unreadable};
+use cellsync_host::{Advice, File, LostPages, is_unreadable};
 
 use super::folder::Folder;
 use super::garbage::Usage;
@@ -79,6 +79,8 @@ pub(super) struct SegmentFiles {
     next_number: u32,
     largest_blob: u64,
     are_names_synced: bool,
+    /// Of all the handles that its files have had.
+    pub lost_pages: LostPages,
 }
 
 impl SegmentFiles {
@@ -89,7 +91,7 @@ impl SegmentFiles {
     ) -> io::Result<SegmentFiles> {
         let (mut all, mut current) = (BTreeMap::new(), [None; Stream::ALL.len()]);
         let (mut unusable, mut next_number) = (Vec::new(), 1);
-        let listed = folder.list()?;
+        let (listed, lost_pages) = (folder.list()?, LostPages::default());
         let may_have_strays = listed.is_none();
         let names = listed.unwrap_or_else(|| {
             let numbers = BTreeSet::from_iter(used.clone().map(|location| location.segment));
@@ -102,6 +104,7 @@ impl SegmentFiles {
                 continue;
             };
             let size = file.size()?;
+            file.count_lost_pages(&lost_pages);
             file.close_descriptor();
             all.insert(
                 number,
@@ -127,6 +130,7 @@ impl SegmentFiles {
             next_number,
             largest_blob: 0,
             are_names_synced: true,
+            lost_pages,
         };
         for location in used {
             // Neither a missing file's number nor a cut file's tail may be used again.
@@ -162,17 +166,27 @@ impl SegmentFiles {
         failed.map(|(&number, segment)| file_name(number, segment.stream))
     }
 
-    /// Gives those files new handles and mappings where it can, and returns their numbers.
-    pub fn reopen_failed(&mut self) -> BTreeSet<u32> {
+    /// And their numbers.
+    pub fn failed_numbers(&self) -> BTreeSet<u32> {
+        let failed = self.all.iter().filter(|(_, segment)| segment.file.has_bad_sectors());
+        failed.map(|(&number, _)| number).collect()
+    }
+
+    /// Gives the `failed` files new handles and mappings where it can.
+    pub fn reopen_failed(&mut self, failed: &BTreeSet<u32>) {
         let reopen = |(&number, segment): (&u32, &mut SegmentFile)| {
             let file = self.folder.reopen(&file_name(number, segment.stream)).ok()?;
+            file.count_lost_pages(&self.lost_pages);
             // A lack of address space must not look like damage later.
             file.map(0..1).ok()?;
             file.close_descriptor();
             (segment.file, segment.was_reopened) = (file, true);
-            Some(number)
+            Some(())
         };
-        self.all.iter_mut().filter(|(_, it)| it.file.has_bad_sectors()).filter_map(reopen).collect()
+        self.all
+            .iter_mut()
+            .filter(|(number, _)| failed.contains(number))
+            .for_each(|it| _ = reopen(it));
     }
 
     pub fn has(&self, location: &Location) -> bool {
@@ -333,6 +347,7 @@ impl SegmentFiles {
             file_names(number).try_for_each(|name| self.folder.remove(&name))?;
         }
         let file = self.folder.create(&file_name(number, stream))?;
+        file.count_lost_pages(&self.lost_pages);
         let limit = self.limit_bytes(stream);
         file.expect_size(capacity_bytes(limit).max(ALIGNMENT + len));
         let header = [MAGIC, &FORMAT.to_le_bytes()].concat();

@@ -45,6 +45,13 @@ impl<T: Clone + Default + Serialize + DeserializeOwned, const KIND: u8> Column<T
         Column { values: Arc::new(values), unsaved }
     }
 
+    /// Adds default values until there are `len`.
+    pub fn pad_to(&mut self, len: usize) {
+        if self.len() < len {
+            Arc::make_mut(&mut self.values).resize(len, T::default());
+        }
+    }
+
     pub fn at(&mut self, index: usize) -> &mut T {
         self.unsaved.insert(index / CHUNK);
         let values = Arc::make_mut(&mut self.values);

@@ -28,7 +28,7 @@ use cellsync_host::Paging;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blob_store::{BlobId, BlobStore, Trust, kind};
+use crate::blob_store::{BlobId, BlobStore, PageWatch, Trust, kind};
 use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
@@ -79,6 +79,8 @@ pub(crate) struct Records {
     owners: Column<u64, { kind::OWNERS }>,
     /// Shared by all commits since the last repair, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
+    /// Since its mapped bytes were last known to hold no zeros in the place of data.
+    pub page_watch: PageWatch,
     /// See [`BlobStore::are_codes_on_disk`].
     are_codes_on_disk: Arc<AtomicBool>,
     /// See [`crate::Snapshot::distrusted`].
@@ -105,7 +107,9 @@ impl Records {
         for (_, group) in store.blobs(kind::ANCHORS) {
             is_intact &= anchors::load_group(&mut anchors, &group);
         }
-        let live: Column<u64, _> = Column::load(store, &mut is_intact);
+        let mut live: Column<u64, _> = Column::load(store, &mut is_intact);
+        // The last chunk may be lost, now or at an earlier open.
+        live.pad_to(head.end.div_ceil(64) as usize);
         let records = Records {
             pages: Pages::load(space, store, head.end, &mut is_intact),
             anchors,
@@ -118,6 +122,7 @@ impl Records {
             dead_in_pages: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
+            page_watch: store.page_watch(),
             are_codes_on_disk: store.are_codes_on_disk(),
             is_distrusted: false,
             anchors_swept_at: head.anchors_swept_at,
@@ -199,7 +204,7 @@ impl Records {
 
     /// Which earlier checks of the leaves and shards a search may rely on.
     pub fn trust(&self) -> Trust {
-        if self.is_distrusted { Trust::NONE } else { Trust::current() }
+        if self.is_distrusted { Trust::NONE } else { Trust::after(self.page_watch.count()) }
     }
 
     /// Calls for a repair.
@@ -207,8 +212,9 @@ impl Records {
         self.is_damaged.store(true, Ordering::Relaxed);
     }
 
+    /// Whether a checksum or a page has failed. Ask it after reading, to know if that can be trusted.
     pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
+        self.is_damaged.load(Ordering::Relaxed) || self.page_watch.has_lost_pages()
     }
 
     pub fn sums(&self) -> &[CellSum] {
@@ -256,26 +262,27 @@ impl Records {
                 }
                 // Until the key table is mended, only a scan gives the right answer.
                 self.note_damage();
-                scanned = Some(self.entries_from_pages().into_iter());
+                scanned = Some(self.entries_from_pages().0.into_iter());
             }
             scanned.as_mut()?.find(|entry| Some(*entry) > last && entry.key >= from.0)
         });
         entries.filter(|entry| self.is_live(entry.row))
     }
 
-    /// What the key table should hold.
-    fn entries_from_pages(&self) -> Vec<Entry> {
-        let mut buffer = Vec::new();
-        let entry = |row| {
-            let (record, digest) = self.pages.record(row, &mut buffer)?;
-            Some(Entry { key: record.key().0, digest, row })
-        };
-        let mut entries: Vec<_> = self.live_among(0..self.end()).filter_map(entry).collect();
+    /// What the key table should hold, and the live rows that can't be read.
+    fn entries_from_pages(&self) -> (Vec<Entry>, Vec<Row>) {
+        let (mut entries, mut unreadable, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        for row in self.live_among(0..self.end()) {
+            match self.pages.record(row, &mut buffer) {
+                Some((record, digest)) => entries.push(Entry { key: record.key().0, digest, row }),
+                None => unreadable.push(row),
+            }
+        }
         entries.sort_unstable();
-        entries
+        (entries, unreadable)
     }
 
-    /// The live rows that have any of these keys.
+    /// The live rows that have any of these keys, and any others whose keys damage keeps it from knowing.
     pub fn rows_of(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Row> {
         let (mut rows, mut unknown) = (Vec::new(), BTreeSet::new());
         // What this reads from the disk counts towards the next review of the page cache.
@@ -291,10 +298,9 @@ impl Records {
         if !unknown.is_empty() {
             // Until the key table is mended, only a scan gives the right answer.
             self.note_damage();
-            let scanned = self.entries_from_pages().into_iter();
-            rows.extend(
-                scanned.filter(|entry| unknown.contains(&Key(entry.key))).map(|entry| entry.row),
-            );
+            let (entries, unreadable) = self.entries_from_pages();
+            let found = entries.into_iter().filter(|entry| unknown.contains(&Key(entry.key)));
+            rows.extend(found.map(|entry| entry.row).chain(unreadable));
         }
         rows
     }

@@ -115,6 +115,11 @@ impl Draft {
     }
 
     fn drop_unused_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
+        // A damaged code would not name the anchors that it needs.
+        let mut stripes = 0..self.records.end().div_ceil(STRIPE_ROWS);
+        if !stripes.all(|stripe| self.is_stripe_intact(stripe, store)) {
+            self.repair(store)?;
+        }
         let before = self.records.clone();
         let codes = before.live_among(0..before.end()).filter_map(|row| before.code(row));
         let mut needed = BTreeSet::new();

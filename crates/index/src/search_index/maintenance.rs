@@ -64,15 +64,32 @@ impl SearchIndex {
 
 impl Maintenance {
     /// Whether [`Maintenance::step`] has anything to do. It is quick.
-    pub fn has_work(&self, index: &SearchIndex, records: &Records) -> bool {
-        self.job.is_some() || self.need(index, records).is_some()
+    pub fn has_work(
+        &self,
+        index: &SearchIndex,
+        records: &Records,
+        may_rebuild: impl Fn() -> bool,
+    ) -> bool {
+        self.job.is_some() || self.need(index, records, may_rebuild).is_some()
     }
 
-    fn need(&self, index: &SearchIndex, records: &Records) -> Option<Need> {
-        if index.needs_rebuild(records) {
+    pub fn is_rebuilding(&self) -> bool {
+        matches!(self.job, Some((Job::Rebuild(..), _)))
+    }
+
+    fn need(
+        &self,
+        index: &SearchIndex,
+        records: &Records,
+        may_rebuild: impl Fn() -> bool,
+    ) -> Option<Need> {
+        let needs_rebuild = index.needs_rebuild(records);
+        if needs_rebuild && may_rebuild() {
             Some(Need::Rebuild)
         } else if self.purged_at != Some(churn(records)) && index.tree.needs_purge(records) {
             Some(Need::Purge)
+        } else if needs_rebuild {
+            None
         } else {
             let is_unmeasured =
                 records.count() >= SMALL_ROWS && index.estimated_recall(records).is_none();
@@ -81,7 +98,7 @@ impl Maintenance {
                 || records.count() > LARGE_ROWS && index.tree.predates_residual_lists();
             (is_unmeasured || !index.is_settled(records))
                 .then_some(Need::Calibration)
-                .or_else(|| is_outdated().then_some(Need::Rebuild))
+                .or_else(|| (is_outdated() && may_rebuild()).then_some(Need::Rebuild))
         }
     }
 
@@ -91,9 +108,10 @@ impl Maintenance {
         index: &mut SearchIndex,
         records: &Records,
         store: &mut BlobStore,
+        may_rebuild: bool,
     ) -> Result<()> {
         let current = self.job.take().filter(|&(_, generation)| generation == index.generation);
-        let job = match (current, self.need(index, records)) {
+        let job = match (current, self.need(index, records, || may_rebuild)) {
             (Some((job, _)), _) => job,
             (None, Some(Need::Purge)) => Job::Purge(u32::MAX),
             (None, Some(Need::Rebuild)) => {

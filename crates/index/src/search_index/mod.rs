@@ -156,6 +156,11 @@ impl SearchIndex {
         LEAVES.write(&(self.tree.totals, self.drift, self.hides_strays), store)
     }
 
+    /// Frees the leaves of a rebuild that won't be finished.
+    pub fn drop_unused_leaves(&self, store: &mut BlobStore) {
+        self.tree.drop_unused_blobs(store);
+    }
+
     /// Compaction has moved one of its blobs.
     pub fn moved(&mut self, id: BlobId, blob: Blob) {
         self.tree.moved(id, blob);

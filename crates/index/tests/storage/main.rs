@@ -11,6 +11,7 @@ mod loading;
 mod model;
 mod originals;
 mod outages;
+mod passing_errors;
 mod space;
 mod upgrade;
 mod words;

@@ -128,11 +128,12 @@ impl Tablet {
             {
                 return Ok(());
             }
+            Err(cellsync::Error::Damaged(_)) if self.has_met_damage(engine) => return Ok(()),
             record => record?,
         };
         let Some(record) = record else {
             let is_absent = contents.values().all(|all| !all.contains_key(&id));
-            ensure!(is_absent || self.has_met_damage(engine), "get doesn't find {id}");
+            ensure!(is_absent, "get doesn't find {id}");
             return Ok(());
         };
         let tag = tag_in(record.payload.as_deref())?;
@@ -178,6 +179,7 @@ impl Tablet {
                 {
                     return Ok(Some(listed).filter(|_| !self.has_unreadable_log()));
                 }
+                Err(cellsync::Error::Damaged(_)) if self.has_met_damage(engine) => return Ok(None),
                 page => page?,
             };
             if page.records.is_empty() {

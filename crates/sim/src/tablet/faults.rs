@@ -55,6 +55,12 @@ impl Tablet {
                 self.disk.inject(sim.range(0..30), effect);
             }
         }
+        let passing = Fault::ReadErrorPasses;
+        if sim.favours(passing) && self.armed.is_none() && sim.plans(passing, 0.2) {
+            self.armed = Some((passing, self.disk.counters().faults));
+            self.disk.inject(sim.range(0..30), cellsync_host::Fault::PassingReadError);
+            self.damaged_indexes.insert(INDEX_FOLDER.into());
+        }
         if let Some((_, process)) = &self.running
             && process.is_mid_call()
             && sim.injects(Fault::TabletPaused, 0.03)

@@ -257,7 +257,9 @@ impl Tablet {
         }
         self.finish_upkeep(engine)?;
         self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
-        if !matches!(self.outage, Some(Outage::LooseContact)) {
+        if !matches!(self.outage, Some(Outage::LooseContact))
+            && !matches!(self.armed, Some((Fault::ReadErrorPasses, _)))
+        {
             self.damaged_indexes.clear();
         }
         self.may_miss_log = self.has_unreadable_log();

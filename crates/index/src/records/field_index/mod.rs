@@ -145,9 +145,11 @@ impl Records {
     }
 
     /// A shard's worth of rows to index again: ones that have no shard, or ones whose shard has
-    /// lost a quarter of its records.
+    /// lost a quarter of its records, or lacks some, as release 0.3.0 left it after a read error.
     pub(super) fn stale_shard(&self) -> Option<Range<Row>> {
-        let is_stale = |shard: &&Shard| self.count_among(shard.rows()) < shard.records() * 3 / 4;
+        let is_stale = |shard: &&Shard| {
+            !(shard.records() * 3 / 4..=shard.records()).contains(&self.count_among(shard.rows()))
+        };
         let gap = self.field_index.gaps(self.field_index.end).next().map(first_shard_of);
         gap.or_else(|| self.shards().find(is_stale).map(Shard::rows))
     }

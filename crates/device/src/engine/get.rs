@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::{Key, fingerprint, fingerprint_in};
+use cellsync_codec::{Key, fingerprint};
 use cellsync_protocol::split_capture_id;
 
 use super::Core;
 use crate::log::Fault;
 use crate::region::Region;
-use crate::{Error, Record, Result, Scope};
+use crate::view::search::Content;
+use crate::{Error, Record, Result, Scope, view};
 
 /// The record with this id in the region named `only`, or in any.
 pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> {
@@ -19,14 +20,14 @@ pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> 
     let is_in_doubt = is_own && core.context.table.lock().may_lack_capture(Key::of(id));
     let wanted = regions.all.iter().filter(|region| only.is_none_or(|name| *region.name == *name));
     let mut found = wanted.filter_map(|region| get_in(core, region, id).transpose());
-    let Some((first, first_vector)) = found.next().transpose()? else {
+    let Some((first, first_content)) = found.next().transpose()? else {
         let cause =
             format!("the disk doesn't give some captures for now, and {id:?} may be one of them");
         return if is_in_doubt { Err(Error::Damaged(cause)) } else { Ok(None) };
     };
     for other in found {
-        let (other, vector) = other?;
-        if (vector, &other.payload) != (first_vector, &first.payload) {
+        let (other, content) = other?;
+        if !content.is_same_as(&first_content) {
             let regions = [&first, &other].map(|record| record.region.to_string());
             return Err(Error::Ambiguous { id: id.into(), regions });
         }
@@ -34,24 +35,24 @@ pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> 
     Ok(Some(first))
 }
 
-/// A region's record, and its vector's [`fingerprint`]. Each region codes a vector in its own way.
-fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Option<u16>)>> {
+/// A region's record, and what tells it from another region's.
+fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Content)>> {
     loop {
         // A view is published under this lock, so the two are of one moment.
         let state = region.shown_state();
         let (view, slot) = (core.context.view.load(), state.home().capture(Key::of(id)).copied());
         drop(state);
         let Some(shown) = view.region(&region.name) else { return Ok(None) };
-        let found = match shown.try_get(id) {
+        let found = match shown.content_of(id) {
             // Compaction may have moved it.
             Err(_) if !Arc::ptr_eq(&view, &core.context.view.load()) => continue,
             found => found?,
         };
-        let Some(found) = found else { return Ok(None) };
-        let coded = shown.snapshots().find_map(|snapshot| fingerprint_in(snapshot.get(id)?.code));
+        let Some(mut content) = found else { return Ok(None) };
+        let found = view::record(&region.name, id.into(), content.payload.clone());
         // Without its version's receipts, a shared capture may have been overwritten.
         let Some(slot) = slot.filter(|slot| slot.is_live() || shown.version.is_some()) else {
-            return Ok(Some((found, coded)));
+            return Ok(Some((found, content)));
         };
         let vector = region.read_one(slot.number)?.map(|original| original.vector);
         let state = region.state();
@@ -62,8 +63,8 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Opti
         }
         // Otherwise it has been deleted and has expired meanwhile.
         if vector.is_some() || state.adds().slot(slot.number).is_some_and(|it| !it.is_expired) {
-            let print = vector.as_deref().map(fingerprint).or(coded);
-            return Ok(Some((Record { vector, ..found }, print)));
+            content.fingerprint = vector.as_deref().map(fingerprint).or(content.fingerprint);
+            return Ok(Some((Record { vector, ..found }, content)));
         }
     }
 }

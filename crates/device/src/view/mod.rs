@@ -1,7 +1,7 @@
 //! What searches see: one immutable view, swapped by one pointer.
 
 mod count;
-mod search;
+pub mod search;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;

@@ -13,6 +13,7 @@ impl View {
         let regions =
             self.regions_in(Scope::of(request.region.as_deref(), request.own_captures)?)?;
         let mut plan = Plan::new(request, space, Some(device))?;
+        plan.set_regions(regions.iter().map(|region| region.name.clone()).collect());
         if let Some(like) = plan.like() {
             let (point, regions) = self.liked(like)?;
             plan.resolve_like(point, regions);
@@ -57,9 +58,8 @@ impl View {
                 false => Error::NoRecord(id.to_string()),
             });
         };
-        let (same, others): (Vec<_>, Vec<_>) = copies.iter().partition(|(_, copy)| {
-            (copy.fingerprint, &copy.payload) == (liked.fingerprint, &liked.payload)
-        });
+        let (same, others): (Vec<_>, Vec<_>) =
+            copies.iter().partition(|(_, copy)| copy.is_same_as(liked));
         if let (None, Some((other, _))) = (named, others.first()) {
             let regions = [region, other].map(ToString::to_string);
             return Err(Error::Ambiguous { id: id.to_string(), regions });
@@ -69,26 +69,47 @@ impl View {
 }
 
 /// One region's record of some id.
-struct Content {
+pub struct Content {
     point: Vec<f32>,
-    /// Each region codes a vector in its own way, so only this tells whether two points are the same.
-    fingerprint: Option<u16>,
-    payload: String,
+    /// Roughly how far the original is from `point`. Each region codes a vector in its own way.
+    error: f32,
+    pub fingerprint: Option<u16>,
+    pub payload: String,
+}
+
+impl Content {
+    /// One in 65,536 other vectors shares a fingerprint, so the points must agree too.
+    pub fn is_same_as(&self, other: &Content) -> bool {
+        /// The share of its length by which rounding may move a point.
+        const ROUNDING: f64 = 1e-5;
+        let length = |values: &mut dyn Iterator<Item = f32>| {
+            values.map(|value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt()
+        };
+        let gap = length(&mut self.point.iter().zip(&other.point).map(|(a, b)| a - b));
+        let slack = 2.0 * f64::from(self.error + other.error)
+            + ROUNDING * length(&mut self.point.iter().copied());
+        (self.fingerprint, &self.payload) == (other.fingerprint, &other.payload) && gap <= slack
+    }
 }
 
 impl RegionView {
-    fn content_of(&self, id: &str) -> Result<Option<Content>> {
-        Ok(self.find(id)?.and_then(|held| match held {
-            Held::Unindexed(capture) => Some(Content {
+    pub fn content_of(&self, id: &str) -> Result<Option<Content>> {
+        let undecoded =
+            || Error::Damaged(format!("the disk doesn't give the vector of {id:?} for now"));
+        let Some(held) = self.find(id)? else { return Ok(None) };
+        Ok(Some(match held {
+            Held::Unindexed(capture) => Content {
                 fingerprint: Some(fingerprint(&capture.point)),
                 point: capture.point,
+                error: 0.0,
                 payload: capture.payload,
-            }),
-            Held::Indexed(index, record) => Some(Content {
-                point: index.point_of(&record)?,
+            },
+            Held::Indexed(index, record) => Content {
+                point: index.point_of(&record).ok_or_else(undecoded)?,
+                error: index.anchors().error_of(record.code).map_err(|_| undecoded())?,
                 fingerprint: fingerprint_in(record.code),
                 payload: record.payload,
-            }),
+            },
         }))
     }
 }

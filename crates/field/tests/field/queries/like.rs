@@ -75,7 +75,6 @@ async fn like_refuses_a_deleted_record() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic]
 async fn two_regions_unrelated_vectors_are_two_records_though_their_fingerprints_agree() {
     let mut met = std::collections::BTreeMap::new();
     let twin = |n| Some([met.insert(cellsync_codec::fingerprint(&vector(n, DIM)), n)?, n]);

@@ -161,7 +161,6 @@ async fn a_group_gets_its_hit_though_an_earlier_hit_has_been_patched_into_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic]
 async fn pages_give_both_records_of_an_own_id_that_two_regions_have() {
     let (site, _) = synced(&assets(10)).await;
     upsert(&site, "b", &[given(901, json!({}))]).await;

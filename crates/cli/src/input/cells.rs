@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use super::Origin;
 use super::fields::LEAVE_OUT;
+use super::two_readings::{Brackets, Points, is_grouped_by_points};
 
 /// How R, pandas, databases and spreadsheets write a number that JSON doesn't have.
 const MISSING: [&str; 9] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n", "inf", "-inf"];
@@ -113,12 +114,20 @@ pub(super) struct Tally {
     /// Whether one is digits with a leading zero, which makes them all codes.
     has_codes: bool,
     first_text: Option<(Origin, String)>,
+    points: Points,
+    brackets: Brackets,
 }
 
 impl Tally {
     pub fn add(&mut self, cell: &str, origin: &Origin) {
         let (cell, kind) = (cell.trim(), CellType::of(cell.trim()));
         self.kind = self.kind.with(kind);
+        if kind != CellType::Missing {
+            self.brackets.add(cell, kind == CellType::Json, origin);
+        }
+        if matches!(kind, CellType::Number | CellType::Signed) {
+            self.points.add(cell, origin);
+        }
         match kind {
             CellType::Missing => {}
             CellType::Json => self.nested += 1,
@@ -132,6 +141,9 @@ impl Tally {
                 let is_separator = |c: char| c == ',' || c == '\u{a0}' || c == '\u{202f}';
                 let is_grouped = cell.contains(is_separator)
                     && cell.replace(is_separator, "").replace('.', "").parse::<i128>().is_ok();
+                // With a third point, it may be an IP address.
+                let is_millions = cell.matches('.').count() == 2 && is_grouped_by_points(cell);
+                let is_grouped = is_grouped || is_millions;
                 let is_wide = cell.chars().all(|c| c.is_numeric() && !c.is_ascii() || c == '．');
                 *(if is_grouped || is_wide { &mut self.numeric } else { &mut self.others }) += 1;
                 self.has_codes |= cell.bytes().all(|byte| byte.is_ascii_digit());
@@ -144,8 +156,13 @@ impl Tally {
         self.kind
     }
 
+    /// Whether cells that differ may be the same number.
+    pub fn may_merge(&self) -> bool {
+        self.kind == CellType::Number && self.points.may_merge()
+    }
+
     /// A few bad cells must not turn a column of numbers or lists into text, which no filter would match.
-    pub fn check(&self) -> Result<()> {
+    pub fn check(&self, delimiter: u8) -> Result<()> {
         if let Some((origin, cell)) = &self.first_flat
             && 2 * self.nested > self.numeric + self.others
         {
@@ -159,6 +176,8 @@ impl Tally {
                 "it is mostly numbers, but {origin} has {cell:.40?}: write that as a plain number \
                  with a decimal point, or give --text-fields to keep the column as text"
             ),
+            _ if self.kind == CellType::Number => self.points.check(delimiter),
+            _ if self.kind == CellType::Text => self.brackets.check(),
             _ => Ok(()),
         }
     }

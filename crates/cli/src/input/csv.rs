@@ -12,6 +12,7 @@ use super::cells::{CellType, IdTally, Tally, has_brackets, list_len, parse_float
 use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::quotes::{SEVERAL_ROWS, lines_of};
+use super::two_readings::Spellings;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
 pub const DELIMITERS: &[u8] = b",|;\t";
@@ -46,7 +47,7 @@ struct Column {
 enum Holds {
     Ids(IdTally),
     Text,
-    Values(Tally),
+    Values(Box<Tally>),
 }
 
 impl Column {
@@ -114,6 +115,7 @@ impl Csv {
         }
         let has_ids = csv.index.is_some() || has_header && fields.id(names.into_iter()).is_some();
         csv.survey(&first)?;
+        csv.check_spellings()?;
         if !has_ids {
             csv.check_gaps()?;
         }
@@ -142,7 +144,7 @@ impl Csv {
             } else if fields.may_be_id(name) {
                 self.columns.push(column(Holds::Ids(IdTally::default())));
             } else if fields.wants(name) && !is_index {
-                self.columns.push(column(Holds::Values(Tally::default())));
+                self.columns.push(column(Holds::Values(Box::default())));
             }
         }
         Ok(())
@@ -202,11 +204,30 @@ impl Csv {
         }
         for Column { name, holds, .. } in &self.columns {
             if let Holds::Values(tally) = holds {
-                tally.check().with_context(|| format!("the column {name:?}"))?;
+                tally.check(self.delimiter).with_context(|| format!("the column {name:?}"))?;
             }
         }
         self.columns.retain(|column| !column.name.is_empty());
         self.index.take_if(|_| is_index_counted);
+        Ok(())
+    }
+
+    /// Reads the file again if a column may spell one number in two ways, as that takes memory.
+    fn check_spellings(&self) -> Result<()> {
+        let may_merge =
+            |it: &&Column| matches!(&it.holds, Holds::Values(tally) if tally.may_merge());
+        let doubted = self.columns.iter().filter(may_merge);
+        let mut doubted = Vec::from_iter(doubted.map(|column| (column, Spellings::default())));
+        if doubted.is_empty() {
+            return Ok(());
+        }
+        for row in self.rows()? {
+            let (origin, row) = row?;
+            for (Column { position, name, .. }, spellings) in &mut doubted {
+                let added = spellings.add(row[*position].trim());
+                added.with_context(|| format!("the column {name:?}: {origin}"))?;
+            }
+        }
         Ok(())
     }
 

@@ -58,6 +58,11 @@ impl Fields {
         Fields { has_implied_ids: are_wanted && self.id_field.is_none() && !self.or_usual, ..self }
     }
 
+    /// Whether the rows become records, and are not just queries.
+    pub fn needs_ids(&self) -> bool {
+        !self.or_usual
+    }
+
     /// What `--vector-field` names, if the file must have it.
     pub fn required_vector(&self) -> Option<&str> {
         self.vector_field.as_deref().filter(|_| !self.or_usual)

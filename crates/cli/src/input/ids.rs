@@ -38,6 +38,9 @@ impl Ids {
         }
         let text = Text::open(path)?;
         let layout = Layout::of(&text, ["csv", "tsv"].contains(&&extension(path)[..]))?;
+        if !layout.has_header {
+            check_gaps(&text)?;
+        }
         let mut tally = IdTally::default();
         for cell in layout.cells(&text)? {
             tally.add(&cell?.1);
@@ -110,6 +113,28 @@ impl Layout {
         };
         Ok(cells.skip(self.has_header.into()))
     }
+}
+
+/// Refuses a blank line that may be a missing id. The count of ids would show that, unless a heading
+/// that is taken for an id makes up for it, and then each id above it goes to the next row.
+fn check_gaps(text: &Text) -> Result<()> {
+    let has_digits = |line: Result<(_, String)>| Ok(line?.1.contains(|c: char| c.is_ascii_digit()));
+    let starts = text.lines()?.take(2).map(has_digits).collect::<Result<Vec<_>>>()?;
+    let (mut has_begun, mut gap) = (false, None);
+    for line in text.all_lines()? {
+        let (origin, line) = line?;
+        let is_blank = line.chars().all(|c| c.is_whitespace() || "\",;".contains(c));
+        has_begun |= !is_blank;
+        gap = gap.or((has_begun && is_blank).then_some(origin));
+        // Editors leave empty lines at the end, so those count only if the first line stands out.
+        if let Some(origin) = gap.as_ref().filter(|_| !line.is_empty() || starts == [false, true]) {
+            bail!(
+                "{origin} has no id, and other rows' ids depend on whether it is a row: fill it in \
+                 or remove it. If the first line is a heading, make it `id`"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn is_header(cell: &str) -> bool {

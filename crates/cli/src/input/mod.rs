@@ -17,6 +17,7 @@ mod quotes;
 mod roster;
 mod text;
 mod totals;
+mod two_readings;
 mod vecs;
 
 use std::collections::BTreeSet;
@@ -144,6 +145,11 @@ trait Source: Send + Sync {
         false
     }
 
+    /// Fails if its rows have more than one order, so that nothing may go by their positions.
+    fn check_order(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Reads from the first row. Only one reading may be under way.
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>>;
 }
@@ -228,6 +234,9 @@ impl Reading<'_> {
         let is_from_feed =
             id.as_ref().is_some_and(|(id, _)| self.input.fields.drop_feed_time(id, &mut fields));
         let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
+        if id.is_none() && self.input.fields.needs_ids() || self.payloads.is_some() {
+            self.input.source.check_order()?;
+        }
         if let Some(ids) = &mut self.ids {
             ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");
             let next = ids.next().context("--ids has too few lines")?;

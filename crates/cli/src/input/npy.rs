@@ -1,7 +1,7 @@
 //! NumPy's .npy format, in either byte order and either layout.
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
+use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -37,6 +37,31 @@ struct Element {
     is_big_endian: bool,
 }
 
+/// Refuses a deeply nested header, as its parser takes several times as long for each level.
+fn check_nesting(file: &File) -> Result<()> {
+    /// An array that can be read has two: the header, and its shape.
+    const MOST_LEVELS: i64 = 6;
+    let mut bytes = BufReader::new(file).bytes().map_while(Result::ok);
+    // The magic string is followed by two bytes of version, and the header's length.
+    let width = if bytes.nth(6) == Some(1) { 2 } else { 4 };
+    let length = bytes.by_ref().skip(1).take(width).enumerate();
+    let length = length.map(|(at, byte)| usize::from(byte) << (8 * at)).sum();
+    let mut header = bytes.take(length);
+    let (mut depth, mut quote) = (0, None);
+    while let Some(byte) = header.next() {
+        match (quote, byte) {
+            (Some(_), b'\\') => _ = header.next(),
+            (Some(open), _) if open == byte => quote = None,
+            (None, b'\'' | b'"') => quote = Some(byte),
+            (None, b'(' | b'[' | b'{') => depth += 1,
+            (None, b')' | b']' | b'}') => depth -= 1,
+            _ => {}
+        }
+        ensure!(depth <= MOST_LEVELS, "its header is nested over {MOST_LEVELS} deep");
+    }
+    Ok(())
+}
+
 impl Array {
     pub fn open(file: File) -> Result<Array> {
         let all = 0..file.metadata()?.len();
@@ -45,6 +70,8 @@ impl Array {
 
     /// One that takes up a part of a file.
     pub fn within(mut file: File, bytes: Range<u64>) -> Result<Array> {
+        file.seek(SeekFrom::Start(bytes.start))?;
+        check_nesting(&file)?;
         file.seek(SeekFrom::Start(bytes.start))?;
         let header = NpyHeader::from_reader(&mut file);
         let header = header.context("it is not a .npy file, or is cut off in its header")?;

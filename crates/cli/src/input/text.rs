@@ -38,26 +38,28 @@ impl Text {
 
     /// The lines that aren't blank, trimmed.
     pub(super) fn lines(&self) -> Result<Stream<'static, (Origin, String)>> {
+        let lines = self.all_lines()?;
+        Ok(Box::new(lines.filter(|line| !line.as_ref().is_ok_and(|(_, line)| line.is_empty()))))
+    }
+
+    /// Every line, trimmed.
+    pub(super) fn all_lines(&self) -> Result<Stream<'static, (Origin, String)>> {
         let (mut reader, mut line, mut number) = (self.read()?, String::new(), 0);
         let mut next = move || {
-            loop {
-                line.clear();
-                number += 1;
-                let read = reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut line);
-                let length = read.context(Origin::Line(number))? as u64;
-                ensure!(
-                    length < MAX_LINE_BYTES,
-                    "line {number} is over {MAX_LINE_BYTES} bytes: each row needs a line of its own"
-                );
-                if length == 0 {
-                    return Ok(None);
-                }
-                let has_bare_cr = line.trim().contains('\r');
-                ensure!(!has_bare_cr, "line {number} ends in a bare CR: save it with LF or CRLF");
-                if !line.trim().is_empty() {
-                    return Ok(Some((Origin::Line(number), line.trim().to_owned())));
-                }
+            line.clear();
+            number += 1;
+            let read = reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut line);
+            let length = read.context(Origin::Line(number))? as u64;
+            ensure!(
+                length < MAX_LINE_BYTES,
+                "line {number} is over {MAX_LINE_BYTES} bytes: each row needs a line of its own"
+            );
+            if length == 0 {
+                return Ok(None);
             }
+            let has_bare_cr = line.trim().contains('\r');
+            ensure!(!has_bare_cr, "line {number} ends in a bare CR: save it with LF or CRLF");
+            Ok(Some((Origin::Line(number), line.trim().to_owned())))
         };
         Ok(Box::new(iter::from_fn(move || next().transpose())))
     }

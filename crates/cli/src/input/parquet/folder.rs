@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::iter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,9 +15,12 @@ use super::pandas::SavedType;
 use super::{instants, load_metadata, unless_panic};
 use crate::input::Object;
 use crate::input::cells::CellType;
+use crate::input::two_readings::Spellings;
 
 /// A loop of links ends here.
 const MOST_LEVELS: usize = 16;
+/// Those of a 64-bit number.
+const MOST_DIGITS: usize = 20;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub struct FolderPart {
@@ -56,6 +60,20 @@ pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
     Ok(names.iter().map(part).collect())
 }
 
+/// Two neighbours among `parts` that the numbers in their names put the other way round, as
+/// `part-10` and `part-2`. Their writer went by the numbers, and most readers go by the text.
+pub fn misordered(parts: &[FolderPart]) -> Option<[Arc<str>; 2]> {
+    let padded = |part: &FolderPart| {
+        let runs = part.name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+        Vec::from_iter(runs.flat_map(|run| {
+            let width = if run[0].is_ascii_digit() { MOST_DIGITS } else { 0 };
+            iter::repeat_n(b'0', width.saturating_sub(run.len())).chain(run.iter().copied())
+        }))
+    };
+    let pair = parts.windows(2).find(|pair| padded(&pair[0]) > padded(&pair[1]))?;
+    Some([pair[0].name.clone(), pair[1].name.clone()])
+}
+
 /// A field's `values`, as they would be read from a column.
 fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<RawJson<'static>>> {
     let is_set = |value: &&str| *value != NULL_PARTITION;
@@ -71,6 +89,10 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
     };
     // A folder's null has a name of its own, so `country=NA` alone is text.
     let kind = if kind == CellType::Missing { CellType::Text } else { kind };
+    // One number would have one folder, so `1.1` beside `1.10` is text too.
+    let mut spellings = Spellings::default();
+    let has_twins = kind == CellType::Number && cells().any(|cell| spellings.add(cell).is_err());
+    let kind = if has_twins { CellType::Text } else { kind };
     cells().map(|cell| kind.json(cell)).collect()
 }
 

@@ -48,6 +48,8 @@ pub struct Parquet {
     decimals: Decimals,
     /// Whether `export` wrote every part, so that each row is a record, whatever it looks like.
     is_export: bool,
+    /// Two parts whose names give them two orders.
+    misordered: Option<[Arc<str>; 2]>,
 }
 
 enum Part {
@@ -88,7 +90,10 @@ impl Parquet {
     }
 
     pub fn open_folder(path: &Path, fields: &Fields) -> Result<Parquet> {
-        Parquet::new(folder::parts(path)?.into_iter().map(Part::InFolder).collect(), fields)
+        let parts = folder::parts(path)?;
+        let misordered = folder::misordered(&parts);
+        let parts = parts.into_iter().map(Part::InFolder).collect();
+        Ok(Parquet { misordered, ..Parquet::new(parts, fields)? })
     }
 
     fn new(parts: Vec<Part>, fields: &Fields) -> Result<Parquet> {
@@ -104,7 +109,7 @@ impl Parquet {
             takes_index |= table.index.as_ref().is_some_and(|index| !index.is_row_numbers(rows));
             rows = rows.saturating_add(table.rows);
         }
-        Ok(Parquet { parts, rows, takes_index, decimals, is_export })
+        Ok(Parquet { parts, rows, takes_index, decimals, is_export, misordered: None })
     }
 
     fn read<'a>(&'a self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
@@ -134,6 +139,15 @@ impl Source for Parquet {
         !self.is_export
     }
 
+    fn check_order(&self) -> Result<()> {
+        let Some([one, other]) = &self.misordered else { return Ok(()) };
+        bail!(
+            "ids or payloads go by the rows' order, but the part {one} is before {other} by name \
+             and after it by number: pad the names' numbers with zeros, or save the ids and \
+             payloads as columns"
+        )
+    }
+
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {
         Ok(Box::new(self.parts.iter().flat_map(move |part| {
             let entries = self.read(part, fields).unwrap_or_else(|e| Box::new(iter::once(Err(e))));
@@ -155,8 +169,8 @@ struct Table {
     id: Option<String>,
     /// Fields that its folders' names give to every row.
     partition: Object,
-    /// A field that pandas saved as a range.
-    range: Option<(String, pandas::Range)>,
+    /// The fields that pandas saved as ranges.
+    ranges: Vec<(String, pandas::Range)>,
     /// The index, if it could give the ids.
     index: Option<Index>,
 }
@@ -183,8 +197,11 @@ impl Table {
         let wants = |name: &str| {
             fields.is_id(name) || fields.wants(name) && Some(name) != left_out.and_then(Index::name)
         };
+        // An index of several levels gives no ids, and each level is a field.
+        let levels = Some(Index::levels(&schema)?).filter(|levels| levels.len() > 1);
         let is_field = |field: &&FieldRef| {
-            let is_leftover = pandas::is_unnamed_index(field, takes_index);
+            let is_leftover =
+                levels.is_none() && pandas::is_unnamed_index(field, takes_index && index.is_some());
             !vector.contains(field.name())
                 && wants(field.name())
                 && (!is_leftover || fields.is_id(field.name()))
@@ -201,10 +218,12 @@ impl Table {
             }
         }
         partition.retain(|name, _| wants(name));
-        let range = range.flatten().filter(|(name, _)| wants(name));
+        let levels = levels.into_iter().flatten().enumerate();
+        let ranges = levels.filter_map(|(at, level)| level.into_level_field(at, rows));
+        let ranges = Vec::from_iter(ranges.chain(range.flatten()).filter(|(name, _)| wants(name)));
         let index = index.filter(|_| takes_index);
         let id = fields.id(columns.iter().map(|column| &column.name()[..])).map(String::from);
-        Ok(Table { file, metadata, rows, vector, columns, id, partition, range, index })
+        Ok(Table { file, metadata, rows, vector, columns, id, partition, ranges, index })
     }
 
     /// Looks in the first rows for lists that may be the vector, where numbered columns are taken.
@@ -317,7 +336,7 @@ impl Table {
             let name = column.name();
             fields.insert(name.clone(), value(name, Some(name) == self.id.as_ref())?);
         }
-        if let Some((name, range)) = &self.range {
+        for (name, range) in &self.ranges {
             fields.entry(name.clone()).or_insert(label(range)?);
         }
         let index = match &self.index {

@@ -39,16 +39,21 @@ impl Range {
 }
 
 impl Index {
-    /// A file's index, unless it has none or one of several levels.
-    pub fn of(schema: &Schema, rows: u64) -> Result<Option<Index>> {
+    pub fn levels(schema: &Schema) -> Result<Vec<Index>> {
         #[derive(Deserialize)]
         struct Frame {
             index_columns: Vec<Index>,
         }
-        let Some(json) = schema.metadata().get("pandas") else { return Ok(None) };
-        let Frame { mut index_columns } =
+        let Some(json) = schema.metadata().get("pandas") else { return Ok(Vec::new()) };
+        let Frame { index_columns } =
             serde_json::from_str(json).context("its pandas metadata can't be read")?;
-        Ok(match index_columns.pop().filter(|_| index_columns.is_empty()) {
+        Ok(index_columns)
+    }
+
+    /// A file's index, unless it has none or one of several levels.
+    pub fn of(schema: &Schema, rows: u64) -> Result<Option<Index>> {
+        let mut levels = Index::levels(schema)?;
+        Ok(match levels.pop().filter(|_| levels.is_empty()) {
             Some(Index::Range(range)) if !range.has_length(rows) => {
                 let is_default = range.name.is_none() && (range.start, range.step) == (0, 1);
                 (!is_default).then_some(Index::Lost(range))
@@ -73,6 +78,13 @@ impl Index {
     pub fn is_row_numbers(&self, rows_before: u64) -> bool {
         matches!(self, Index::Range(Range { name: None, start, step: 1, .. })
             if *start == 0 || u64::try_from(*start) == Ok(rows_before))
+    }
+
+    /// The level `at` of several, with its field's name, if it is a range and so has no column.
+    pub fn into_level_field(self, at: usize, rows: u64) -> Option<(String, Range)> {
+        let Index::Range(range) = self else { return None };
+        let name = range.name.clone().unwrap_or_else(|| format!("__index_level_{at}__"));
+        range.has_length(rows).then_some((name, range))
     }
 
     /// A range that stands in for a column, with that column's name.

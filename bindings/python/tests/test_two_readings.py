@@ -1,0 +1,115 @@
+"""`cellsync import`, on files that could be read in two ways."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+
+pytestmark = pytest.mark.usefixtures("cloud")
+
+
+def payloads(path: Path, *options: str | Path) -> dict[str, Any]:
+    """The payloads by id, once `path` is imported into a new region."""
+    out = path.with_name(f"out{len(list(path.parent.iterdir()))}.jsonl")
+    for arguments in (["import", path, *options], ["export", out]):
+        command = ["cellsync", *map(str, arguments), "--region", out.stem]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=100)
+        if done.returncode != 0:
+            raise ValueError(done.stderr)
+    return {row["id"]: row["payload"] for row in map(json.loads, out.read_bytes().splitlines())}
+
+
+def column(folder: Path, delimiter: str, cells: list[str], *options: str) -> list[Any]:
+    frame = pd.DataFrame({"x": cells, "vector": "[1.5, 2]"})
+    frame.to_csv(path := folder / "a.csv", index=False, sep=delimiter)
+    return [payload["x"] for _, payload in sorted(payloads(path, *options).items())]
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "cells"),
+    [
+        (";", ["110.000", "400"]),
+        (";", ["1.234", "-12.345"]),
+        (";", ["110.000", "1.100.000", "2.000.000"]),
+        ("\t", ["110.000", "400"]),
+        (",", ["1.1", "1.2", "1.10"]),
+        (",", ["[rust, leak]", "[big dent]"]),
+        (",", ["[rust]", "[dent]"]),
+        (",", ["{rust,leak}", "{dent}"]),
+        (",", ["[{'part': 'seal', 'ok': False}]"]),
+        (",", ["[np.float64(1.5)]"]),
+        (",", ["[None, 'rust']"]),
+        (",", ["('rust', 'leak')"]),
+    ],
+)
+def test_a_column_with_two_readings_needs_a_choice(
+    tmp_path: Path, delimiter: str, cells: list[str]
+) -> None:
+    with pytest.raises(ValueError, match=r'"x".*line \d.*--text-fields'):
+        column(tmp_path, delimiter, cells)
+    assert column(tmp_path, delimiter, cells, "--text-fields", "x") == cells
+
+
+def test_other_cells_may_settle_a_columns_reading(tmp_path: Path) -> None:
+    assert column(tmp_path, ";", ["110.000", "0.125"]) == [110, 0.125]
+    assert column(tmp_path, "\t", ["110.000", "52.520"]) == [110, 52.52]
+    assert column(tmp_path, ",", ["1.10", "1.2", "2.0", "2.00"]) == [1.1, 1.2, 2, 2]
+    for texts in (["{3F2504E0-4F89}", "{7C9E6679-7425}"], ["[a, b]", "plain", "words"]):
+        assert column(tmp_path, ",", texts) == texts
+
+
+@pytest.mark.parametrize(
+    "ids", ['asset\na\n""\nc\n', "0\na\n\nc\n", 'asset\na\nb\n""\n', "asset\np1\np2\n\n"]
+)
+def test_a_heading_does_not_make_up_for_a_missing_id(tmp_path: Path, ids: str) -> None:
+    np.save(path := tmp_path / "a.npy", np.eye(3))
+    for name in ("ids.csv", "ids.txt"):
+        (beside := tmp_path / name).write_text(ids)
+        with pytest.raises(ValueError, match=r"line \d has no id"):
+            payloads(path, "--ids", beside)
+    for clear in ("\np1\np2\np3\n\n", "id\np1\n\np2\np3\n"):
+        beside.write_text(clear)
+        assert sorted(payloads(path, "--ids", beside)) == ["p1", "p2", "p3"]
+
+
+def test_nothing_goes_by_the_order_of_parts_that_have_two(tmp_path: Path) -> None:
+    def folder(name: str, digits: int, *, has_ids: bool = False) -> Path:
+        (parts := tmp_path / name).mkdir()
+        for n in range(11):
+            frame = pd.DataFrame({"vector": [[1, n**2]]} | ({"id": [n]} if has_ids else {}))
+            frame.to_parquet(parts / f"part-{n:0{digits}}.parquet", index=False)
+        return parts
+
+    (lines := tmp_path / "lines.txt").write_text("".join(f"{n}\n" for n in range(11)))
+    bare, named = folder("bare", 1), folder("named", 1, has_ids=True)
+    for path, flag in ((bare, None), (bare, "--ids"), (named, "--payloads")):
+        with pytest.raises(ValueError, match=r"part-10.*part-2"):
+            payloads(path, *([flag, str(lines)] if flag else []))
+    assert len(payloads(named)) == len(payloads(folder("padded", 2), "--ids", lines)) == 11
+
+
+def test_folders_that_spell_one_number_in_two_ways_are_text(tmp_path: Path) -> None:
+    for version in ("1.1", "1.10"):
+        (part := tmp_path / "parts" / f"firmware={version}").mkdir(parents=True)
+        pd.DataFrame({"vector": [[1, 2]]}).to_parquet(part / "0.parquet", index=False)
+    assert payloads(tmp_path / "parts") == {"0": {"firmware": "1.1"}, "1": {"firmware": "1.10"}}
+
+
+@pytest.mark.parametrize("key", ["north", 2024])
+def test_every_level_of_an_index_is_kept(tmp_path: Path, key: str | int) -> None:
+    frame = pd.concat({key: pd.DataFrame({"vector": [[1, 2]]})})
+    for saved in (frame, frame.assign(id=0)):
+        saved.to_parquet(path := tmp_path / "a.parquet")
+        assert payloads(path) == {"0": {"__index_level_0__": key, "__index_level_1__": 0}}
+
+
+def test_a_deeply_nested_npy_header_is_refused(tmp_path: Path) -> None:
+    header = b"{'descr': %b, 'fortran_order': False, 'shape': (1, 2)}\n" % (b"[" * 40 + b"]" * 40)
+    start = b"\x93NUMPY\x01\x00" + len(header).to_bytes(2, "little")
+    (path := tmp_path / "a.npy").write_bytes(start + header + bytes(8))
+    with pytest.raises(ValueError, match="nested"):
+        payloads(path)

@@ -1,5 +1,7 @@
 //! The real network.
 
+mod sessions;
+
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,17 +12,19 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use reqwest::Client;
 use reqwest::redirect::Policy;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
 use crate::failure::REFUSED_CERTIFICATE;
 use crate::{Body, Error, Transport, UploadPieces};
+use sessions::{Chains, Sessions};
 
 /// The start of 2026, in seconds since 1970. A clock that shows an earlier time is wrong.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);
@@ -39,15 +43,7 @@ impl HttpTransport {
     pub fn new(ca_certificate: Option<&[u8]>) -> Result<HttpTransport, Error> {
         let unusable = |cause| Error::Invalid(format!("the CA certificate is unusable: {cause}"));
         let verifier = Verifier::new(ca_certificate).map_err(unusable)?;
-        let mut tls = ClientConfig::builder_with_provider(verifier.crypto.clone())
-            .with_safe_default_protocol_versions()
-            .expect("the default provider supports them")
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(verifier))
-            .with_no_client_auth();
-        tls.max_fragment_size = Some(TLS_RECORD_BYTES);
-        // A busy node makes clients that name no protocol wait, as 0.2.0 floods it with handshakes.
-        tls.alpn_protocols = vec![b"http/1.1".into()];
+        let tls = tls_config(verifier, Arc::new(DefaultTimeProvider));
         Ok(HttpTransport { tls, client: Mutex::default() })
     }
 
@@ -97,6 +93,22 @@ impl Transport for HttpTransport {
     }
 }
 
+fn tls_config(verifier: Verifier, clock: Arc<dyn TimeProvider>) -> ClientConfig {
+    let builder = ClientConfig::builder_with_details(verifier.crypto.clone(), clock.clone());
+    let sessions = Arc::new(Sessions::new(verifier, clock));
+    let mut tls = builder
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports them")
+        .dangerous()
+        .with_custom_certificate_verifier(sessions.verifier.clone())
+        .with_no_client_auth();
+    tls.resumption = Resumption::store(sessions);
+    tls.max_fragment_size = Some(TLS_RECORD_BYTES);
+    // A busy node makes clients that name no protocol wait, as 0.2.0 floods it with handshakes.
+    tls.alpn_protocols = vec![b"http/1.1".into()];
+    tls
+}
+
 /// An error with its causes, since the last of them is the one that says something.
 fn cut(error: reqwest::Error) -> io::Error {
     let error: &(dyn std::error::Error + 'static) = &error.without_url();
@@ -129,13 +141,14 @@ struct Verifier {
     crypto: Arc<CryptoProvider>,
     /// The system's certificates are slow to load, so that waits for the first handshake.
     trusted: OnceLock<Arc<dyn ServerCertVerifier>>,
+    accepted: Chains,
 }
 
 impl Verifier {
     fn new(ca_certificate: Option<&[u8]>) -> Result<Verifier, Box<dyn std::error::Error>> {
         let crypto = Arc::new(aws_lc_rs::default_provider());
         let Some(pem) = ca_certificate else {
-            return Ok(Verifier { crypto, trusted: OnceLock::new() });
+            return Ok(Verifier { crypto, trusted: OnceLock::new(), accepted: Chains::default() });
         };
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(pem) {
@@ -146,7 +159,7 @@ impl Verifier {
         }
         let trusted: Arc<dyn ServerCertVerifier> =
             WebPkiServerVerifier::builder_with_provider(roots.into(), crypto.clone()).build()?;
-        Ok(Verifier { crypto, trusted: trusted.into() })
+        Ok(Verifier { crypto, trusted: trusted.into(), accepted: Chains::default() })
     }
 
     fn trusted(&self) -> Result<&dyn ServerCertVerifier, rustls::Error> {
@@ -156,10 +169,8 @@ impl Verifier {
         let system = rustls_platform_verifier::Verifier::new(self.crypto.clone())?;
         Ok(&**self.trusted.get_or_init(|| Arc::new(system)))
     }
-}
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
+    fn check(
         &self,
         end_entity: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
@@ -178,6 +189,21 @@ impl ServerCertVerifier for Verifier {
                 outcome => return outcome,
             }
         }
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let verified = self.check(end_entity, intermediates, name, ocsp, now)?;
+        self.accepted.add(name, end_entity, intermediates);
+        Ok(verified)
     }
 
     fn verify_tls12_signature(
@@ -221,7 +247,7 @@ mod tests {
 
     use super::*;
 
-    fn authority() -> CertifiedIssuer<'static, KeyPair> {
+    pub(super) fn authority() -> CertifiedIssuer<'static, KeyPair> {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()

@@ -170,3 +170,28 @@ async fn two_copies_of_an_enrolment_give_one_token_though_the_format_switches_be
     assert_eq!(newest_format(&cluster).await, 4);
     assert_eq!(late, first);
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_and_drop_first_are_refused_until_the_store_has_switched() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = start_old_node(&cluster, 3, Duration::from_millis(500)).await;
+    let node = cluster.start().await;
+    Tablet::enroll(&node, "t", "north").await;
+    node.upsert("south", &["a"]).await;
+    old.abort();
+    wait(150).await;
+    let new = json!({"name": "u", "regions": ["south"], "first": {"depot": 7}});
+    let calls = [
+        ("POST /v1/devices", json!({"devices": [new]})),
+        ("PUT /v1/devices/t", json!({"regions": ["south"], "first": {"depot": 7}})),
+        ("PUT /v1/devices/t", json!({"regions": ["south"], "drop_first": true})),
+    ];
+    for (line, body) in calls.clone() {
+        assert_eq!(node.ask(line, body).await.0, 409);
+    }
+    assert_eq!(newest_format(&cluster).await, 3);
+    call_that_switches(&cluster, &node).await.unwrap();
+    for (line, body) in calls {
+        assert_eq!(node.ask(line, body).await.0, 200);
+    }
+}

@@ -135,21 +135,36 @@ impl Admin {
         regions: &[&str],
         replace: bool,
     ) -> Result<Option<String>> {
-        let first = self.any_first_filter();
-        let device = json!({"name": name, "regions": regions, "replace": replace, "first": first});
-        let body = json!({"devices": [device]});
-        let answer = self.call::<Tokens>("POST", "devices", body).await.or_none()?;
+        let body = |first| {
+            let device =
+                json!({"name": name, "regions": regions, "replace": replace, "first": first});
+            json!({"devices": [device]})
+        };
+        let answer = self.call_with_any_first::<Tokens>("POST", "devices", body).await.or_none()?;
         Ok(answer.and_then(|mut answer| answer.tokens.pop()))
     }
 
     pub async fn assign(&self, name: &str, regions: &[&str]) -> Reply<Value> {
-        let assignment = json!({"regions": regions, "first": self.any_first_filter()});
-        self.call("PUT", &format!("devices/{name}"), assignment).await
+        let assignment = |first| json!({"regions": regions, "first": first});
+        self.call_with_any_first("PUT", &format!("devices/{name}"), assignment).await
     }
 
-    fn any_first_filter(&self) -> Option<Value> {
+    /// Leaves the filter out if the store's format can't hold it yet, as the refusal advises.
+    async fn call_with_any_first<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        path: &str,
+        body: impl Fn(Option<Value>) -> Value,
+    ) -> Reply<T> {
         let sim = &self.0.sim;
-        sim.injects(Fault::SomeRecordsFirst, 0.5).then(|| RandomFilter::new(sim).json)
+        let first = sim.injects(Fault::SomeRecordsFirst, 0.5).then(|| RandomFilter::new(sim).json);
+        match self.call(method, path, body(first)).await {
+            Reply::Refused(_, why)
+                if sim.has_injected(Fault::StoreInOldFormat)
+                    && why.contains("need store format") => {}
+            reply => return reply,
+        }
+        self.call(method, path, body(None)).await
     }
 
     pub async fn revoke(&self, name: &str, wipe: bool) -> Reply<Value> {

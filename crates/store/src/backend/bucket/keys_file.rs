@@ -41,7 +41,12 @@ fn read(path: &Path, profile: &str) -> Result<Arc<AwsCredential>> {
         // The parser's own words may quote a secret.
         ini::Error::Parse(error) => unusable(format!("line {} is malformed", error.line)),
     })?;
-    let optional = |name| match file.get_from(Some(profile), name) {
+    // AWS's tools take a setting's name in any case, but not a profile's.
+    let setting = |name: &str| {
+        let mut settings = file.section(Some(profile))?.iter();
+        settings.find(|(given, _)| given.eq_ignore_ascii_case(name)).map(|(_, value)| value)
+    };
+    let optional = |name| match setting(name) {
         Some(value) if !is_key(value) => Err(unusable(format!("{name} must be printable ASCII"))),
         value => Ok(value.filter(|value| !value.is_empty()).map(String::from)),
     };
@@ -75,5 +80,18 @@ impl CredentialProvider for KeysFile {
 impl fmt::Debug for KeysFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("KeysFile").field("path", &self.path).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    #[test]
+    fn settings_are_named_in_any_case() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let text = "[p]\naws_access_key_id=a\naws_secret_access_key=b\nAWS_SESSION_TOKEN=c\n";
+        file.write_all(text.as_bytes()).unwrap();
+        assert_eq!(super::read(file.path(), "p").unwrap().token.as_deref(), Some("c"));
     }
 }

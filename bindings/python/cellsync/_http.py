@@ -23,6 +23,10 @@ _ERRORS = {
 }
 _TRANSIENT = (429, 502, 503, 504)
 _ATTEMPTS = 8
+_CONNECT_S = 5.0
+# How long a node may be silent at first. A download has longer, as an export can't be resumed.
+_FIRST_SILENCE_S = 15.0
+_FIRST_STREAM_SILENCE_S = 120.0
 _RUNNING = 202
 # An answer that only says that a write is done is empty, or has one of these fields.
 _ECHOED = {"metric", "captures", "regions", "wipe"}
@@ -41,7 +45,7 @@ class Connection:
         self, url: str, key: str, ca: str | os.PathLike[str] | None, timeout_s: float
     ) -> None:
         self._urls = [one.strip().rstrip("/") for one in url.split(",")]
-        self._turn = 0
+        self._turn, self._timeout_s = 0, timeout_s
         for one in self._urls:
             # urllib3 would take a bare host for plain HTTP, and show the key to the network.
             if not one.startswith(("https://", "http://")):
@@ -51,7 +55,6 @@ class Connection:
             urllib3.PoolManager,
             maxsize=8,
             retries=False,
-            timeout=urllib3.Timeout(connect=5, read=timeout_s),
             ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
         )
         self._pools = [(os.getpid(), self._new_pool())]
@@ -130,11 +133,19 @@ class Connection:
         headers = self._headers | {"Idempotency-Key": request_key or uuid.uuid4().hex}
         headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
+        silence_s = _FIRST_STREAM_SILENCE_S if stream else _FIRST_SILENCE_S
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn
+            read_s = min(silence_s, self._timeout_s) if pauses else self._timeout_s
             try:
                 response = self._http.request(
-                    method, url, body, headers=headers, redirect=False, preload_content=not stream
+                    method,
+                    url,
+                    body,
+                    headers=headers,
+                    redirect=False,
+                    preload_content=not stream,
+                    timeout=urllib3.Timeout(connect=_CONNECT_S, read=read_s),
                 )
                 if not stream and _is_cut(response):
                     raise urllib3.exceptions.ProtocolError("its answer broke off")
@@ -148,6 +159,8 @@ class Connection:
             except urllib3.exceptions.HTTPError as error:
                 if not pauses:
                     raise CloudError(f"cannot reach the cloud: {error}") from error
+                if isinstance(error, urllib3.exceptions.ReadTimeoutError):
+                    silence_s *= 2  # So that a cloud which is only slow gets its time.
                 asked = 0
             self._turn = turn + 1
             time.sleep(max(pauses.pop(0), asked))

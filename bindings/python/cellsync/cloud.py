@@ -3,13 +3,13 @@
 import base64
 import hashlib
 import os
+import re
 import stat
 import tempfile
 import threading
 import time
-import warnings
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
@@ -26,6 +26,11 @@ from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
+_AUDIT_PAGE = 10_000
+_OTHER_FORMATS = re.compile(
+    r"\.(7z|arrow|avro|br|bz2|csv|db|duckdb|feather|gz|h5|hdf5|ipc|lz4|mat|np[yz]|ods|orc|parquet"
+    r"|pickle|pkl|pq|pth?|rar|safetensors|sqlite|tar|tgz|tsv|[bfi]vecs|xlsx?|xml|xz|zip|zstd?)"
+)
 # A page's captures as JSON, and the cursor after them.
 _RawPage = tuple[list[dict[str, Any]], str]
 
@@ -84,7 +89,8 @@ class Cloud:
 
     The defaults are `CELLSYNC_URL`, `CELLSYNC_ADMIN_KEY` and `CELLSYNC_CA`. A request that fails
     for load or the network is sent again, to each URL in turn if `url` has several with commas
-    between. A write takes effect once.
+    between. So is one that gets no answer in 15 s, or a download in 120 s. That wait then doubles,
+    up to `timeout_s`. A write takes effect once.
     """
 
     def __init__(
@@ -239,6 +245,7 @@ class Cloud:
     ) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
 
+        The loop ends however busy the feed is: it may leave out what comes after its first round.
         No page has an id twice, so that an id names one capture while a loop is at its page.
         Reading lets nothing expire: `ack` does. With `read_ahead`, another thread fetches the
         next page meanwhile, so give each `promote` its cursor.
@@ -254,14 +261,20 @@ class Cloud:
                 del open_pages[loop]
 
     def _pages(self, region: str, after: str | None, limit: int) -> Iterator[_RawPage]:
+        path, end = _path("regions", region, "captures"), None
         while True:
             cursor = {} if after is None else {"after": after}
             query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
-            page = self._http.call("GET", f"{_path('regions', region, 'captures')}?{query}")
+            page = self._http.call("GET", f"{path}?{query}")
             if not page["captures"]:
                 return
             after = str(page["next"])
             yield page["captures"], after
+            if end is None:
+                # A busy feed never gives an empty page, so ask where it ends. That reads nothing.
+                end = _position(self._http.call("GET", f"{path}?limit=1&skip={2**64 - 1}")["next"])
+            if _position(after) >= end:
+                return
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -286,9 +299,15 @@ class Cloud:
         self._http.write("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
     def export(self, region: str, file: str | os.PathLike[str]) -> None:
-        """Write every record of a region as JSON Lines. The file is whole, or is not made."""
-        if Path(file).suffix.lower() in (".parquet", ".pq", ".csv", ".tsv", ".npy", ".npz"):
-            warnings.warn(f"{file} gets JSON Lines: `cellsync export` writes Parquet", stacklevel=2)
+        """Write every record of a region as JSON Lines. The file is whole, or is not made.
+
+        A name that promises another format is refused.
+        """
+        if _OTHER_FORMATS.fullmatch(Path(file).suffix.lower()):
+            raise InvalidError(
+                f"{file} would get plain JSON Lines: end the name in .jsonl, or use "
+                "`cellsync export` for Parquet or gzip"
+            )
         with _whole_file(file) as out:
             if not save_stream(self._http.stream(_path("regions", region, "export")), out):
                 raise CloudError("the export broke off")
@@ -409,12 +428,15 @@ class Cloud:
     def audit(self, after: str | None = None) -> Iterator[AuditPage]:
         """Each admin write once, a page at a time, until the present."""
         while True:
-            page = self._http.call("GET", f"audit?limit=10000&{urlencode({'after': after or ''})}")
+            query = urlencode({"limit": _AUDIT_PAGE, "after": after or ""})
+            page = self._http.call("GET", f"audit?{query}")
             if not page["entries"]:
                 return
             after = str(page["next"])
             entries = [entry | {"time": _time(entry["time"])} for entry in page["entries"]]
             yield AuditPage(entries, after)
+            if len(page["entries"]) < _AUDIT_PAGE:
+                return
 
     def retrain(self) -> dict[str, Any]:
         """Train a new epoch. `outcome` says whether every region has published it, or why not."""
@@ -455,12 +477,30 @@ def _path(*segments: str) -> str:
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
 
 
+def _position(cursor: str) -> int:
+    """How many captures are before a cursor."""
+    return int(cursor.partition("-")[0])
+
+
 def _one_ahead(pages: Iterator[_RawPage]) -> Iterator[_RawPage]:
-    with ThreadPoolExecutor(max_workers=1) as reader:
-        coming = reader.submit(next, pages, None)
-        while (page := coming.result()) is not None:
-            coming = reader.submit(next, pages, None)
-            yield page
+    coming = _fetch_next(pages)
+    while (page := coming.result()) is not None:
+        coming = _fetch_next(pages)
+        yield page
+
+
+def _fetch_next(pages: Iterator[_RawPage]) -> Future[_RawPage | None]:
+    coming: Future[_RawPage | None] = Future()
+
+    def fetch() -> None:
+        try:
+            coming.set_result(next(pages, None))
+        except BaseException as error:
+            coming.set_exception(error)
+
+    # An executor's thread is joined at exit, so a silent node would hold up Ctrl-C.
+    threading.Thread(target=fetch, daemon=True).start()
+    return coming
 
 
 def _capture(fields: Mapping[str, Any]) -> Capture:

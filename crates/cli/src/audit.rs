@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use cellsync_cloud::api::AuditEntry;
+use cellsync_server::MAX_RECORDS;
 
 use crate::connect::{Connection, ask};
-use crate::console::{note, print, table, word};
+use crate::console::{escape_controls, note, print, table, word};
 
 #[derive(clap::Args)]
 #[command(after_help = "The last cursor goes to stderr.")]
@@ -30,21 +31,25 @@ impl Args {
         let mut is_empty = true;
         loop {
             let mut page = ask(cloud.audit(after.as_deref())).await?;
-            if page.entries.is_empty() {
+            // A busy cloud may never give an empty page.
+            let is_last = page.entries.len() < MAX_RECORDS;
+            page.entries.retain(|entry| self.region.is_none() || entry.region == self.region);
+            is_empty &= page.entries.is_empty();
+            if self.json {
+                for entry in &page.entries {
+                    print(escape_controls(&serde_json::to_string(entry)?))?;
+                }
+            } else if !page.entries.is_empty() {
+                let rows = page.entries.into_iter().map(row);
+                print(table(["TIME", "KEY", "ACTION", "REGION", "SUBJECT"], rows))?;
+            }
+            if is_last {
                 // A deleted region has entries too, so an unknown name can't be refused.
                 if let Some(region) = self.region.filter(|_| is_empty) {
                     note(format_args!("no entry names the region {region}"));
                 }
                 note(format_args!("next cursor: {}", page.next));
                 return Ok(());
-            }
-            page.entries.retain(|entry| self.region.is_none() || entry.region == self.region);
-            is_empty &= page.entries.is_empty();
-            if self.json {
-                page.entries.iter().try_for_each(|entry| print(serde_json::to_string(entry)?))?;
-            } else if !page.entries.is_empty() {
-                let rows = page.entries.into_iter().map(row);
-                print(table(["TIME", "KEY", "ACTION", "REGION", "SUBJECT"], rows))?;
             }
             after = Some(page.next);
         }

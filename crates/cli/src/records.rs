@@ -1,6 +1,7 @@
 //! The back office's commands: the captures feed, promotion, patches and rollback.
 
 use std::io::{self, BufWriter, Write};
+use std::mem;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use cellsync_cloud::Client;
 use cellsync_cloud::api::{self, Changes};
 
 use crate::connect::{Connection, ask};
-use crate::console::{note, print, print_json, waiting};
+use crate::console::{escape_controls, note, print, print_json, waiting};
 use crate::input::JsonValues;
 
 const FEED_PAGE: usize = 1000;
@@ -32,8 +33,7 @@ impl Captures {
         let mut feed = Feed::new(&cloud, &self.region, self.after);
         while let Some(captures) = ask(feed.next_page()).await? {
             for capture in &captures {
-                serde_json::to_writer(&mut out, capture)?;
-                writeln!(out)?;
+                writeln!(out, "{}", escape_controls(&serde_json::to_string(capture)?))?;
             }
         }
         out.flush()?;
@@ -42,20 +42,43 @@ impl Captures {
     }
 }
 
-/// Reads a region's feed up to the present.
+/// Reads a region's feed as far as it went after the first page. A busy one has no empty page.
 pub struct Feed<'a> {
     cloud: &'a Client,
     region: &'a str,
     after: Option<String>,
+    has_begun: bool,
+    /// The [`position`] to reach, once it has been asked for.
+    end: Option<u64>,
+}
+
+/// How many captures are before a cursor.
+fn position(cursor: &str) -> Result<u64> {
+    let count = cursor.split('-').next().and_then(|count| count.parse().ok());
+    count.with_context(|| format!("the cloud gave {cursor:?}, which is no cursor"))
 }
 
 impl<'a> Feed<'a> {
     pub fn new(cloud: &'a Client, region: &'a str, after: Option<String>) -> Feed<'a> {
         // A job's variable is empty on its first run.
-        Feed { cloud, region, after: after.filter(|cursor| !cursor.is_empty()) }
+        Feed {
+            cloud,
+            region,
+            after: after.filter(|cursor| !cursor.is_empty()),
+            has_begun: false,
+            end: None,
+        }
     }
 
     pub async fn next_page(&mut self) -> Result<Option<Vec<api::Capture>>> {
+        if mem::replace(&mut self.has_begun, true) {
+            if self.end.is_none() {
+                self.end = Some(position(&self.cloud.end_of_captures(self.region).await?)?);
+            }
+            if Some(position(self.cursor())?) >= self.end {
+                return Ok(None);
+            }
+        }
         let page = self.cloud.captures(self.region, self.after.as_deref(), FEED_PAGE).await?;
         self.after = Some(page.next);
         Ok(Some(page.captures).filter(|captures| !captures.is_empty()))

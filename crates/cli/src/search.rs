@@ -1,16 +1,17 @@
 //! `cellsync search` and `cellsync count`: asking the cloud, or a running tablet.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{CountRequest, Filter, Like, SearchRequest};
 use cellsync_cloud::{Client, ClientError};
-use serde::Serialize;
+use cellsync_index::RawJson;
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::connect::{Connection, ask};
-use crate::console::{print, waiting};
+use crate::console::{escape_controls, print, waiting};
 use crate::process::secret;
 
 const LOCAL_KEY: &str = "CELLSYNC_LOCAL_KEY";
@@ -73,14 +74,15 @@ impl Search {
         if let Some(url) = &self.device {
             ensure!(self.region.len() <= 1, "a tablet takes one --region, or none to search all");
             let request = SearchRequest { region: self.region.first().map(Cow::from), ..request };
-            return print(ask_device(url, "search", &request).await?);
+            return ask_device(url, "search", &request).await?.print();
         }
-        let client = self.cloud.client()?;
-        print(match &self.region[..] {
+        let (client, request) = (self.cloud.client()?, given_fields(&request)?);
+        let answer: Answer = match &self.region[..] {
             [] => ask(client.search_regions(None, &request)).await?,
-            [region] => ask(client.search_raw(region, &request)).await?,
+            [region] => ask(client.search_as(region, &request)).await?,
             regions => ask(client.search_regions(Some(regions), &request)).await?,
-        })
+        };
+        answer.print()
     }
 }
 
@@ -112,15 +114,38 @@ impl Count {
             region: self.region.map(Cow::from),
             own_captures: self.own_captures,
         };
-        print(ask_device(&self.device, "count", &request).await?)
+        ask_device(&self.device, "count", &request).await?.print()
     }
 }
 
+/// An answer's JSON as it came, so that long numbers keep their digits.
+struct Answer(String);
+
+impl<'de> Deserialize<'de> for Answer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Answer, D::Error> {
+        Ok(Answer(RawJson::deserialize(deserializer)?.0.into_owned()))
+    }
+}
+
+impl Answer {
+    fn print(&self) -> Result<()> {
+        print(escape_controls(&self.0))
+    }
+}
+
+/// A request without the options that weren't given, as an earlier release refuses those that it lacks.
+fn given_fields(request: &impl Serialize) -> Result<BTreeMap<String, RawJson<'static>>> {
+    let text = serde_json::to_string(request)?;
+    let fields: BTreeMap<String, RawJson> = serde_json::from_str(&text)?;
+    let given = fields.into_iter().filter(|(_, json)| !["null", "false"].contains(&&*json.0));
+    Ok(given.map(|(name, json)| (name, RawJson(json.0.into_owned().into()))).collect())
+}
+
 /// A tablet's API has the cloud's conventions, so one client serves both.
-async fn ask_device(url: &str, route: &str, request: &impl Serialize) -> Result<Box<RawValue>> {
+async fn ask_device(url: &str, route: &str, request: &impl Serialize) -> Result<Answer> {
     let key = secret(LOCAL_KEY)?.with_context(|| format!("there is no key: set {LOCAL_KEY}"))?;
     let client = Client::new(url, key.parse().context(LOCAL_KEY)?, None)?;
-    match waiting("waiting for the tablet", client.post(route, request)).await {
+    match waiting("waiting for the tablet", client.post(route, &given_fields(request)?)).await {
         Err(ClientError::Network(cause)) => Err(cause).context("cannot reach the tablet"),
         answer => Ok(answer?),
     }

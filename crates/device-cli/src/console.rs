@@ -30,7 +30,19 @@ pub fn print(line: impl Display) -> Result<()> {
 
 /// Writes the result as JSON.
 pub fn print_json(result: &impl Serialize) -> Result<()> {
-    print(serde_json::to_string_pretty(result)?)
+    print(escape_controls(&serde_json::to_string_pretty(result)?))
+}
+
+/// The same JSON, without the control characters that JSON allows and a terminal would obey.
+pub fn escape_controls(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        match character {
+            '\u{7f}'..='\u{9f}' => escaped += &format!("\\u{:04x}", u32::from(character)),
+            _ => escaped.push(character),
+        }
+    }
+    escaped
 }
 
 /// A number or an enum, as the API spells it.

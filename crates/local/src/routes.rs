@@ -22,8 +22,8 @@ use tokio::sync::Semaphore;
 
 use cellsync_server::{
     ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Vector,
-    check_query, counted, discard, parse, parse_optional, parse_search, read_body, search_response,
-    with_json_errors,
+    check_no_fields, check_query, counted, discard, parse, parse_optional, parse_search, read_body,
+    search_response, with_json_errors,
 };
 
 use crate::connections::Activity;
@@ -191,7 +191,8 @@ async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {
     Ok(Json(local.device.sync_async(options).await.map_err(api_error)?))
 }
 
-async fn status(Allowed(local, _): Allowed) -> Answer<Status> {
+async fn status(Allowed(local, request): Allowed) -> Answer<Status> {
+    check_no_fields(request.into_body()).await?;
     off_thread(&local, |device| device.status().map_err(api_error)).await
 }
 
@@ -202,7 +203,8 @@ struct InRegion {
 }
 
 async fn record(State(local): State<Arc<Local>>, request: Request) -> Answer<Record> {
-    let (mut parts, _) = allow(&local, request, "region").await?.into_parts();
+    let (mut parts, body) = allow(&local, request, "region").await?.into_parts();
+    check_no_fields(body).await?;
     let Path(id) = Path::<String>::from_request_parts(&mut parts, &()).await?;
     let Query(InRegion { region }) = Query::try_from_uri(&parts.uri)?;
     off_thread(&local, move |device| {

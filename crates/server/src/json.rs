@@ -47,6 +47,21 @@ pub(crate) fn json_response(body: Vec<u8>) -> Response {
     response
 }
 
+/// Reads the body of a call that takes none, and refuses any field, which would be ignored otherwise.
+pub async fn check_no_fields(body: axum::body::Body) -> Result<axum::body::Bytes, ApiError> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields, expecting = "no body")]
+    struct NoFields {}
+    let body = crate::read_body(body, crate::MAX_SEARCH_BYTES).await?;
+    match parse_optional::<NoFields>(&body) {
+        // Some clients write an absent body as `null`.
+        Err(error) if body.trim_ascii() != b"null" => {
+            Err(ApiError::invalid(format!("this call takes no body: {}", error.message)))
+        }
+        _ => Ok(body),
+    }
+}
+
 /// Like [`parse`], but an empty body counts as `{}`. It suits a call that is harmless with no fields.
 pub fn parse_optional<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     parse(if body.trim_ascii().is_empty() { b"{}" } else { body })

@@ -15,7 +15,7 @@ mod values;
 
 pub use body::{MAX_BODY_BYTES, MAX_RECORDS, check_count, discard, read_body, read_body_while};
 pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
-pub use json::{Json, parse, parse_optional, parse_row};
+pub use json::{Json, check_no_fields, parse, parse_optional, parse_row};
 pub use key::{Key, KeyError, bearer};
 pub use lists::{Counted, counted};
 pub use pace::Pace;

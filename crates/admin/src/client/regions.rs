@@ -48,6 +48,12 @@ impl Client {
         Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
     }
 
+    /// The cursor after every add that the region has confirmed so far. No capture counts as read.
+    pub async fn end_of_captures(&self, region: &str) -> Result<String> {
+        let path = region_path(region, &format!("/captures?limit=1&skip={}", u64::MAX));
+        Ok(self.get::<Captures>(&path).await?.next)
+    }
+
     /// Lets the captures before a page's `next` cursor expire.
     pub async fn ack(&self, region: &str, cursor: &str) -> Result<()> {
         let ack = Acknowledgement { cursor: cursor.into() };
@@ -83,6 +89,15 @@ impl Client {
         region: &str,
         request: &impl Serialize,
     ) -> Result<Box<RawValue>> {
+        self.search_as(region, request).await
+    }
+
+    /// [`Client::search`], with the answer as any type.
+    pub async fn search_as<T: DeserializeOwned>(
+        &self,
+        region: &str,
+        request: &impl Serialize,
+    ) -> Result<T> {
         self.post(&region_path(region, "/search"), request).await
     }
 

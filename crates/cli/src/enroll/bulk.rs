@@ -18,6 +18,8 @@ use crate::input::Roster;
 
 /// It fits nginx's default limit on a request's body.
 const REQUEST_BYTES: usize = 1_000_000;
+/// The statuses by which a node says that it has not enrolled the devices.
+const REFUSALS: [u16; 5] = [400, 401, 403, 409, 413];
 const NAMES_SHOWN: usize = 5;
 
 /// Enrols the devices of the roster at `path` that have no token in `out` yet.
@@ -37,6 +39,7 @@ pub async fn enroll(
     let (earlier, mut tokens) = (pending.read()?, TokenFile::read(out)?);
     if let Some(request) = &earlier.request {
         ensure!(!dry_run, "an earlier run was interrupted: finish it, without --dry-run");
+        check_still_asked(request, &devices, &tokens, &pending)?;
         ask(send(cloud, request, &mut tokens)).await.with_context(|| {
             format!(
                 "cannot finish the interrupted run, which needs the same cloud and admin key (to \
@@ -57,7 +60,7 @@ pub async fn enroll(
     check_devices(&status, &saved, &new, out)?;
     check_region_names(&status, &new)?;
     if !dry_run {
-        enroll_new(cloud, &new, &pending, &mut tokens).await?;
+        enroll_new(cloud, &new, earlier.replace, &pending, &mut tokens).await?;
     }
     print(format_args!(
         "{} {} devices; {} others had their tokens in {} already",
@@ -68,9 +71,30 @@ pub async fn enroll(
     ))
 }
 
+/// An earlier run's request may never have taken effect, so only a run that asks the same may send it.
+fn check_still_asked(
+    request: &Request,
+    asked: &[Enrolment],
+    tokens: &TokenFile,
+    pending: &PendingFile,
+) -> Result<()> {
+    let Enrolments { devices } = serde_json::from_str(&request.body)?;
+    let as_text = |device: &Enrolment| serde_json::to_string(device).ok();
+    let asked = BTreeSet::from_iter(asked.iter().map(as_text));
+    let differs = |it: &Enrolment| !tokens.has(&it.name) && !asked.contains(&as_text(it));
+    let Some(names) = names_of(&devices, differs) else { return Ok(()) };
+    bail!(
+        "an earlier run was interrupted, and had other rows or options for {names}: repeat it as it \
+         was, or remove {} to give up any tokens that it was issued",
+        pending.path.display()
+    )
+}
+
+/// `has_replaced` says whether an unfinished run has replaced tokens already.
 async fn enroll_new(
     cloud: &Client,
     mut devices: &[Enrolment],
+    mut has_replaced: bool,
     pending: &PendingFile,
     tokens: &mut TokenFile,
 ) -> Result<()> {
@@ -84,14 +108,18 @@ async fn enroll_new(
         if let Err(error) = send(cloud, &request, tokens).await {
             // Under the same key, the cloud would repeat its refusal after the cause is put right.
             let status = error.downcast_ref().and_then(ClientError::status);
-            if status.is_some_and(|status| [400, 409, 413].contains(&status.as_u16())) {
-                pending.write(&Unfinished { replace, request: None })?;
+            if status.is_some_and(|status| REFUSALS.contains(&status.as_u16())) {
+                match has_replaced {
+                    true => pending.write(&Unfinished { replace, request: None })?,
+                    false => pending.clear()?,
+                }
             }
             let left = batch.len() + devices.len();
             return Err(
                 error.context(format!("{left} devices are left, for a repeat of this command"))
             );
         }
+        has_replaced |= replace;
         progress.advance(batch.len() as u64);
     }
     pending.clear()

@@ -49,9 +49,12 @@ impl ParquetFile {
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None);
         for name in ["id", "payload", "time"] {
-            properties = properties
-                .set_column_compression(name.into(), Compression::SNAPPY)
-                .set_column_statistics_enabled(name.into(), EnabledStatistics::Chunk);
+            properties = properties.set_column_compression(name.into(), Compression::SNAPPY);
+        }
+        // Not for payloads: the library may cut a JSON column's bounds in the middle of a character.
+        for name in ["id", "time"] {
+            properties =
+                properties.set_column_statistics_enabled(name.into(), EnabledStatistics::Chunk);
         }
         let schema = batch(&[], columns)?.schema();
         let writer = ArrowWriter::try_new(file, schema, Some(properties.build()))?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::Method;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
 use cellsync_admin::Role;
@@ -39,7 +39,8 @@ pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
     routes.fold(Router::new(), |all, (entry, route)| {
         let (path, parameters) = entry.split_once('?').unwrap_or((entry, ""));
         let has_key = path.starts_with("/v1/") || path == "/metrics";
-        let route = if has_key { serve.with_key(route) } else { route };
+        let route =
+            if has_key { serve.with_key(route.route_layer(from_fn(check_body))) } else { route };
         match path.starts_with("/v1/") {
             true => all.route(path, route.route_layer(from_fn_with_state(parameters, check_query))),
             false => all.route(path, route),
@@ -78,6 +79,16 @@ async fn check_query(State(known): State<&str>, request: Request, next: Next) ->
         Ok(()) => next.run(request).await,
         Err(error) => refuse(request, error).await,
     }
+}
+
+/// Refuses fields in the body of a call that takes none. A DELETE that names ids in one would
+/// otherwise delete their whole region.
+async fn check_body(request: Request, next: Next) -> Answer<Response> {
+    let (parts, mut body) = request.into_parts();
+    if ![Method::POST, Method::PUT].contains(&parts.method) || parts.uri.path() == "/v1/retrain" {
+        body = cellsync_server::check_no_fields(body).await?.into();
+    }
+    Ok(next.run(Request::from_parts(parts, body)).await)
 }
 
 /// Wraps a handler in the steps that come before it.

@@ -32,6 +32,11 @@ pub(crate) struct Reachability {
 
 impl Reachability {
     pub async fn is_reachable(&self, context: &Context) -> bool {
+        self.can_read(context).await && !context.store.has_failed_for(CHECK_PATIENCE)
+    }
+
+    /// Whether the store answers reads. It is asked about once a second at most.
+    pub async fn can_read(&self, context: &Context) -> bool {
         let is_watched =
             self.asked.lock().replace(Instant::now()).is_some_and(|at| at.elapsed() < SELDOM);
         if self.last.lock().is_none_or(|(ended, _)| ended.elapsed() >= CHECK_INTERVAL) {
@@ -42,7 +47,6 @@ impl Reachability {
             _ = timeout(patience, self.checking.lock()).await;
         }
         self.last.lock().is_some_and(|(_, has_answered)| has_answered)
-            && !context.store.has_failed_for(CHECK_PATIENCE)
     }
 
     fn start_check(&self, context: &Context, running: OwnedMutexGuard<()>) {

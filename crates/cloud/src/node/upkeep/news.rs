@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_region::RegionState;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
@@ -18,10 +18,12 @@ use crate::node::Cloud;
 const SHORTEST_ALIGNED: Duration = Duration::from_secs(20);
 /// Regions' holds end at this many moments, so that they share reads of the control log too.
 const PHASES: u32 = 10;
+/// How often a held poll asks whether its node would still hear of news.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Cloud {
-    /// Returns once `is_news` holds for what this node has seen, or the node is leaving, and else
-    /// within `hold`.
+    /// Returns once `is_news` holds for what this node has seen, or the node is leaving or unfit, and
+    /// else within `hold`.
     pub async fn wait_for_news(
         &self,
         region: &str,
@@ -40,6 +42,20 @@ impl Cloud {
             () = log.log().watch(is_over, || !self.cluster.is_sole_writer(region)) => {}
             () = self.control.watch(is_over, || true) => {}
             () = sleep_until(self.end_of_hold(region, hold)) => {}
+            () = self.until_unfit_to_hold() => {}
+        }
+    }
+
+    /// Resolves once this node stands aside or can't read the store. A sound store gets no call for it.
+    async fn until_unfit_to_hold(&self) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if self.cluster.stands_aside()
+                || (self.context.store.is_stalled(CHECK_INTERVAL)
+                    && !Box::pin(self.reachability.can_read(&self.context)).await)
+            {
+                return;
+            }
         }
     }
 

@@ -47,6 +47,29 @@ fn message(answer: &Response<Bytes>) -> Option<PollReply> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_its_store_holds_no_poll() {
+    for hangs in [false, true] {
+        let node = Cluster::lone().await;
+        node.upsert("north", &["a"]).await;
+        let idle = Idle::new(&node, "t").await;
+        let earlier = idle.hold(&node, 900);
+        wait(2).await;
+        match hangs {
+            true => _ = node.link.cut.send_replace(true),
+            false => {
+                (*node.link.complaint.lock(), *node.link.refused.lock()) = (Some("403"), Some(""))
+            }
+        }
+        wait(2).await;
+        let later = idle.hold(&node, 900);
+        wait(10).await;
+        for held in [earlier, later] {
+            assert!(held.is_finished() && held.await.unwrap().status() == 503, "hangs: {hangs}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_delete_ends_a_hold_on_any_node_within_two_seconds() {
     let cluster = Cluster::new(Tuning::default());
     let nodes = [cluster.start().await, cluster.start().await, cluster.start_idle().await];

@@ -216,12 +216,6 @@ impl Publication {
             return Err(Error::invalid("a part of the import is damaged: stage it again"));
         }
         let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
-        if ids.len() > ImportPart::MAX_RECORDS {
-            let (count, most) = (ids.len(), ImportPart::MAX_RECORDS);
-            return Err(Error::Invalid(format!(
-                "the import has {count} records, and may have {most} at most"
-            )));
-        }
         let sort = move || {
             ids.par_sort_unstable();
             ids
@@ -302,6 +296,16 @@ impl Publication {
     ) -> Result<Vec<Staged>> {
         let unknown =
             || Error::invalid("a part of the import was never staged here, or has expired");
-        self.parts.load(snapshot, parts).await?.ok_or_else(unknown)
+        let (mut staged, mut count, most) = (Vec::new(), 0, ImportPart::MAX_RECORDS);
+        // A few at a time, as a request may name far more than memory holds.
+        for parts in parts.chunks(PARALLEL_READS) {
+            let more = self.parts.load(snapshot, parts).await?.ok_or_else(unknown)?;
+            count += more.iter().map(|part| part.ids.len()).sum::<usize>();
+            if count > most {
+                return Err(Error::Invalid(format!("an import may have {most} records at most")));
+            }
+            staged.extend(more);
+        }
+        Ok(staged)
     }
 }

@@ -160,13 +160,8 @@ impl Part {
 
     /// The step's receipts, in the last part. Those of a key that the device neither has written nor
     /// `knows` otherwise may be left out, unless they describe a live record.
-    pub fn receipts_for(&self, knows: impl Fn(Key) -> bool) -> Result<Receipts> {
+    pub fn receipts(&self, knows: impl Fn(Key) -> bool) -> Result<Receipts> {
         self.receipts.for_device(knows)
-    }
-
-    /// The same, with none left out.
-    pub fn receipts(&self) -> Receipts {
-        self.receipts_for(|_| true).expect("each page was opened as it arrived")
     }
 
     /// Frees its space on the disk. What was staged for later parts before a restart stays.

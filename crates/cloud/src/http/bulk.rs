@@ -17,6 +17,9 @@ use crate::Error;
 use crate::control::Control;
 use crate::requests::Attempt;
 
+/// What checking an import takes for each of its ids.
+const ID_BYTES: usize = 48;
+
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
 }
@@ -72,6 +75,14 @@ pub(super) async fn import(
     let Import { parts, overwrite } = parse(&body)?;
     let parts = part_digests(&parts)?;
     let control = access.control();
+    // Larger imports are checked one at a time.
+    let _room = match (control.collection(), &parts[..]) {
+        (Some(collection), [_]) => {
+            let most_ids = ImportPart::MAX_BYTES / ((collection.dim + 1) * size_of::<f32>());
+            Some(cloud.work.reserve(&access.account(), &region, most_ids * ID_BYTES).await)
+        }
+        _ => None,
+    };
     let import = async |Attempt { ticket, earlier, .. }| match earlier {
         Some(done) => cloud.publish_import(control, &region, &parts, done.version).await,
         None => cloud.import(control, &region, ticket, parts, overwrite).await,
@@ -86,6 +97,7 @@ pub(super) async fn preview(
     Json(Import { parts, .. }): Json<Import>,
 ) -> Answer<Json<ImportPreview>> {
     let (parts, served) = (part_digests(&parts)?, cloud.served(access.control(), &region)?);
+    let _turn = cloud.context.jobs.previews.acquire().await;
     Ok(Json(served.preview_import(&parts).await?))
 }
 

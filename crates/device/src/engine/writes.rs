@@ -191,7 +191,7 @@ fn distinct<'a>(core: &Core, batch: Vec<NewAdd<'a>>) -> Result<Vec<NewAdd<'a>>> 
         let first = *first_with.entry(add.hash).or_insert(add);
         if first.index == add.index {
             distinct.push(*add);
-        } else if !add.has_content(first.payload, first.vector) {
+        } else if first.key != add.key || !add.has_content(first.payload, first.vector) {
             return Err(add.conflict(&core.context.device));
         }
     }

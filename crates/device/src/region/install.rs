@@ -127,8 +127,13 @@ impl Region {
             Candidates::ALL
         };
         if retires {
-            let (receipts, restart) = (part.receipts().clone(), step.restored);
-            let mut state = self.state();
+            let (mut state, restart) = (self.state(), step.restored);
+            let knows =
+                |key| state.table.has_write_to(key) || state.home().vector_of_record(key).is_some();
+            let receipts = match part.receipts(knows) {
+                Ok(receipts) => receipts,
+                Err(error) => return Ok(Err(error)),
+            };
             let home = state.home_mut();
             *home.staged.edit() =
                 Some(Staged { from, through: step.target.version, receipts, restart });

@@ -97,7 +97,10 @@ impl Region {
 
     fn match_original(&self, add: &NewAdd<'_>, slot: Slot, restored: Restored) -> Result<KeyMatch> {
         if let Some(original) = self.read_one(slot.number)? {
-            return Ok(KeyMatch::same_if(add.has_content(&original.payload, &original.vector)));
+            // Another key may have the same hash.
+            return Ok(KeyMatch::same_if(
+                original.key == add.key && add.has_content(&original.payload, &original.vector),
+            ));
         }
         let state = self.state();
         let is_in_cloud = !self.context.is_plain && state.adds().is_confirmed(slot.number);

@@ -141,3 +141,17 @@ async fn any_history_of_colliding_records_arrives_by_packs_merged_packs_and_comp
         }
     }
 }
+
+/// A known bug: receipts and the tree of timestamps can't tell apart one device's ids with one key.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the earlier add has lost")]
+async fn a_devices_two_ids_with_one_key_are_ordered_apart() {
+    let (world, node) = region(1).await;
+    for (twin, time) in [(2, 20), (3, 10)] {
+        let Change::Upsert(record) = add(twin) else { unreachable!() };
+        world.log([Change::Share(record)]);
+        world.model.lock().commits.last_mut().unwrap().changes[0].timestamp =
+            Timestamp::of_device(time, StreamId([1; 12]));
+    }
+    assert_eq!(world.publish(&node).await.count, 202, "the earlier add has lost");
+}

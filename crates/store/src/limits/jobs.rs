@@ -38,6 +38,8 @@ pub struct JobLimits {
     pub downloads: Semaphore,
     /// Testing a region against a filter that its device hasn't been given, or no longer has.
     pub unassigned_sketches: Semaphore,
+    /// Previewing an import, which holds all of its ids.
+    pub previews: Semaphore,
     /// Verifying the whole store.
     pub verifications: Semaphore,
     /// Searching a region's search replica.
@@ -67,6 +69,7 @@ impl Default for JobLimits {
             merges: Semaphore::new(64),
             downloads: Semaphore::new(16),
             unassigned_sketches: Semaphore::new(1),
+            previews: Semaphore::new(2),
             verifications: Semaphore::new(1),
             searches: Semaphore::new(8),
             scans: Semaphore::new(2),

@@ -1,6 +1,6 @@
 //! What requests hold beyond their bodies and replies, and what one token leaves to the next.
 
-use cellsync_cloud::Tuning;
+use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::v1::Frame;
 use cellsync_protocol::{Dtype, MemberSet, PackedVectors, Resource, routes, seal};
 use futures::future::join_all;
@@ -100,6 +100,18 @@ async fn a_long_first_filter_is_refused_for_its_length_before_it_is_parsed() {
     let body = json!({"regions": ["north"], "first": {"$or": vec![json!({"a": 1}); 50_000]}});
     let (status, answer) = node.ask("PUT /v1/devices/t", body).await;
     assert!(status == 400 && answer.to_string().contains("8192 bytes at most"), "{answer}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preview_stops_reading_parts_once_they_have_too_many_records() {
+    let (node, mut part) = (Cluster::lone().await, ImportPart::new());
+    (0..100_000).for_each(|n| part.push(&n.to_string(), "", &[1.0; DIM]));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let mut staged: Value = serde_json::from_slice(staged.body()).unwrap();
+    let parts = [vec![staged["part"].take(); 180], vec![json!("f".repeat(32))]].concat();
+    let (status, answer) =
+        node.ask("POST /v1/regions/north/import/preview", json!({"parts": parts})).await;
+    assert!(status == 400 && answer.to_string().contains("records at most"), "{answer}");
 }
 
 #[tokio::test(start_paused = true)]

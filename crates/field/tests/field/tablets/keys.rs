@@ -308,3 +308,14 @@ async fn a_retry_is_told_to_try_again_while_its_shared_record_has_yet_to_be_down
     tablet.sync().await;
     assert_eq!(site.feed("r").await, [100]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_add_is_no_retry_of_one_whose_key_only_has_the_same_hash() {
+    let site = Site::with_dim("hold", 64).await;
+    let (tablet, values) = (site.tablet().await, vector(100, 64));
+    let twins =
+        ["k-agcaofiakccijnpk", "k-olfjacmjmnmkepdh"].map(|key| Capture::new(&values).key(key));
+    assert_eq!(tablet.engine.add(&twins).unwrap_err().kind(), ErrorKind::Conflict);
+    tablet.engine.add(&twins[..1]).unwrap();
+    assert_eq!(tablet.engine.add(&twins[1..]).unwrap_err().kind(), ErrorKind::Conflict);
+}

@@ -137,7 +137,7 @@ impl State for Control {
                 }
                 Edit::Region(name) => _ = self.regions.insert(name.clone()),
                 Edit::Device(name, device) => {
-                    self.follow_reassignment(name, device);
+                    self.follow_reassignment(slot, name, device);
                     self.replace_device(name, device);
                 }
                 Edit::Move(name, edit) => self.edit_move(name, edit),

@@ -16,6 +16,9 @@ pub(super) struct Move {
     leaving: Vec<String>,
     /// Whether it lets go of those at once instead.
     drop_first: bool,
+    /// The slot that began it, which tells it from the device's other moves. Release 0.3.0 drops it.
+    #[serde(default)]
+    slot: u64,
 }
 
 /// A change to a device's [`Move`].
@@ -33,6 +36,14 @@ impl Control {
     pub fn may_download(&self, name: &str, region: &str) -> bool {
         self.devices.get(name).is_some_and(|device| device.reads(region))
             || self.moves.get(name).is_some_and(|it| it.leaving.iter().any(|old| old == region))
+    }
+
+    /// The slot of the move for which alone a device may download `region`, if that is so.
+    pub fn move_out_of(&self, name: &str, region: &str) -> Option<u64> {
+        self.moves
+            .get(name)
+            .filter(|it| it.leaving.iter().any(|old| old == region))
+            .map(|it| it.slot)
     }
 
     pub fn drops_first(&self, name: &str) -> bool {
@@ -84,7 +95,7 @@ impl Control {
     }
 
     /// Takes in that a device is about to become `new`.
-    pub(super) fn follow_reassignment(&mut self, name: &str, new: &Device) {
+    pub(super) fn follow_reassignment(&mut self, slot: u64, name: &str, new: &Device) {
         // Nodes of 0.2.0 would not know of the move.
         let Some(old) = self.devices.get(name).filter(|_| self.history.is_some()) else { return };
         if old.regions == new.regions && old.secret == new.secret {
@@ -97,7 +108,7 @@ impl Control {
         let leaving = Vec::from_iter(searched.filter(|region| !new.reads(region)).cloned());
         // A new token may be another tablet's, which has no claim to the old regions.
         if old.secret == new.secret && !awaited.is_empty() && !leaving.is_empty() {
-            self.moves.insert(name.into(), Move { awaited, leaving, drop_first: false });
+            self.moves.insert(name.into(), Move { awaited, leaving, drop_first: false, slot });
         }
     }
 
@@ -107,7 +118,7 @@ impl Control {
             MoveEdit::DropFirst => {
                 let awaited =
                     self.devices.get(name).map(|it| it.regions.clone()).unwrap_or_default();
-                edited = Move { awaited, leaving: Vec::new(), drop_first: true };
+                edited = Move { awaited, drop_first: true, ..Move::default() };
             }
             MoveEdit::End => edited.awaited.clear(),
             MoveEdit::Arrived(region) => edited.awaited.retain(|new| new != region),

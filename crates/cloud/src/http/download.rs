@@ -16,6 +16,7 @@ use cellsync_server::{ApiError, Path, Query, read_body};
 use serde::{Deserialize, Serialize};
 
 use super::auth::{Access, token_revoked};
+use super::leaving::has_overstayed;
 use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared};
@@ -48,7 +49,7 @@ pub(super) async fn fetch(
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, MAX_SYNC_BYTES).await?;
     let resource = open(&body).map_err(ApiError::invalid)?;
-    check_reads(&access, &region)?;
+    check_reads(&cloud, &access, &region).await?;
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
@@ -71,7 +72,7 @@ pub(super) async fn pack(
     path: Path<(String, String)>,
     asked: HeaderMap,
 ) -> Answer<Response> {
-    let (region, digest) = named(&access, path)?;
+    let (region, digest) = named(&cloud, &access, path).await?;
     let pack = Resource::Pack(digest);
     cacheable(
         &asked,
@@ -87,7 +88,7 @@ pub(super) async fn records(
     path: Path<(String, String)>,
     asked: HeaderMap,
 ) -> Answer<Response> {
-    let (region, name) = named(&access, path)?;
+    let (region, name) = named(&cloud, &access, path).await?;
     let resource = asked.get(routes::RESOURCE_HEADER).map_or(&[][..], |value| value.as_bytes());
     let resource = Resource::from_header(resource).map_err(ApiError::invalid)?;
     let served = cloud.served(access.control(), &region)?;
@@ -105,17 +106,20 @@ pub(super) async fn records(
 }
 
 /// The region and the digest in a path that the device may read.
-fn named(
+async fn named(
+    cloud: &Cloud,
     access: &Access,
     Path((region, digest)): Path<(String, String)>,
 ) -> Answer<(String, Digest)> {
     let digest = digest.parse().map_err(|_| ApiError::invalid("that is no download's name"))?;
-    check_reads(access, &region)?;
+    check_reads(cloud, access, &region).await?;
     Ok((region, digest))
 }
 
-fn check_reads(access: &Access, region: &str) -> Answer<()> {
-    match access.control().may_download(&access.device, region) {
+async fn check_reads(cloud: &Cloud, access: &Access, region: &str) -> Answer<()> {
+    match access.control().may_download(&access.device, region)
+        && !Box::pin(has_overstayed(cloud, access, region)).await
+    {
         true => Ok(()),
         false => {
             Err(ApiError::new(StatusCode::FORBIDDEN, codes::NOT_ASSIGNED, routes::NOT_ASSIGNED))

@@ -13,6 +13,7 @@ mod hold;
 mod intake;
 mod jobs;
 mod keys;
+mod leaving;
 mod operate;
 mod page;
 mod regions;

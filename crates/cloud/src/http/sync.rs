@@ -17,6 +17,7 @@ use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
 
 use super::auth::{Access, Need};
+use super::leaving::has_overstayed;
 use super::relay::MAX_SYNC_BYTES;
 use super::{Answer, RegionName, Shared, release_0_2, standing};
 use crate::Error;
@@ -141,7 +142,10 @@ pub(super) async fn advise(
     if !device.reads(region) && matches!(freshness, Freshness::Now) {
         Box::pin(check_not_ahead(cloud, access, region, &poll)).await?;
     }
-    let is_leaving = poll.holds.is_some() && access.control().may_download(name, region);
+    let is_leaving = poll.holds.is_some()
+        && access.control().may_download(name, region)
+        && !(matches!(freshness, Freshness::Now)
+            && Box::pin(has_overstayed(cloud, access, region)).await);
     let is_served = device.reads(region) || is_leaving;
     if !is_served && !device.writes(region) {
         return Ok(Advice {

@@ -118,8 +118,8 @@ pub async fn serve(
     if let Some(bucket) = bucket
         && !tuning.allow_versioning
     {
-        // That spares the node its own look at each object.
-        tuning.allow_versioning = hidden_versions::rule_out(&before_start, bucket, &host).await?;
+        tuning.store_lists_no_versions =
+            hidden_versions::rule_out(&before_start, bucket, &host).await?;
     }
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;

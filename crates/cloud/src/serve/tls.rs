@@ -12,6 +12,7 @@ use std::sync::Arc;
 use axum_server::tls_rustls::RustlsConfig;
 use cellsync_host::Host;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
+use cellsync_store::backend::EXPOSED_AUTHORITY;
 use cellsync_store::{AUTHORITY, Store};
 use operator::PemFiles;
 use rcgen::{
@@ -61,6 +62,13 @@ impl Identity {
     /// It holds from 1970 on, since a tablet's clock can be reset or far ahead, and its key is
     /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
+        if store.get(&EXPOSED_AUTHORITY.into()).await?.is_some() {
+            return Err(Error::Conflict(format!(
+                "other users of this machine could read the key of the cloud's certificate \
+                 authority. To replace it, stop all nodes, remove the store's folder tls, and give \
+                 tablets the new ca.pem. To go on trusting it, remove only {EXPOSED_AUTHORITY}"
+            )));
+        }
         let path = AUTHORITY.into();
         if store.get(&path).await?.is_none() && store.is_unrestored().await? {
             return Err(Error::Conflict(

@@ -247,7 +247,11 @@ async fn a_store_that_ignores_create_if_absent_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn a_bucket_with_versioning_is_refused_unless_the_operator_accepts_it() {
     let start = async |version, allow_versioning| {
-        let cluster = Cluster::new(Tuning { allow_versioning, ..Tuning::default() });
+        let cluster = Cluster::new(Tuning {
+            allow_versioning,
+            store_lists_no_versions: true,
+            ..Tuning::default()
+        });
         cluster.start_on(Link { version: Some(version), ..Link::default() }).await.map(drop)
     };
     let error = start("3HL4kqtJ", false).await.unwrap_err();

@@ -16,7 +16,7 @@ use super::bucket::Bucket;
 use super::http_client;
 use crate::store::{ERASED, Store, UNVERSIONED, versions_are_kept};
 
-/// Each delete leaves a marker in the listing, so that of an old store is too long to wait for.
+/// For one page. Each delete leaves a marker in the listing, so an old store has many.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// As long as S3 lets two clocks differ.
 const SIGNED_FOR: Duration = Duration::from_mins(15);
@@ -45,7 +45,7 @@ struct Versioning {
     status: Option<String>,
 }
 
-/// Refuses a bucket with suspended versioning that lists a version, and says whether it has listed none.
+/// Refuses a bucket with suspended versioning unless it lists no version, and says whether it has.
 pub async fn rule_out(
     store: &Store,
     Bucket { client: bucket, prefix }: Bucket,
@@ -63,28 +63,25 @@ pub async fn rule_out(
         return Ok(false);
     }
     match has_any(&bucket, &prefix).await {
-        Some(true) => Err(versions_are_kept()),
-        found => Ok(found.is_some()),
+        Ok(true) => Err(versions_are_kept()),
+        Ok(false) => Ok(true),
+        Err(cause) => Err(crate::Error::Invalid(format!(
+            "the bucket has had versioning on, and only a listing of its versions can show that it \
+             keeps no erased records, but that failed ({cause}): grant s3:ListBucketVersions, or \
+             add a lifecycle rule that expires old versions and pass --allow-versioning"
+        ))),
     }
 }
 
-/// Whether the store under `prefix` has a version that no delete erases, if the bucket will say.
-async fn has_any(bucket: &AmazonS3, prefix: &Path) -> Option<bool> {
-    let search = async {
-        for folder in ERASED {
-            if folder_has_any(bucket, &format!("{}/", prefix.clone().join(folder))).await? {
-                return Ok(true);
-            }
+/// Whether the store under `prefix` has a version that no delete erases.
+async fn has_any(bucket: &AmazonS3, prefix: &Path) -> Result<bool, Failure> {
+    tracing::info!("the bucket's versioning is suspended: listing its versions");
+    for folder in ERASED {
+        if folder_has_any(bucket, &format!("{}/", prefix.clone().join(folder))).await? {
+            return Ok(true);
         }
-        Ok::<_, Failure>(false)
-    };
-    let found =
-        tokio::time::timeout(PATIENCE, search).await.unwrap_or_else(|late| Err(late.into()));
-    found
-        .inspect_err(|error| {
-            tracing::warn!(%error, "couldn't list the bucket's versions, so those of deleted objects go unseen");
-        })
-        .ok()
+    }
+    Ok(false)
 }
 
 async fn folder_has_any(bucket: &AmazonS3, folder: &str) -> Result<bool, Failure> {
@@ -149,7 +146,7 @@ mod tests {
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(list)).into_future());
         let bucket = AmazonS3Builder::new().with_endpoint(endpoint).with_bucket_name("bucket");
         let bucket = bucket.with_access_key_id("a").with_secret_access_key("b").build().unwrap();
-        has_any(&bucket, &"live".into()).await
+        has_any(&bucket, &"live".into()).await.ok()
     }
 
     #[tokio::test]

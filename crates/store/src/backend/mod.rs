@@ -16,6 +16,9 @@ use url::Url;
 
 use crate::{Error, Result};
 
+/// Marks a store whose authority's key was found readable by other users of the machine.
+pub const EXPOSED_AUTHORITY: &str = "tls/exposed";
+
 /// Where a store is.
 #[derive(Debug, PartialEq)]
 pub enum Location {

@@ -19,6 +19,8 @@ pub struct Tuning {
     // use a bucket that must have versioning, which is no gain to measure. Turn it on only with a
     // lifecycle rule that expires old versions. See journal/bugs/suspended-versioning.md.
     pub allow_versioning: bool,
+    /// Whether a whole listing has shown that a bucket with suspended versioning has no old versions.
+    pub store_lists_no_versions: bool,
     /// Whether the store dates its objects by a clock that no node shares.
     pub store_has_own_clock: bool,
     /// How often the store is swept for what has passed its retention.
@@ -81,6 +83,7 @@ impl Default for Tuning {
             checkpoint_slots: 64,
             retention: Duration::from_secs(30 * 24 * 3600),
             allow_versioning: false,
+            store_lists_no_versions: false,
             store_has_own_clock: false,
             collect_interval: Duration::from_secs(6 * 3600),
             clock_interval: Duration::from_secs(1800),

@@ -39,7 +39,6 @@ use hedge::Hedger;
 pub use hiding::Hidden;
 pub use identity::IDENTITY;
 use identity::Identity;
-use listing::LIST_PAGE;
 pub use listing::is_foreign;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
@@ -75,9 +74,6 @@ pub const SALT: &str = "salt";
 const SHORT_CALLS: usize = 128;
 const LONG_CALLS: usize = 64;
 const SHORT_BYTES: u64 = 64 << 10;
-/// How long a check that the store is reachable holds, and how long it waits for the store.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -94,8 +90,6 @@ pub struct Store {
     identity: Arc<OnceLock<Identity>>,
     hidden: Arc<OnceLock<Box<dyn Hidden>>>,
     stand_ins: Arc<parking_lot::RwLock<BTreeMap<Path, Bytes>>>,
-    /// When it was last checked for being reachable, and whether it answered.
-    last_check: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// For short calls, and for long ones.
     turns: Arc<[Semaphore; 2]>,
 }
@@ -116,7 +110,6 @@ impl Store {
             identity: Arc::default(),
             hidden: Arc::default(),
             stand_ins: Arc::default(),
-            last_check: Arc::default(),
             turns: turns(),
         }
     }
@@ -158,20 +151,6 @@ impl Store {
     /// Has the store count as stalled and unreachable, while other nodes would serve clients better.
     pub fn set_unfit(&self, is_unfit: bool) {
         self.progress.set_unfit(is_unfit);
-    }
-
-    /// Whether the node can work with the store. It asks the store about once a second at most.
-    pub async fn is_reachable(&self) -> bool {
-        let ask = async {
-            let mut last = self.last_check.lock().await;
-            let is_recent = |&(at, _): &(Instant, bool)| at.elapsed() < CHECK_INTERVAL;
-            if let Some((_, has_answered)) = last.filter(is_recent) {
-                return has_answered;
-            }
-            let answer = timeout(CHECK_PATIENCE, self.with_own_queue().check_identity()).await;
-            last.insert((Instant::now(), answer.is_ok_and(|found| found.is_ok()))).1
-        };
-        ask.await && !self.progress.has_failed_for(CHECK_PATIENCE)
     }
 
     /// A whole object, if it exists.

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
+use super::versions::may_keep_versions;
 use super::{Store, date_ms, versions_are_kept};
 use crate::context::Context;
 use crate::{Error, Result};
@@ -36,7 +37,7 @@ pub async fn probe(context: &Context) -> Result<Option<u64>> {
     let object = store.head(&path).await?;
     store.delete(&path).await?;
     if let Some(object) = object.as_ref().filter(|_| !context.tuning.allow_versioning)
-        && store.keeps_versions(object).await?
+        && may_keep_versions(object, context.tuning.store_lists_no_versions)
     {
         return Err(versions_are_kept());
     }

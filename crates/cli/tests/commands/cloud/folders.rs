@@ -97,6 +97,25 @@ fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
 }
 
 #[test]
+fn an_authority_that_other_users_could_read_is_refused_until_it_is_replaced() {
+    let site = Site::offline();
+    let node = format!("{NODE} --tls-name node");
+    let authority = || fs::read(site.path("cache/ca.pem")).unwrap();
+    try_start(&site, &node).unwrap();
+    let exposed = authority();
+    // As an earlier release left it.
+    for name in ["store", "store/tls", "store/tls/authority"] {
+        fs::set_permissions(site.path(name), Permissions::from_mode(0o755)).unwrap();
+    }
+    for _ in 0..2 {
+        assert!(try_start(&site, &node).unwrap_err().contains("could read the key"));
+    }
+    fs::remove_dir_all(site.path("store/tls")).unwrap();
+    try_start(&site, &node).unwrap();
+    assert_ne!(authority(), exposed);
+}
+
+#[test]
 fn the_records_in_a_cache_are_closed_to_other_users() {
     let site = Site::offline();
     let work = site.path("cache/regions");

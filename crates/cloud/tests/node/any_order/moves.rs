@@ -221,3 +221,22 @@ async fn a_new_token_or_the_arrival_at_a_shorter_list_leaves_no_old_region_serve
         node.ok("POST /v1/devices", replace).await["tokens"][0].as_str().unwrap().into();
     assert!(!is_served(&device, &node, &holds).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_never_arrives_loses_its_old_region_a_month_after_it_first_reads_it() {
+    let days = |count: u64| crate::rig::wait(count * 24 * 3600);
+    let node = Cluster::new(Tuning::default()).start_idle().await;
+    let (device, holds) = device_behind_in_north(&node).await;
+    // The second move has a month of its own.
+    for _ in 0..2 {
+        let south = device.move_to(&node, "south").await;
+        days(40).await;
+        assert!(is_served(&device, &node, &holds).await);
+        days(29).await;
+        assert!(is_served(&device, &node, &holds).await);
+        days(2).await;
+        assert!(!is_served(&device, &node, &holds).await);
+        assert!(south.poll(&node, &Poll::default()).await.standing.drop_first);
+        device.move_to(&node, "north").await.poll(&node, &holds).await;
+    }
+}

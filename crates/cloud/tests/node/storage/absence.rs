@@ -77,7 +77,6 @@ async fn a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_su
     };
     let error = start(Some("regions/north")).await.unwrap_err();
     assert!(error.to_string().contains("--allow-versioning"), "{error}");
-    start(None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,27 +109,14 @@ async fn a_bucket_with_one_versioned_object_beyond_the_first_page_of_a_listing_i
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_later_start_looks_only_at_what_was_written_since_the_last() {
-    let mut cluster = Cluster::new(Tuning::default());
-    cluster.give_store_a_clock();
-    cluster.start_idle().await.upsert("north", &["a"]).await;
-    wait(2 * 3600).await;
-    let node = cluster.start_on(suspended(&cluster, None)).await.unwrap();
-    node.upsert("south", &["a"]).await;
-    wait(2 * 3600).await;
-    assert!(cluster.start_on(suspended(&cluster, Some("regions/south"))).await.is_err());
-    cluster.start_on(suspended(&cluster, Some("regions/north"))).await.unwrap();
-}
-
 /// In a bucket that won't list its versions, nothing shows those that a delete has left.
 #[tokio::test(start_paused = true)]
-async fn a_bucket_that_lists_no_versions_is_refused_only_while_a_current_object_has_some() {
+async fn a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted() {
     let cluster = Cluster::new(Tuning::default());
     cluster.start_idle().await;
     let name = "uploads/1/versioned";
     cluster.objects.put(&name.into(), "a record".into()).await.unwrap();
     assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err());
     cluster.objects.delete(&name.into()).await.unwrap();
-    assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_ok());
+    assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err());
 }

@@ -14,7 +14,8 @@ use cellsync_host::Host;
 use object_store::PutPayload;
 use parking_lot::Mutex;
 
-use crate::store::IDENTITY;
+use crate::backend::EXPOSED_AUTHORITY;
+use crate::store::{AUTHORITY, IDENTITY};
 
 /// No write takes this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -70,6 +71,12 @@ impl Root {
         if !["control", "tls"].iter().any(|name| self.path.join(name).is_dir()) {
             return Ok(());
         }
+        // First, as closing the folders removes the only other sign.
+        if self.is_open_to_others(AUTHORITY) {
+            let mark = self.path.join(EXPOSED_AUTHORITY);
+            File::create(&mark)?;
+            mark.parent().map_or(Ok(()), self.sync)?;
+        }
         for path in ONCE_OPEN.map(|name| self.path.join(name)).iter().filter(|path| path.exists()) {
             let mode = path.metadata()?.permissions().mode();
             if mode & 0o077 != 0 {
@@ -77,6 +84,19 @@ impl Root {
             }
         }
         Ok(())
+    }
+
+    /// Whether the object exists, and users other than its owner may reach and read it.
+    fn is_open_to_others(&self, name: &str) -> bool {
+        let allows =
+            |path: &Path, bits| path.metadata().is_ok_and(|it| it.permissions().mode() & bits != 0);
+        let path = self.path.join(name);
+        allows(&path, 0o044)
+            && path
+                .ancestors()
+                .skip(1)
+                .take_while(|it| it.starts_with(&self.path))
+                .all(|folder| allows(folder, 0o011))
     }
 
     /// Fails while the store is away, as when its volume is unmounted and an empty folder shows.

@@ -317,10 +317,12 @@ impl OwnWrites {
         is_new && !write.is_patch() && !is_rolled_back
     }
 
-    /// Whether the back office has deleted `id`. That ends a held capture even if it is rolled back.
+    /// Whether the back office has deleted `id`, and has not rolled that back.
     pub fn has_deleted(&self, id: &str) -> bool {
         let writes = self.writes_to(id).iter();
-        writes.filter_map(|it| it.office).any(|it| it.kind == OfficeKind::Delete)
+        let mut deletes =
+            writes.filter_map(|it| it.office).filter(|it| it.kind == OfficeKind::Delete);
+        deletes.any(|delete| !self.rolled_back.has(delete.version))
     }
 
     /// The time of the restored store's copy of this add of `run`, if that has to take the run's mode.

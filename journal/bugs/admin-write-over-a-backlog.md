@@ -13,3 +13,6 @@ The highest add's time alone would have an upsert lose to a logged delete of its
 
 **What it costs, and what is left.** About 18 bytes of a checkpoint for each delete, while adds are awaited. The old rule still applies past 65,536 such deletes, after a checkpoint by a node of 0.3.0,
 and to imports and deletions while nodes of two releases run.
+
+**An independent test of the fix** found two more bugs. Only the first upsert beat the deletes that were still following a move, as other regions' times were compared with the back office's
+own. That is fixed, and `second_upsert_loses_to_an_older_delete.py` shows it. The other is open: a node of 0.3.0 that starts after a deletion is logged, and publishes it, drops the deletes that went ahead.

@@ -9,3 +9,5 @@
 **The tests.** `a_key_whose_downloaded_record_is_lost_waits_for_a_sync_or_a_delete`.
 
 **What it costs, and what is left.** Such an add waits for the network. A record that 0.2.0 uploaded may have no receipt, and so no such guard.
+
+**A first version** trusted the receipts after a wipe had erased a later delete, and refused that key. The simulator's seeds 384 and 873 showed it.

@@ -12,3 +12,4 @@ Only a restore that moves the floor makes writes final. A folder notes which of 
 
 **What it costs, and what is left.** A calendar that is wrong by under a minute is not corrected. Nor is a new image's that is behind, but after 2024, and is set right before the first sync:
 that looks just like an old folder. Its losers count in `overruled_writes`.
+An independent test of the fix showed that case, and one more: an earlier image's calendar was ahead, and real time has passed it by the survey. Release 0.3.0 got both right. Both are open.

@@ -43,10 +43,8 @@ impl KnownTime {
 
     /// The same for a record, which must also beat the deletes that only other regions have so far.
     fn of_record(self, device: &str, state: &RegionState) -> u64 {
-        match self.elsewhere > state.highest_time(device) {
-            true => self.highest(),
-            false => self.of_delete(device, state),
-        }
+        let is_ahead = self.elsewhere > state.highest_own_time(device);
+        self.of_delete(device, state).max(if is_ahead { self.elsewhere } else { 0 })
     }
 }
 

@@ -161,8 +161,9 @@ impl Home {
         newest.filter(|slot| matches!(slot.state, Live | Shared | Promoted | Unreadable))
     }
 
-    /// The hash of the vector of the region's record, if the receipts have given it.
+    /// The hash of the vector of the region's record, if the receipts have given it. They say nothing
+    /// while they may be from before a delete that has been forgotten.
     pub fn vector_of_record(&self, key: Key) -> Option<VectorHash> {
-        self.vectors.get(&key).copied()
+        self.vectors.get(&key).copied().filter(|_| !self.doubts_own_records())
     }
 }

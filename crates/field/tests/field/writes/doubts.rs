@@ -80,6 +80,7 @@ async fn no_step_from_an_old_bundle_shows_a_capture_whose_delete_a_wipe_has_eras
     let token = site.token("t", &["r"]).await;
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.engine.seed(&old).await.unwrap();
+    tablet.copy(1).try_add("100", 200).expect("the deleted key is free");
     for syncs in 0.. {
         let options = SyncOptions { max_bytes: Some(10_240), ..SyncOptions::within(MINUTE) };
         let outcome = tablet.engine.sync(options).await;

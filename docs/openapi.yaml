@@ -644,7 +644,7 @@ paths:
                 drill:
                   type: boolean
                   default: false
-                  description: Revokes every token too, so that no tablet in use can follow a rehearsal.
+                  description: Revokes every token too, so that no tablet in use can follow a rehearsal. It is 409 unless `cellsync backup` made the store.
             example: {accept_loss: true}
       responses:
         "200":
@@ -655,7 +655,9 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [versions]
-                properties: {versions: {$ref: "#/components/schemas/Versions"}}
+                properties:
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  faults: {type: array, items: {type: string}, description: Any damage that the restored store still has.}
         "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/verify:

@@ -50,6 +50,9 @@ pub struct Restored {
     /// What came from the lost store, if one was given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub carried: Option<Carried>,
+    /// The damage that the restored store still has, as `verify` lists it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<String>,
 }
 
 /// What a restore carried over from the lost store.

@@ -146,6 +146,9 @@ impl Restore {
                  {deletes} deleted ids, {rollbacks} rollbacks, {deleted_regions} deleted regions"
             ));
         }
+        for fault in &restored.faults {
+            note(format_args!("warning: the restored store is damaged: {fault}"));
+        }
         let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);
         print(table(["REGION", "VERSION"], rows))
     }

@@ -5,6 +5,7 @@
 //! first: a copy of all that it refers to there, in order.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -100,6 +101,20 @@ impl Region {
         {
             return Ok(());
         }
+        let copy = self.attachment_for(slot).await?;
+        // A rival may have made it, and then deleted the objects, while this node read them.
+        if store.create(&path, PutPayload::from_iter(copy)).await?
+            || store.get_range(&path, 0..1).await?.is_some()
+        {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!("{path} can be neither created nor read")))
+    }
+
+    /// The pieces that a slot's attachment should have, as far as they can be read.
+    async fn attachment_for(&self, slot: &Slot<Entry>) -> Result<Vec<Bytes>> {
+        let (store, pieces) =
+            (&self.context.store, Vec::from_iter(in_objects(&slot.entry.sources(true))));
         let read = |(object, piece): (ObjectName, Piece)| async move {
             let mut bytes = self.uploaded(slot, object, piece).await;
             if matches!(bytes, Err(Error::Damaged(_))) {
@@ -118,13 +133,21 @@ impl Region {
         };
         let copy: Vec<Bytes> =
             stream::iter(pieces).map(read).buffered(PARALLEL_READS).try_collect().await?;
-        // A rival may have made it, and then deleted the objects, while this node read them.
-        if store.create(&path, PutPayload::from_iter(copy)).await?
-            || store.get_range(&path, 0..1).await?.is_some()
-        {
-            return Ok(());
+        Ok(copy)
+    }
+
+    /// Makes the attachments of a backup's `slots` from its own objects, before those are removed. The
+    /// ones that it has copied may have been made from damaged objects.
+    pub async fn renew_attachments(&self, slots: RangeInclusive<u64>) -> Result<()> {
+        for number in self.log.floor().await?.max(*slots.start())..=*slots.end() {
+            let slot = &*self.log.read(number, number).await?.remove(0);
+            let (store, path) = (&self.context.store, self.log.attachment(slot));
+            let bytes = self.attachment_for(slot).await?.concat();
+            if store.get(&path).await?.unwrap_or_default() != bytes {
+                store.put(&path, bytes).await?;
+            }
         }
-        Err(Error::Unavailable(format!("{path} can be neither created nor read")))
+        Ok(())
     }
 
     /// A piece of an object of uploads, from there or else from the slot's attachment.

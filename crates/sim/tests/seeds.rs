@@ -25,7 +25,6 @@ fn a_seed_plays_the_same_way_twice() {
 // differently, so a pass here doesn't show a fix.
 
 #[test]
-#[should_panic(expected = "is missing for slot")]
 fn a_running_node_keeps_the_captures_that_a_restore_carries_over() {
     assert_keeps_every_promise(4_104_954);
 }

@@ -15,6 +15,7 @@ mod fitness;
 mod forward;
 mod heartbeat;
 mod relays;
+mod running;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -68,6 +69,8 @@ struct Heartbeat {
     change: [u8; 8],
     /// The newest store format that the node reads. Release 0.1.0 doesn't say.
     format: u8,
+    /// Whether its collections leave a restore's objects alone. Those of 0.3.0 and before don't.
+    spares_restores: bool,
 }
 
 /// Another node.
@@ -235,7 +238,8 @@ impl Cluster {
     pub async fn beat(&self) -> Result<()> {
         let beat = async {
             let (info, change) = (self.info.clone(), self.context.host.random());
-            let heartbeat = Heartbeat { info, change, format: Format::NEWEST as u8 };
+            let heartbeat =
+                Heartbeat { info, change, format: Format::NEWEST as u8, spares_restores: true };
             self.store.put_value(&self.path, &heartbeat).await?;
             self.read_heartbeats(1).await
         };

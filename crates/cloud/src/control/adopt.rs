@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellsync_admin::Action;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Edit, Entry};
+use super::{Control, Edit, Entry, MoveEdit};
 
 /// What a request decides, whether or not that changes anything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +115,22 @@ impl Edited {
 }
 
 impl Control {
+    /// The edit that takes a device's old regions away, as it gets its assignment from a `lost` history
+    /// that had done so.
+    fn adopt_move(&self, lost: &Control, name: &str) -> Option<Edit> {
+        let own = self
+            .devices
+            .get(name)
+            .filter(|_| self.history().is_some() && !self.drops_first(name))?;
+        let has_arrived =
+            own.regions != lost.devices[name].regions && lost.end_of_move(name).is_none();
+        let edit = match lost.drops_first(name) {
+            true => MoveEdit::DropFirst,
+            false => has_arrived.then_some(MoveEdit::End)?,
+        };
+        Some(Edit::Move(name.into(), edit))
+    }
+
     /// The edits that bring in all of a `lost` history, but for what has been `edited` here.
     pub fn adopt(&self, lost: &Control, edited: &Edited) -> Vec<Edit> {
         let mut edits = self.adopt_keys(lost, &edited.revoked_key_names);
@@ -139,6 +155,7 @@ impl Control {
             }
             edits.extend(self.adopt_device(lost, name, decided));
             if !decided.regions {
+                edits.extend(self.adopt_move(lost, name));
                 edits.extend(self.first_filter_edit(name, lost.first_filter(name)));
             }
         }

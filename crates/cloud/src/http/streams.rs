@@ -93,6 +93,12 @@ pub(super) async fn bundle(
     Query(Resume { version, mut offset }): Query<Resume>,
     headers: HeaderMap,
 ) -> Answer<Response> {
+    if cloud.context.store.is_drill().await? {
+        return Err(ApiError::conflict(
+            "this cloud is a drill's copy, and a tablet that took its bundle could never follow the \
+             live one: make the bundle there",
+        ));
+    }
     let empty = || ApiError::conflict("the collection has no records yet");
     let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
     let newest = caught_up(&served, &region).await?.manifest;

@@ -1,8 +1,9 @@
 //! Making up for an erasure that fell due while no node ran, before a region publishes anything new.
 
 use cellsync_publisher::{Goal, Publication};
-use cellsync_region::Replay;
 use cellsync_region::history::{Commit, History};
+use cellsync_region::{Op, Replay};
+use cellsync_store::context::Context;
 
 use crate::Result;
 
@@ -30,13 +31,25 @@ impl History for LogUpTo<'_> {
 }
 
 /// Publishes what was logged before an outage, and erases what that has removed, if this is overdue.
-pub(super) async fn erase_overdue(publication: &Publication, replay: &Replay) -> Result<()> {
+pub(super) async fn erase_overdue(
+    context: &Context,
+    publication: &Publication,
+    replay: &Replay,
+) -> Result<()> {
     let is_old = |unix_ms| publication.is_before_last_collection(unix_ms);
     let published = publication.published(0).await?;
     if published.slot == 0 || !is_old(published.manifest.unix_ms) {
         return Ok(());
     }
     let (log, end) = (replay.region.log(), replay.region.seen().await?.slot);
+    // The erasure would expire the targets of the rollbacks that a restore has yet to carry over.
+    if context.store.is_unrestored().await? {
+        let is_rollback = |op: &Op| matches!(op, Op::Rollback { .. });
+        let due = log.find(published.slot + 1..=end, |slot| slot.entry.ops.iter().any(is_rollback));
+        if !context.has_claim() || due.await?.is_some() {
+            return Ok(());
+        }
+    }
     let young = log.find(published.slot + 1..=end, |slot| !is_old(slot.steady_unix_ms())).await?;
     let (last, mut logged_ms) = (young.map_or(end, |young| young - 1), u64::MAX);
     if last > published.slot && last >= log.floor().await? {

@@ -155,8 +155,9 @@ impl Served {
         self.context.spawn(async move {
             // As a task of its own, so that even a panic ends the job.
             let (publication, replay) = (served.publication.clone(), served.replay.clone());
+            let context = served.context.clone();
             let publish = async move {
-                if let Err(error) = Box::pin(erase_overdue(&publication, &replay)).await {
+                if let Err(error) = Box::pin(erase_overdue(&context, &publication, &replay)).await {
                     tracing::warn!(%error, "couldn't erase what is overdue");
                 }
                 publication.publish(&replay, goal).await

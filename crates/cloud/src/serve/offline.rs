@@ -44,18 +44,20 @@ impl StoreAt<'_> {
 
     /// Does what [`Client::restore`](cellsync_admin::Client::restore) does, and needs no running node.
     pub async fn restore(self, restore: Restore) -> Result<Restored> {
-        discard_unfinished_update(&self.context().await?.store).await?;
-        self.as_lone_node(async |cloud| restore_and_mark(cloud, restore, None).await).await
+        self.restore_from(None, restore).await
     }
 
     /// The same, but first it carries over the devices, keys and deletes that the `lost` store has
     /// and this one lacks. It only reads that store.
     pub async fn restore_after(self, lost: StoreAt<'_>, restore: Restore) -> Result<Restored> {
-        let restore = async |cloud: &Cloud| {
-            lost.as_lone_node(async |lost| restore_and_mark(cloud, restore, Some(lost)).await).await
-        };
-        discard_unfinished_update(&self.context().await?.store).await?;
-        self.as_lone_node(restore).await
+        lost.as_lone_node(async |lost| self.restore_from(Some(lost), restore).await).await
+    }
+
+    async fn restore_from(self, lost: Option<&Cloud>, restore: Restore) -> Result<Restored> {
+        let cache = private_folder()?;
+        let cloud = Cloud::alone(self.context().await?, cache.path().into());
+        cloud.check_options(restore, lost).await?;
+        cloud.context.claiming(Box::pin(restore_and_mark(&cloud, restore, lost))).await
     }
 
     /// Does what [`Client::verify`](cellsync_admin::Client::verify) does. It changes nothing.
@@ -123,8 +125,10 @@ async fn restore_and_mark(
     restore: Restore,
     lost: Option<&Cloud>,
 ) -> Result<Restored> {
-    cloud.remove_unfinished_grafts().await?;
+    discard_unfinished_update(&cloud.context.store).await?;
+    cloud.read_clock().await?;
     check_no_old_node_rests(cloud).await?;
-    let restored = cloud.restore_without_key(restore, lost).await?;
+    cloud.check_running_nodes(restore, lost.is_some()).await?;
+    let restored = cloud.restore_claimed(restore, lost, cloud.keyless_restore()).await?;
     with_retries(|| cloud.save_clock()).await.map(|()| restored)
 }

@@ -7,6 +7,7 @@ mod branches;
 mod carrying;
 mod damage;
 mod deleted_regions;
+mod exclusion;
 mod interrupted;
 mod lost_time;
 mod model;
@@ -195,6 +196,10 @@ async fn a_reused_key_survives_a_tablet_that_sends_it_again_during_the_restore()
         *slow.link.write_delay.lock() = Duration::from_millis(100);
         let send_again = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            // The restore closes the snapshot until it ends.
+            while tablet.poll(&other, &Poll::default()).await == Err(503) {
+                wait(1).await;
+            }
             tablet.upload(&other, &[], &frames).await
         };
         tokio::join!(biased; restore(&slow, &lost, false), send_again).0.unwrap();

@@ -258,6 +258,16 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_file_with_a_name_that_no_object_can_have_is_left_out_of_a_listing() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        folder.put(&"slots/1".into(), "".into()).await.unwrap();
+        fs::write(dir.path().join("slots/Icon\r"), "").unwrap();
+        let listed: Vec<_> = folder.list(Some(&"slots".into())).try_collect().await.unwrap();
+        assert_eq!(listed.len(), 1);
+    }
+
     /// A store in which the sync of a folder fails while that has a file named `broken`.
     fn fragile(dir: &std::path::Path) -> Folder {
         let mut folder = Folder::open(dir).unwrap();

@@ -1,5 +1,6 @@
 //! What every part of a node shares.
 
+mod claim;
 mod clock;
 mod metrics;
 mod publish_tuning;
@@ -7,9 +8,11 @@ mod sightings;
 mod tuning;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use cellsync_host::Host;
+pub(crate) use claim::is_claim;
 pub use clock::{BootTime, Mark, Moment, StoreClock};
 pub use metrics::Metrics;
 use object_store::ObjectStore;
@@ -41,6 +44,8 @@ pub struct Context {
     pub jobs: JobLimits,
     pub poll_rate: RateLimiter,
     pub commit_rate: RateLimiter,
+    /// How many of its commands take the store's [claim] for theirs.
+    claims: AtomicU32,
     started: Instant,
     killed: CancellationToken,
 }
@@ -56,6 +61,7 @@ impl Context {
             commit_rate: RateLimiter::for_store_calls(tuning.pace),
             clock: StoreClock::new(host.clock.unix_ms(), tuning.longest_restart()),
             sightings: Sightings::default(),
+            claims: AtomicU32::new(0),
             started: Instant::now(),
             killed: CancellationToken::new(),
             host,

@@ -92,10 +92,14 @@ impl<S: State> Log<S> {
     pub(super) async fn check_no_unfinished_graft(&self) -> Result<()> {
         let fault =
             "has slots of an unfinished restore: if that has stopped, run `cellsync restore` again";
-        match self.context.store.get(&self.graft_note()).await? {
-            Some(_) => Err(stored::damaged(&self.folder, fault)),
-            None => Ok(()),
+        match self.has_graft_note().await? {
+            true => Err(stored::damaged(&self.folder, fault)),
+            false => Ok(()),
         }
+    }
+
+    pub(super) async fn has_graft_note(&self) -> Result<bool> {
+        Ok(self.context.store.get(&self.graft_note()).await?.is_some())
     }
 
     /// Removes the slots of a graft that never got its first.

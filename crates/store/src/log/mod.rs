@@ -341,6 +341,10 @@ impl<S: State> Log<S> {
     async fn delete_stray_stripes(&self) -> Result<()> {
         // Listed first, so that no writer of one was further on than the tip.
         let mut stripes = self.slots.stripes().await?;
+        // A graft stores its stripes after its note, and before its slots.
+        if !stripes.is_empty() && self.has_graft_note().await? {
+            return Ok(());
+        }
         let tip = self.refresh().await?;
         stripes.retain(|&(number, _)| number == tip.slot || number > tip.slot + 1);
         if stripes.is_empty() || tip.slot == 0 {

@@ -8,6 +8,7 @@ use object_store::path::Path;
 
 use super::{Store, numbered};
 use crate::Result;
+use crate::context::is_claim;
 
 /// The objects that S3 lists in one call.
 pub(super) const LIST_PAGE: usize = 1000;
@@ -60,11 +61,11 @@ impl Store {
         Ok(names.filter(|name| !is_foreign(name)).map(String::from).collect())
     }
 
-    /// Whether a folder has no object.
+    /// Whether a folder has no object, other than a command's claim.
     pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
         let mut listing = self.objects.list(Some(folder));
         while let Some(object) = self.timed("list", listing.try_next()).await? {
-            if !self.is_stray(folder, &object).await? {
+            if !is_claim(&object.location) && !self.is_stray(folder, &object).await? {
                 return Ok(false);
             }
         }

@@ -9,6 +9,8 @@ use crate::{Error, Result};
 const MARK: &str = "unrestored-backup";
 /// Beside the mark, it says that the store may have taken writes. Release 0.2.0 let a copy take them.
 const WRITTEN: &str = "unrestored-writes";
+/// It says that the store's last restore was a rehearsal.
+const DRILL: &str = "restore-drill";
 
 impl Error {
     /// What the nodes of a copy answer to devices and to writes.
@@ -41,6 +43,18 @@ impl Store {
     /// Whether this is a copy that has taken no write, other than from a restore.
     pub async fn is_untouched_copy(&self) -> Result<bool> {
         Ok(self.is_unrestored().await? && self.get(&WRITTEN.into()).await?.is_none())
+    }
+
+    pub async fn mark_drill(&self, is_drill: bool) -> Result<()> {
+        match is_drill {
+            true => self.put_value(&DRILL.into(), &()).await,
+            false => self.delete(&DRILL.into()).await,
+        }
+    }
+
+    /// Whether this is a copy on which a restore was rehearsed, while the live cloud went on.
+    pub async fn is_drill(&self) -> Result<bool> {
+        Ok(self.get(&DRILL.into()).await?.is_some())
     }
 
     pub async fn mark_restored(&self) -> Result<()> {

@@ -62,15 +62,24 @@ pub(crate) async fn back_up(
     cache: &std::path::Path,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    let was_interrupted = Update::read(&to.store).await?.is_some();
-    let copy = || Cloud::alone(to.clone(), cache.into());
-    match Box::pin(run_once(from, reading, &copy(), progress)).await {
-        // The fault may have been in what the interrupted update had copied, which is discarded now.
-        Err(Error::Conflict(_) | Error::Damaged(_)) if was_interrupted => {
-            Box::pin(run_once(from, reading, &copy(), progress)).await
+    // Not even a claim is written into what is no backup.
+    let is_first = Run::is_first(&to.store).await?;
+    let runs = async {
+        let was_interrupted = Update::read(&to.store).await?.is_some();
+        let copy = || Cloud::alone(to.clone(), cache.into());
+        match Box::pin(run_once(from, reading, &copy(), progress)).await {
+            // The fault may have been in what the interrupted update had copied, which is discarded now.
+            Err(Error::Conflict(_) | Error::Damaged(_)) if was_interrupted => {
+                Box::pin(run_once(from, reading, &copy(), progress)).await
+            }
+            outcome => outcome,
         }
-        outcome => outcome,
+    };
+    let outcome = to.claiming(Box::pin(runs)).await;
+    if is_first && matches!(outcome, Err(Error::Unavailable(_))) {
+        _ = run::mark_if_emptied(&to.store).await;
     }
+    outcome
 }
 
 async fn run_once(

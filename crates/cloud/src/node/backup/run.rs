@@ -36,10 +36,25 @@ pub(super) struct Update {
 }
 
 impl Run {
+    /// Whether a run into `store` would be a first one. It fails unless that may take a backup.
+    pub async fn is_first(store: &Store) -> Result<bool> {
+        // In the order in which another run takes it through these states.
+        let (root, mark) = (Path::default(), Path::from(UNFINISHED));
+        let is_first = with_retries(|| store.is_empty(&root)).await?
+            || with_retries(|| store.get(&mark)).await?.is_some();
+        if is_first || with_retries(|| store.is_untouched_copy()).await? {
+            return Ok(is_first);
+        }
+        Err(Error::Conflict(
+            "a backup needs an empty folder or prefix, or an earlier backup that has not been restored"
+                .into(),
+        ))
+    }
+
     /// Marks the store `to` as being filled `from` another.
     pub async fn begin(from: &Arc<Context>, to: &Arc<Context>) -> Result<Run> {
         let collection = collection_id(&read_control(from).await?);
-        let (store, mark, root) = (&to.store, Path::from(UNFINISHED), Path::default());
+        let (store, mark) = (&to.store, Path::from(UNFINISHED));
         let check_collection = |copied: Option<u64>| match copied {
             Some(_) if copied != collection => Err(other_store()),
             _ => Ok(()),
@@ -47,15 +62,8 @@ impl Run {
         if let Some(copied) = with_retries(|| store.get_value(&mark)).await? {
             return check_collection(copied).map(|()| Run::First);
         }
-        if with_retries(|| store.is_empty(&root)).await? {
+        if Run::is_first(store).await? {
             return with_retries(|| store.put_value(&mark, &collection)).await.map(|()| Run::First);
-        }
-        if !with_retries(|| store.is_untouched_copy()).await? {
-            return Err(Error::Conflict(
-                "a backup needs an empty folder or prefix, or an earlier backup that has not been \
-                 restored"
-                    .into(),
-            ));
         }
         let last_backup = match Update::read(store).await? {
             Some(interrupted) => interrupted.last_backup,
@@ -119,6 +127,14 @@ impl Update {
     pub async fn read(copy: &Store) -> Result<Option<Update>> {
         let mark = Path::from(UNFINISHED_UPDATE);
         with_retries(|| copy.get_value(&mark)).await
+    }
+}
+
+/// Marks a copy as unfinished again, if it was emptied under a first run, and so lost its claim too.
+pub(super) async fn mark_if_emptied(copy: &Store) -> Result<()> {
+    match copy.is_empty(&"control".into()).await? {
+        true => copy.create(&UNFINISHED.into(), stored::seal(&None::<u64>).0).await.map(drop),
+        false => Ok(()),
     }
 }
 

@@ -56,7 +56,7 @@ impl Copier<'_> {
 }
 
 /// Those of the `gone` uploads whose period every log that refers to it has fenced off. The store
-/// has then erased them, and had given the kept slots their attachments before it did.
+/// has then erased them. The kept slots get their attachments from the copy's own objects.
 async fn released_uploads(
     copy: &Cloud,
     control: &Control,
@@ -74,6 +74,19 @@ async fn released_uploads(
             *period <= state.uploads_fence || !state.upload_periods.contains_key(period)
         });
     }
+    let regions = control.regions.iter().filter(|_| !gone.is_empty()).cloned();
+    let periods = &Vec::from_iter(gone.keys().copied());
+    for_each(Vec::from_iter(regions), |name| async move {
+        let region = copy.region(&name);
+        let head = region.seen().await?;
+        for period in periods {
+            if let Some(slots) = head.state.upload_periods.get(period) {
+                with_retries(|| region.renew_attachments(slots.clone())).await?;
+            }
+        }
+        Ok(())
+    })
+    .await?;
     Ok(gone.into_values().flatten().collect())
 }
 

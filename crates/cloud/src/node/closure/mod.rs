@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use cellsync_protocol::v2::Witness;
 use cellsync_store::context::Sighting;
-use cellsync_store::log::Coalesced;
+use cellsync_store::log::{Coalesced, Tip};
 use cellsync_store::stored;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -103,6 +103,19 @@ impl Cloud {
         self.read_stored_evidence().await?;
         let doubted = self.context.sightings.doubted().into_iter();
         Ok(doubted.filter_map(|it| Some(it.restored?.version)).max().unwrap_or(0))
+    }
+
+    /// Closes a snapshot until its restore ends. A running node has stopped looking for the mark, but
+    /// looks again for as long as any evidence is stored, even one that proves nothing.
+    pub(super) async fn close_for_restore(&self) -> Result<()> {
+        let (store, path) = (&self.context.store, Path::from(EVIDENCE));
+        store.mark_snapshot_unrestored().await?;
+        if store.get(&path).await?.is_none_or(|bytes| stored::digest(&path, &bytes).is_err()) {
+            let nothing = self.control.sighting(None, Tip::<Control>::default().position());
+            store.put(&path, stored::seal_tagged(&nothing)).await?;
+        }
+        sleep(LEASE).await;
+        Ok(())
     }
 
     /// A slot that this lost store once had, going by its own evidence or by that of the store which

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellsync_admin::Carried;
+use cellsync_admin::{Carried, RegionSettings};
 use cellsync_region::{Act, Head, Region};
 use cellsync_store::log::{ATTEMPTS, Divergence};
 use cellsync_store::overtaken;
@@ -35,6 +35,8 @@ pub(super) struct LostRegion {
     pub backup_goes_on: bool,
     /// Whether it has been restored since the logs parted.
     pub was_restored: bool,
+    /// The settings that an operator has chosen in it since then.
+    pub chosen: RegionSettings,
     graft: Option<Graft>,
 }
 
@@ -59,6 +61,7 @@ struct Survey {
     damage: Vec<Error>,
     held: WriteSet,
     has_restore: bool,
+    chosen: RegionSettings,
     /// Each slot with a rollback, and the version that it went back to.
     rollbacks: Vec<(u64, u64)>,
 }
@@ -130,6 +133,7 @@ impl Cloud {
             held: survey.held,
             backup_goes_on,
             was_restored: survey.has_restore,
+            chosen: survey.chosen,
             graft,
         };
 
@@ -282,6 +286,10 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
                     let held = run.writes.iter().filter(|it| it.is_add && !run.shared);
                     held.for_each(|add| survey.held.insert(WriteId::of(&run, add)));
                     counts.deletes += one * run.writes.iter().filter(|it| !it.is_add).count() as u64
+                }
+                Act::Settings(set) if slot.has_verdict => {
+                    survey.chosen.captures = set.captures.or(survey.chosen.captures);
+                    survey.chosen.keep_captures = set.keep_captures.or(survey.chosen.keep_captures);
                 }
                 Act::Restore => survey.has_restore = true,
                 Act::Remove(_) => counts.deletes += one,

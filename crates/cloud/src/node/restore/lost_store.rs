@@ -134,17 +134,24 @@ impl Cloud {
         }
     }
 
-    /// Reads and checks all of the lost logs before it writes anything. It also returns the
+    /// Reads and checks all of the lost logs before it writes anything. The `damage` that is left in
+    /// this store counts as a loss. It also returns the
     /// version at which the lost history began, or 0 if all of that could be grafted.
     pub(super) async fn carry_over(
         &self,
         lost: &Cloud,
+        damage: &[String],
         accepts_loss: bool,
         author: Author,
         issued: &mut Issued,
     ) -> Result<(Carried, u64)> {
         // The examination lists every loss, and only then stops.
         let mut report = Report::new(true);
+        // A damaged authority is replaced further down.
+        damage
+            .iter()
+            .filter(|fault| !fault.contains(AUTHORITY))
+            .try_for_each(|fault| report.note_loss("the backup's records", fault))?;
         let own = self.control.refresh().await?;
         let mut lost = self.examine_control(&own, lost, &mut report).await?;
         let mut regions = self.examine_regions(&own.state, &lost, &mut report).await?;
@@ -159,7 +166,7 @@ impl Cloud {
 
         let is_merged = lost.has_forked || regions.iter().any(LostRegion::needs_salvage);
         if lost.restored == RestoredStore::Snapshot {
-            self.context.store.mark_snapshot_unrestored().await?;
+            self.close_for_restore().await?;
         }
         // The control log comes last, as a name with no log passes for damage.
         self.context.store.note_format(Format::NEWEST);

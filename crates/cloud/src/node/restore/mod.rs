@@ -7,6 +7,7 @@
 //! Each step can be made again, so an interrupted restore is finished by running it once more.
 
 mod awaited;
+mod guards;
 mod lost_region;
 mod lost_store;
 mod mend;
@@ -20,7 +21,7 @@ pub(super) use awaited::AwaitedRestore;
 use cellsync_admin::{Action, Restore, Restored};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, KeyId, Write};
-use cellsync_store::Format;
+use cellsync_store::{Format, IDENTITY};
 use object_store::path::Path;
 
 use super::side_by_side::all_at_once;
@@ -57,6 +58,20 @@ impl Cloud {
     /// Restores this node's store. It only reads `lost`.
     pub async fn restore(
         &self,
+        restore: Restore,
+        lost: Option<&Cloud>,
+        command: Command,
+    ) -> Result<Restored> {
+        self.check_options(restore, lost).await?;
+        if restore.drill && self.may_be_live().await? {
+            return Err(guards::live(&self.context.name));
+        }
+        self.context.claiming(Box::pin(self.restore_claimed(restore, lost, command))).await
+    }
+
+    /// The same, for a caller that has checked the options, and holds the store's claim.
+    pub async fn restore_claimed(
+        &self,
         Restore { above, accept_loss, drill }: Restore,
         lost: Option<&Cloud>,
         command: Command,
@@ -65,18 +80,11 @@ impl Cloud {
             return Err(Error::Invalid(format!("above must be less than {IMPLAUSIBLE}")));
         }
         let store = &self.context.store;
-        if lost.is_none() && !accept_loss && !(drill && store.is_unrestored().await?) {
-            return Err(Error::Conflict(
-                "tokens and keys that were revoked after the backup would work again, and records \
-                 that were deleted would return. Carry those over with `cellsync restore --store \
-                 THIS --lost-store OLD`, or accept that with --accept-loss (\"accept_loss\": true)"
-                    .into(),
-            ));
-        }
         self.remove_unfinished_grafts().await?;
+        let mut damage = Vec::new();
         if let Some(lost) = lost {
             self.check_is_other_store_of_this_cloud(lost).await?;
-            Box::pin(self.mend_from(lost)).await?;
+            damage = Box::pin(self.mend_from(lost)).await?;
         }
         Box::pin(self.check_whole()).await?;
         self.check_nodes_read(Format::NEWEST).await?;
@@ -88,8 +96,14 @@ impl Cloud {
             };
             let outcome = match lost {
                 Some(lost) => Some(
-                    Box::pin(self.carry_over(lost, accept_loss, command.author, &mut issued))
-                        .await?,
+                    Box::pin(self.carry_over(
+                        lost,
+                        &damage,
+                        accept_loss,
+                        command.author,
+                        &mut issued,
+                    ))
+                    .await?,
                 ),
                 None => None,
             };
@@ -100,6 +114,19 @@ impl Cloud {
             for region in versions.keys().filter(|_| lost.is_none()) {
                 self.region(region).note_lost_reader().await?;
             }
+            let faults = Box::pin(self.verify()).await?.faults;
+            if faults.len() > damage.len() && (lost.is_some() || !accept_loss) {
+                return Err(Error::Damaged(format!(
+                    "the restored store is damaged, and stays closed: {}. Run this again with the \
+                     lost store to mend it, or with --accept-loss",
+                    faults.join("; ")
+                )));
+            }
+            // A snapshot shares the live store's, by which a node's cache would close that.
+            if drill && self.may_be_live().await? {
+                store.put_value(&IDENTITY.into(), &self.context.host.random::<16>()).await?;
+            }
+            store.mark_drill(drill).await?;
             let has_every_write =
                 !accept_loss && carried.as_ref().is_some_and(|it| it.faults.is_empty());
             if !has_every_write {
@@ -119,7 +146,7 @@ impl Cloud {
             )
             .await?;
             store.mark_restored().await?;
-            Ok(Restored { versions, carried })
+            Ok(Restored { versions, carried, faults })
         };
         self.begin_audit().await?;
         self.audited(command, None, Box::pin(restore)).await
@@ -131,13 +158,16 @@ impl Cloud {
         restore: Restore,
         lost: Option<&Cloud>,
     ) -> Result<Restored> {
+        self.restore(restore, lost, self.keyless_restore()).await
+    }
+
+    pub fn keyless_restore(&self) -> Command {
         let author = Author { key: KeyId::default(), action: Action::Restore };
-        let command = Command { request: Digest(self.context.host.random()), author };
-        self.restore(restore, lost, command).await
+        Command { request: Digest(self.context.host.random()), author }
     }
 
     /// Until then, a log that an interrupted restore has left slots in may be unreadable.
-    pub async fn remove_unfinished_grafts(&self) -> Result<()> {
+    async fn remove_unfinished_grafts(&self) -> Result<()> {
         let names = self.context.store.list_folders(&"regions".into()).await?;
         let remove =
             |name: String| async move { self.region(&name).log().remove_unfinished_graft().await };

@@ -96,7 +96,14 @@ async fn a_backup_that_is_killed_after_any_write_is_no_store_until_it_is_finishe
             break;
         }
         let link = Link { objects: copy.backup().objects, ..Link::default() };
-        assert!(copy.start_on(link).await.is_err());
+        // The writes of its claim also come before the first object, and after the last.
+        let stored = copy.stored("").await;
+        let has_begun = stored.keys().any(|name| !name.starts_with("claim/"));
+        if stored.contains_key("unrestored-backup") && !stored.contains_key("unfinished-backup") {
+            check(&copy.backup(), 8).await;
+        } else if has_begun {
+            assert!(copy.start_on(link).await.is_err());
+        }
         write(&from, &tablet, 9).await;
         from.node.back_up(slow_link(&copy, 0)).await.unwrap();
         check(&copy, 9).await;

@@ -42,7 +42,7 @@ async fn the_command_finishes_a_restore_whose_first_control_slot_a_running_node_
     }
 }
 
-async fn in_folder(cluster: &Cluster) -> tempfile::TempDir {
+pub async fn in_folder(cluster: &Cluster) -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
     for (name, bytes) in cluster.stored("").await {
         let path = folder.path().join(name);
@@ -53,7 +53,7 @@ async fn in_folder(cluster: &Cluster) -> tempfile::TempDir {
 }
 
 /// Whether a request succeeds. It may only be refused, in words that name the way out.
-async fn is_taken(node: &Member, line: &str, body: Value) -> bool {
+pub async fn is_taken(node: &Member, line: &str, body: Value) -> bool {
     let (status, answer) = node.ask(line, body).await;
     let names_restore = status >= 500 && answer.to_string().contains("cellsync restore");
     assert!(status < 300 || names_restore, "{line}: {status} {answer}");

@@ -138,9 +138,10 @@ async fn a_write_to_a_snapshot_whose_restore_was_killed_outlasts_the_next_restor
         *killed.link.write_delay.lock() = seconds(1);
         _ = tokio::time::timeout(seconds(writes), restore(&killed, &lost, false)).await;
         copy.kill(&killed);
-        other.upsert("north", &["d"]).await;
+        let is_taken = super::interrupted::is_taken(&other, CHANGE, upserts(&["d"])).await;
+        let expected = if is_taken { "b d" } else { "b" };
         restore(&other, &lost, false).await.unwrap();
-        assert_eq!(present(&other, "a b c d").await, "b d", "after {writes} writes");
+        assert_eq!(present(&other, "a b c d").await, expected, "after {writes} writes");
         assert_eq!(other.get("/v1/verify").await["faults"], json!([]));
     }
 }

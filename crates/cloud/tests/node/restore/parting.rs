@@ -140,3 +140,39 @@ async fn a_drill_beside_a_cloud_that_goes_on_publishing_reports_no_loss() {
         .0
         .unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_backup_decided_in_a_replaced_history_yields_to_the_history_after_it() {
+    let (first, node, _) = cloud().await;
+    let snapshot = first.backup();
+    node.ok("DELETE /v1/regions/west", Value::Null).await;
+    node.upsert("west", &["b", "c"]).await;
+    node.ok("PUT /v1/regions/west", json!({"captures": "share", "keep_captures": 10})).await;
+    let backup = first.backup_by_command(&node).await;
+
+    let second = snapshot.start_idle().await;
+    second.upsert("west", &["d"]).await;
+    restore(&second, &first, false).await.unwrap();
+    second.hold("west").await;
+    second.ok("POST /v1/regions/west/changes", json!({"delete": ["b"]})).await;
+    Tablet::enroll(&second, "w", "west").await.capture(&second, 1).await;
+    wait(60).await;
+    let third = backup.start_idle().await;
+    restore(&third, &snapshot, false).await.unwrap();
+    let west = third.get("/v1/regions/west").await;
+    assert_eq!((&west["captures"], &west["count"]), (&json!("hold"), &json!(1)));
+    assert_eq!(third.captured("west").await, ["w/1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_order_to_drop_first_holds_in_a_snapshot_that_has_served() {
+    let (lost, node, tablet) = cloud().await;
+    let snapshot = lost.backup().start_idle().await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"], "drop_first": true})).await;
+    snapshot.ok("DELETE /v1/devices/u", Value::Null).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    let line = format!("GET {}", cellsync_protocol::routes::pack("north", Default::default()));
+    for node in [&node, &snapshot] {
+        assert_eq!(node.with_key(&tablet.token).send_bytes(&line, ()).await.status(), 403);
+    }
+}

@@ -80,3 +80,19 @@ async fn each_blob_is_taken_from_the_store_that_has_it_sound() {
         assert_eq!(faults(&copy).await, json!([]), "{damaged:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_held_captures_whose_object_the_store_has_damaged_and_then_erased() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.hold("north").await;
+    super::backups::write(&node, &tablet, 1).await;
+    node.region("north").await;
+    let copy = cluster.backup_by_command(&node).await;
+    flip(&cluster, &last_in(&cluster, "uploads").await, 100).await;
+    wait(1800).await;
+    node.node.back_up(copy.objects.clone()).await.unwrap();
+    assert!(copy.stored("uploads").await.is_empty());
+    assert_eq!(faults(&copy).await, json!([]));
+}

@@ -54,7 +54,8 @@ fn has_gone(error: &io::Error) -> bool {
 }
 
 fn entry(name: &std::path::Path, metadata: &Metadata) -> io::Result<Option<Entry>> {
-    let location = Path::parse(name.to_string_lossy()).map_err(io::Error::other)?;
+    // No node has given such a name.
+    let Ok(location) = Path::parse(name.to_string_lossy()) else { return Ok(None) };
     if !metadata.is_file() {
         return Ok(metadata.is_dir().then_some(Entry::Folder(location)));
     }

@@ -126,7 +126,7 @@ impl Cloud {
         report.count(&salvage.progress.carried);
         let carried = &mut report.carried;
         let (count, ids) = salvage.own.new_to(&salvage.progress.passed);
-        if salvage.own.has_deleted_region {
+        if salvage.is_deleted_since() {
             carried.kept.push(format!(
                 "the deletion of {name}, so none of its lost writes is carried over"
             ));
@@ -188,7 +188,7 @@ impl Salvage<'_> {
         for _ in 0..ATTEMPTS {
             let head = self.log.head().await?;
             self.own.catch_up(&self.log, head.slot, self.served.as_deref()).await?;
-            if self.own.has_deleted_region || !self.lost.needs_salvage() {
+            if self.is_deleted_since() || !self.lost.needs_salvage() {
                 return Ok(());
             }
             let (mut commit, mut progress) = (
@@ -212,9 +212,18 @@ impl Salvage<'_> {
         Err(self.log.log().contended())
     }
 
+    /// Whether the restored store has deleted the region after all of the lost history.
+    fn is_deleted_since(&self) -> bool {
+        self.own.has_deleted_region && !self.is_older
+    }
+
     /// The settings that the lost region ended with, but for those that an operator has chosen since.
     fn settings(&self) -> RegionSettings {
-        let (chosen, lost) = (self.own.settings, &self.lost.head.state);
+        let (mut chosen, lost) = (self.own.settings, &self.lost.head.state);
+        if self.is_older {
+            chosen.captures.take_if(|_| self.lost.chosen.captures.is_some());
+            chosen.keep_captures.take_if(|_| self.lost.chosen.keep_captures.is_some());
+        }
         RegionSettings {
             captures: chosen.captures.or(Some(lost.mode)),
             keep_captures: chosen.keep_captures.or(Some(lost.keep_captures)),

@@ -6,7 +6,8 @@
 
 **Cause.** Only the restored store's evidence was read, and finding no fault counted as having every write.
 
-**Fix.** Both stores' evidence is checked against the lost logs, and a lost store that is marked as a backup is a loss. `--accept-loss` always sets the floor.
+**Fix.** Both stores' evidence is checked against the lost logs, and a lost store that is marked as a backup is a loss.
+Setting the floor at every `--accept-loss` was tried and taken back: with a whole lost store it made tablets' unsent writes lose for nothing.
 
 **Tests.** `a_lost_store_that_is_known_to_lack_writes_stops_a_restore_that_changes_nothing`.
 

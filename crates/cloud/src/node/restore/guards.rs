@@ -10,7 +10,7 @@ impl Cloud {
     pub async fn check_options(&self, restore: Restore, lost: Option<&Cloud>) -> Result<()> {
         let Restore { accept_loss, drill, .. } = restore;
         let refusal = match lost.map(|lost| &lost.context.store) {
-            None if !accept_loss && !(drill && self.context.store.is_unrestored().await?) => {
+            None if !(accept_loss || (drill && self.context.store.is_unrestored().await?)) => {
                 "tokens and keys that were revoked after the backup would work again, and records \
                  that were deleted would return. Carry those over with `cellsync restore --store \
                  THIS --lost-store OLD`, or accept that with --accept-loss (\"accept_loss\": true)"

@@ -127,8 +127,7 @@ impl Cloud {
                 store.put_value(&IDENTITY.into(), &self.context.host.random::<16>()).await?;
             }
             store.mark_drill(drill).await?;
-            let has_every_write =
-                !accept_loss && carried.as_ref().is_some_and(|it| it.faults.is_empty());
+            let has_every_write = carried.as_ref().is_some_and(|it| it.faults.is_empty());
             if !has_every_write {
                 issued.floors.pass_losses(version);
             }

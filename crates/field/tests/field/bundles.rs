@@ -424,13 +424,15 @@ async fn a_lost_store_that_comes_back_revives_nothing_that_was_deleted_since_its
 #[tokio::test(start_paused = true)]
 async fn a_tablet_that_has_met_the_node_of_a_restore_drill_follows_the_live_cloud_again() {
     let mut site = Site::new("hold").await;
-    let tablet = site.tablet().await;
-    let drill = std::sync::Arc::new(object_store::memory::InMemory::new());
-    site.node.back_up(drill.clone()).await.unwrap();
+    let (tablet, drill) = (site.tablet().await, site.store.fork());
+    // A node makes a drill only on what `backup` has marked as a copy.
+    object_store::ObjectStoreExt::put(&drill, &"unrestored-backup".into(), "".into())
+        .await
+        .unwrap();
     site.delete(&["r0"]).await;
     tablet.sync().await;
     let live = site.store.fork();
-    site.go_back_to(drill.fork()).await;
+    site.go_back_to(drill).await;
     site.call("POST", "restore", json!({"accept_loss": true, "drill": true})).await;
     tablet.try_sync(MINUTE).await.unwrap_err();
 

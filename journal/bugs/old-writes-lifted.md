@@ -10,6 +10,6 @@ Only a restore that moves the floor makes writes final. A folder notes which of 
 
 **The tests.** `crates/field/tests/field/writes/order.rs`. The simulator now demands the order of time whenever all calendars are right.
 
-**What it costs, and what is left.** A calendar that is wrong by under a minute is not corrected. Nor is a new image's that is behind, but after 2024, and is set right before the first sync:
-that looks just like an old folder. Its losers count in `overruled_writes`.
-An independent test of the fix showed that case, and one more: an earlier image's calendar was ahead, and real time has passed it by the survey. Release 0.3.0 got both right. Both are open.
+**What it costs, and what is left.** The first version also spared a new image's writes, which an independent test showed to lose whenever the wrong calendar had left no sign.
+So a folder's first survey always lifts, and a lost tablet that never synced still beats its replacement. For a folder that has synced, a calendar that is wrong by under
+a minute is not corrected, nor is another folder's that was ahead once real time has passed it. Such losers count in `overruled_writes`.

@@ -178,6 +178,10 @@ impl Table {
         calendar_ms: u64,
         retention: Duration,
     ) {
+        if self.heard.history.is_none() {
+            // A new image has had nothing to check its calendar against, and comes after its name's others.
+            self.clock.edit_lazily().doubted_after = Some(0);
+        }
         self.take_history(standing);
         self.take_standing(standing);
         for region in standing.regions.first().into_iter().chain(&standing.former_regions) {

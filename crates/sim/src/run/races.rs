@@ -230,6 +230,10 @@ impl Race<'_> {
                 }
                 let (earlier, later): (WriteSet, WriteSet) =
                     logged.iter().partition(|it| self.places[it] < Some(write));
+                // A folder's first sync can't tell its older writes from a calendar that was behind.
+                let is_new_image = folder.write_regions.is_empty();
+                self.are_calendars_right &= !is_new_image || later.is_empty();
+                self.too_early.extend(is_new_image.then_some(write));
                 if self.are_calendars_right {
                     self.order.put_above(write, earlier);
                     later.into_iter().for_each(|it| self.order.put_above(it, [write]));

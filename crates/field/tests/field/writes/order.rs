@@ -32,10 +32,6 @@ async fn a_delete_beats_an_earlier_folders_add_whichever_calendar_was_wrong() {
     // The hours by which the calendar is ahead at the add, at the delete and at the sync.
     let calendars = [[0, -1, -1], [5, 0, 0], [0, FLAT, FLAT], [0, FLAT, 0], [0, -48, 0]];
     for (is_backup, hours) in calendars.into_iter().flat_map(|it| [(false, it), (true, it)]) {
-        // A new image has nothing to check this one against.
-        if !is_backup && hours == [0, -48, 0] {
-            continue;
-        }
         let site = Site::new("share").await;
         let first = site.tablet().await;
         first.add([99]);

@@ -27,8 +27,6 @@ const BEATS_TO_NOTICE: u32 = 3;
 /// A region may be too busy for any node, and a store slow for each in turn. So only one node in so
 /// many is away at a time.
 const NODES_PER_ABSENT: usize = 4;
-/// A node that has come back counts as away for this long, so that they don't leave in turn.
-const BEATS_TO_SETTLE: u32 = 120;
 /// So many trials in a row must fail beside another node's quick ones.
 const FAILURES_TO_LEAVE: u32 = 2;
 /// A node's trials and their copies take turns with so many names.
@@ -43,8 +41,6 @@ const TRIALS_IN_DOUBT: u32 = 3;
 #[serde(default)]
 pub(super) struct Condition {
     pub stands_aside: bool,
-    /// It stands aside, or has only lately come back.
-    has_been_away: bool,
     /// It has processor time to spare, and room on its link.
     is_prompt: bool,
     pub is_starved: bool,
@@ -73,8 +69,6 @@ pub(super) struct Fitness {
     overloaded_until: Option<Instant>,
     /// When it last stood aside.
     left: Option<Instant>,
-    /// When it last came back.
-    returned: Option<Instant>,
     /// The size of the last trial, unless that was quick enough.
     failed_bytes: Option<u64>,
     /// The size of the last trial if it was quick, and until when that holds.
@@ -138,8 +132,6 @@ impl Cluster {
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
             stands_aside: fitness.aside_for.is_some(),
-            has_been_away: fitness.aside_for.is_some()
-                || fitness.returned.is_some_and(|at| at.elapsed() < self.beats(BEATS_TO_SETTLE)),
             is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved() && !is_link_full,
             is_starved: fitness.is_starved(),
             is_link_full,
@@ -271,7 +263,6 @@ impl Cluster {
             let ahead = alive.iter().filter(|it| it.stands_aside() && it.info.key < self.info.key);
             let is_surplus = ahead.count() > alive.len() / NODES_PER_ABSENT;
             if heirs.is_empty() || is_surplus || (is_mended && !is_slowest) {
-                self.fitness.lock().returned = Some(Instant::now());
                 self.set_aside(None);
                 tracing::info!("this node takes its regions back");
             }
@@ -287,8 +278,7 @@ impl Cluster {
 
     fn stand_aside(&self, reason: &'static str) {
         let alive = Vec::from_iter(self.peers().into_iter().filter(|peer| peer.is_alive()));
-        let said = alive.iter().filter_map(|peer| peer.liveness.lock().said);
-        let absent = said.filter(|(said, _)| said.stands_aside || said.has_been_away).count();
+        let absent = alive.iter().filter(|peer| peer.stands_aside()).count();
         if !self.stands_aside() && absent <= alive.len() / NODES_PER_ABSENT {
             {
                 let mut fitness = self.fitness.lock();

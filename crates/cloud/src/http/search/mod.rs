@@ -32,6 +32,8 @@ use crate::node::Cloud;
 
 /// About what a search holds for each region, besides candidates.
 const REGION_BYTES: usize = 2 << 10;
+/// It takes dozens of searches of this size to keep another waiting.
+const SMALL_SEARCH_BYTES: usize = 2 << 20;
 
 /// A search under way, on any of its nodes.
 struct Search<'a> {
@@ -80,6 +82,7 @@ async fn find(
         let question = Question { body: body.into(), liked };
         let search = Search::new(cloud, control, question, request)?;
         let bytes = search.most_bytes(regions.len(), cloud.cluster.nodes_up());
+        search.catch_up_before_taking(bytes, &regions).await;
         let _room = cloud.work.reserve(&access.account(), "", bytes).await;
         search.run(regions, pinned).await
     } else {
@@ -93,6 +96,16 @@ impl Search<'_> {
     /// About the most that it holds on this node, when so many `nodes` search so many `regions`.
     fn most_bytes(&self, regions: usize, nodes: usize) -> usize {
         self.plan.most_bytes(1 + nodes.min(regions)) + regions * REGION_BYTES
+    }
+
+    /// Has a large search wait for its regions' publishes while it holds no memory. Otherwise one slow
+    /// region would hold up the searches of all others.
+    async fn catch_up_before_taking(&self, bytes: usize, regions: &[String]) {
+        if bytes > SMALL_SEARCH_BYTES {
+            let caught_up = Box::pin(catch_up_all(self.cloud, self.control, regions.to_vec()));
+            _ = tokio::time::timeout(self.cloud.context.tuning.publish.stuck_after, caught_up)
+                .await;
+        }
     }
 
     /// Runs all the rounds at one version of each region: the `pinned` one, or else the first met.

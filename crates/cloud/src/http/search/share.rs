@@ -96,7 +96,9 @@ pub(in crate::http) async fn serve_share(
     };
     let (request, _) = parse_request(&question.body)?;
     let search = Search::new(&cloud, access.control(), question, request)?;
-    let _room = cloud.shares.reserve("", "", search.most_bytes(regions.len(), 1)).await;
+    let bytes = search.most_bytes(regions.len(), 1);
+    search.catch_up_before_taking(bytes, &regions).await;
+    let _room = cloud.shares.reserve("", "", bytes).await;
     let findings = Box::pin(search.here(&round.unpack(&search.plan), &pinned, regions)).await;
     postcard::to_stdvec(&findings).map_err(ApiError::internal)
 }

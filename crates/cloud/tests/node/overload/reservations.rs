@@ -56,8 +56,16 @@ async fn a_keys_large_searches_of_several_regions_wait_for_each_others_memory() 
     };
     let node = cold_node().await;
     let other = with_new_key(&node).await;
-    *node.link.slow_names.lock() = Some(("published/north", seconds(10)));
+    *node.link.slow_names.lock() = Some(("published/north/blobs", seconds(10)));
     assert_waits_behind([&node, &other], &[search("north", 1000)], search("south", 1)).await;
+
+    // One that waits for a publish holds none.
+    node.upsert("north", &["b"]).await;
+    let ask = async |(line, body)| node.ok(line, body).await;
+    tokio::join!(ask(search("north", 1000)), async {
+        wait(1).await;
+        timeout(seconds(2), ask(search("south", 1))).await.unwrap()
+    });
 }
 
 #[tokio::test(start_paused = true)]

@@ -176,3 +176,20 @@ async fn a_lost_order_to_drop_first_holds_in_a_snapshot_that_has_served() {
         assert_eq!(node.with_key(&tablet.token).send_bytes(&line, ()).await.status(), 403);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_deletion_of_a_region_ends_the_held_captures_of_a_snapshot_that_has_served() {
+    let (lost, node, tablet) = cloud().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    let snapshot = lost.backup().start_idle().await;
+    let cursor = node.get("/v1/regions/north/captures").await["next"].take();
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+    assign(&node, "t", "south").await;
+    assign(&node, "u", "south").await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    snapshot.upsert("north", &["b"]).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    snapshot.promote_newest(["t/1"]).await;
+    assert_eq!(present(&snapshot, "a b t%2F1").await, "b");
+}

@@ -128,11 +128,24 @@ impl Salvage<'_> {
         Ok(())
     }
 
+    /// The ids of the region's records, and of the captures that the backup holds.
     async fn list_ids(&self) -> Result<Vec<String>> {
         let Some(served) = &self.served else { return Ok(Vec::new()) };
         served.catch_up().await?;
         let records = served.publication.clone().export();
-        records.map_ok(|some| Vec::from_iter(some.into_iter().map(|it| it.id))).try_concat().await
+        let ids = records.map_ok(|some| Vec::from_iter(some.into_iter().map(|it| it.id)));
+        let mut ids = ids.try_concat().await?;
+        let mut slots = self.log.acts(self.log.log().floor().await?..=self.fork);
+        while let Some(slot) = slots.try_next().await? {
+            for logged in slot.acts {
+                if let Act::Upload(run) = logged.act
+                    && !run.shared
+                {
+                    ids.extend(run.writes.into_iter().filter(|it| it.is_add).map(|it| it.id));
+                }
+            }
+        }
+        Ok(ids)
     }
 }
 

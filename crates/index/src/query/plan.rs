@@ -42,7 +42,9 @@ impl<'a> Plan<'a> {
             space.project(vector, point.insert(vec![0.0; space.width()]))?;
         }
         let text = request.text.as_deref().map(TextQuery::parse).transpose()?;
-        if point.is_none() && request.like.is_none() && !text.iter().any(TextQuery::has_words) {
+        let has_vector = point.is_some() || request.like.is_some();
+        let text = text.map(|text| text.beside_vector(has_vector));
+        if !has_vector && !text.iter().any(TextQuery::has_words) {
             return Err(RequestError::NoWords);
         }
         let cursor = Cursor::of(&request)?;

@@ -148,7 +148,8 @@ impl Plan<'_> {
     pub(super) fn learn_scale(&self, nearest: &[Candidate]) {
         let others = nearest.iter().filter(|it| !self.is_liked(&it.region, &it.id));
         let distances = Vec::from_iter(others.map(|candidate| candidate.rank.distance));
-        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances));
+        let itself = || self.point.as_ref().map_or(0.0, |point| self.space.distance(point, point));
+        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances, itself()));
     }
 
     /// Ranks each index's best `rows`. It reads their codes, and none of their payloads.

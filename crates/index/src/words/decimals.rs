@@ -9,6 +9,10 @@ fn is_digit(character: char) -> bool {
     Class::of(character) == Class::Digit
 }
 
+fn is_letter(character: char) -> bool {
+    Class::of(character) == Class::Letter
+}
+
 /// Whether the character at byte `at` starts a fraction. One of several is part of a date, a code or
 /// a list, as in `15.03.25` and `1,2,3`.
 pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
@@ -31,15 +35,25 @@ pub(super) fn second_reading(text: &str) -> Option<String> {
     for (at, point) in points {
         let lead = text[..at].trim_end_matches(is_digit);
         let whole = &text[lead.len()..at];
-        let decimals = text[at + 1..].chars().take_while(|&it| is_digit(it)).count();
+        let rest = text[at + 1..].trim_start_matches(is_digit);
+        let [digits, decimals] =
+            [whole, &text[at + 1..text.len() - rest.len()]].map(|it| it.chars().count());
         let label = lead.trim_end_matches(|it| Class::of(it) == Class::Gap(Gap::Hyphen));
-        let instead = match (point, whole.chars().count(), decimals) {
+        // As in `ARR7613.2`, `17424-580.2` and `TX-12.1`, but not in `3x2.5` or `1-1.5`.
+        let ends_code = match digits {
+            3.. => label.ends_with(|it| is_letter(it) || is_digit(it)),
+            _ => label.len() < lead.len() && label.ends_with(is_letter),
+        };
+        let is_in_file_name = rest.strip_prefix('.').is_some_and(|it| it.starts_with(is_letter));
+        let instead = match (point, digits, decimals) {
+            _ if whole == "0" => continue,
             // Thousands, as in `1,500`.
-            (",", ..3, 3) if !whole.starts_with('0') => "",
-            // A list or thousands, as in `7613,7614` and `132,000`.
-            (",", 3.., 3..) => ";",
-            // The end of a code, as in `ARR-7613.2.jpg`.
-            (_, 3.., _) if label.ends_with(|it| Class::of(it) == Class::Letter) => "-",
+            (",", ..3, 3) => "",
+            // A list or thousands, as in `132,000`.
+            (",", 3, 3) => ";",
+            // A list with an asset code.
+            (",", 4.., _) | (",", _, 4..) => " ",
+            _ if ends_code || is_in_file_name => " ",
             _ => continue,
         };
         reading.extend([&text[copied..at], instead]);

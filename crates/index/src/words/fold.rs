@@ -25,11 +25,11 @@ pub(super) enum Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Gap {
     None,
+    /// It parts two words only if nothing else stands between them, and their script has spaces.
+    InvisibleSpace,
     /// The punctuation that is usual inside a code.
     Hyphen,
     Punctuation,
-    /// It parts words, but readers of a script with no spaces can't tell where it is.
-    InvisibleSpace,
     Space,
 }
 
@@ -97,6 +97,8 @@ fn with_symbols_apart(text: &str) -> String {
     let is_symbol = |character| {
         let category = CodePointMapData::<GeneralCategory>::new().get(character);
         matches!(category, GeneralCategory::OtherSymbol | GeneralCategory::OtherNumber)
+            // A radical stands for its character, as in text that is copied from a PDF.
+            && CodePointMapData::<Script>::new().get(character) != Script::Han
     };
     let (mut parted, mut was_symbol) = (String::with_capacity(text.len()), false);
     for character in text.chars() {
@@ -104,7 +106,8 @@ fn with_symbols_apart(text: &str) -> String {
             parted.push('*');
             was_symbol = !was_symbol;
         }
-        parted.push(character);
+        // A Chinese comma is never a decimal one.
+        parted.push(if character == '，' { ';' } else { character });
     }
     parted
 }

@@ -14,11 +14,13 @@ pub struct DistanceScale {
 }
 
 impl DistanceScale {
-    /// Takes the rising distances of the query's ten nearest records, or of as many as there are.
-    pub fn of(distances: &[f32]) -> DistanceScale {
+    /// Takes the rising distances of the query's ten nearest records, or of as many as there are,
+    /// and its distance from `itself`, which under dot isn't 0.
+    pub fn of(distances: &[f32], itself: f32) -> DistanceScale {
         let nearest = distances.first().copied().unwrap_or_default();
         let reference = distances.iter().take(REFERENCE_RANK).next_back().unwrap_or(&nearest);
-        let spread = reference - nearest;
+        // Ten copies of one frame would otherwise make all else infinitely far.
+        let spread = (reference - nearest).max((nearest - itself).abs().min(nearest.abs()) / 64.0);
         DistanceScale { nearest, spread: if spread > 0.0 { spread } else { 1.0 } }
     }
 

@@ -67,6 +67,7 @@ pub struct TextQuery {
     pub(super) roles: Vec<Role>,
     pub(super) suspects: Vec<Suspect>,
     runs: Vec<CodeRun>,
+    pub(super) is_beside_vector: bool,
 }
 
 impl TextQuery {
@@ -115,10 +116,21 @@ impl TextQuery {
         };
         let suspects = wholes.iter().filter(is_suspect).take(MOST_CORRECTED_CODES).map(suspect);
         let (terms, roles) = roles.into_iter().unzip();
-        let mut query = TextQuery { terms, roles, suspects: suspects.collect(), runs: Vec::new() };
+        let mut query = TextQuery {
+            terms,
+            roles,
+            suspects: suspects.collect(),
+            runs: Vec::new(),
+            is_beside_vector: false,
+        };
         let runs = words.iter().filter_map(|&word| query.run_of(word));
         query.runs = runs.unique_by(|run| run.forms[0]).collect();
         query
+    }
+
+    /// Says whether the search has a vector too, which changes what a rare word weighs.
+    pub(crate) fn beside_vector(self, is_beside_vector: bool) -> TextQuery {
+        TextQuery { is_beside_vector, ..self }
     }
 
     fn run_of(&self, word: Word<'_>) -> Option<CodeRun> {

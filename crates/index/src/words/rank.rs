@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use super::part::Part;
 use super::payload_terms::PayloadTerms;
-use super::query::{Role, TextQuery, WordCounts};
+use super::query::{CodeRun, Role, TextQuery, WordCounts};
 use super::term::{BREVITY_BITS, Term};
 use crate::Snapshot;
 use crate::filter::Selection;
@@ -60,7 +60,7 @@ pub struct Ranker<'a> {
     weights: Vec<u32>,
     /// A bonus of 1, in a [`WordScore`].
     unit: u32,
-    /// The weight of all the common words. A record whose words weigh more has a rare one.
+    /// The weight of all the common words. Beside a vector, each rare word weighs more.
     common: u32,
     /// What having all the words is then worth, where being the nearest to the vector is worth 1.
     worth: f32,
@@ -98,15 +98,17 @@ impl<'a> Ranker<'a> {
         clues.truncate(codes.min(MOST_RARE_CODES) + MOST_WORDS);
         let weight = |holders| weight(holders, counts.records) << BREVITY_BITS;
         let all_holders = clues.iter().map(|&(_, holders, _)| holders);
-        let unit = all_holders.clone().map(weight).sum::<u32>() + (1 << BREVITY_BITS);
-        let mut weights = vec![0; query.clues()];
-        for &(Reverse(bonus), holders, clue) in &clues {
-            weights[clue] = bonus * unit + weight(holders);
-        }
-        weights.extend((0..BREVITY_BITS).map(|bit| 1 << bit));
         let rare = most_rare_holders(&counts)
             .min(RARE_WORD_RECORDS.max(counts.records / RARE_WORD_ONE_IN));
         let common = all_holders.clone().filter(|&holders| holders > rare).map(weight).sum();
+        let (mut weights, mut unit) = (vec![0; query.clues()], 1 << BREVITY_BITS);
+        for &(Reverse(bonus), holders, clue) in &clues {
+            let outweighs_common = query.is_beside_vector && bonus == 0 && holders <= rare;
+            weights[clue] = weight(holders) + if outweighs_common { common } else { 0 };
+            unit += weights[clue];
+        }
+        clues.iter().for_each(|&(Reverse(bonus), _, clue)| weights[clue] += bonus * unit);
+        weights.extend((0..BREVITY_BITS).map(|bit| 1 << bit));
         // A word that very few records have outweighs the vector.
         let worth = 0.6 + 6.0 / (10 + all_holders.min().unwrap_or(0)) as f32;
         Ranker { query, parts, weights, unit, common, worth }
@@ -227,12 +229,16 @@ fn weight(holders: usize, records: usize) -> u32 {
 /// False for a clue that only stands in for a code which has been found. Once `ARR-7613` has,
 /// records with just `ARR` or with `ARR-7614` are beside the point.
 fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
-    // The pieces of a common code count by themselves.
     if let Some(run) = query.run(clue) {
-        return frequency(query, counts, run.forms[0]) <= most_rare_holders(counts);
+        return is_sought(query, counts, run);
     }
     match query.roles.get(clue) {
-        Some(Role::PartOf(word)) => bonus(query, counts, query.clue_of(word)) != CODE_BONUS,
+        Some(Role::PartOf(word)) => {
+            let code = query.clue_of(word);
+            let mut runs = query.runs().filter(|(_, run)| run.forms[0] == code);
+            bonus(query, counts, code) != CODE_BONUS
+                || runs.any(|(_, run)| !is_sought(query, counts, run))
+        }
         Some(_) => true,
         None => {
             let has_run = |form| {
@@ -244,6 +250,13 @@ fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
                 .all(|form| counts.holders(form) == 0 && !has_run(form))
         }
     }
+}
+
+/// Whether few payloads need be read to find a run. Otherwise its pieces count by themselves.
+fn is_sought(query: &TextQuery, counts: &WordCounts, run: &CodeRun) -> bool {
+    let rare = most_rare_holders(counts);
+    frequency(query, counts, run.forms[0]) <= rare
+        && run.pieces.iter().any(|piece| counts.holders(query.clue_of(piece)) <= rare)
 }
 
 /// How many records have a clue, in either of its forms.

@@ -149,7 +149,7 @@ fn is_one_word(first: &Piece, next: &Piece) -> bool {
             matches!(next.gap_before, Gap::None | Gap::InvisibleSpace)
         }
         (Class::Unspaced, _) | (_, Class::Unspaced) => false,
-        _ => next.gap_before <= Gap::Punctuation,
+        _ => !matches!(next.gap_before, Gap::InvisibleSpace | Gap::Space),
     }
 }
 

@@ -432,6 +432,11 @@ fn a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways() {
     assert_matches("1,500V", &["1500V", "1.500 V"], &["500V"]);
     assert_matches("poles 7613,7614", &["7613", "7614", "7613.7614"], &["761"]);
     assert_matches("photos/ARR-7613.2.jpg", &["ARR-7613", "ARR-7613.2"], &["ARR-7613.3"]);
+    for note in ["杆号7613，10kV线路", "2025-03-15,7613,ok", "poles 7613,88", "ARR 7613.2.jpg"]
+    {
+        assert_matches(note, &["7613"], &[]);
+    }
+    assert_matches("TX-12.1 17424-580.2", &["TX-12", "17424-580"], &["TX-121"]);
     assert_matches("bays 1,2,3 at 1.5,2.5", &["2", "3", "2.5"], &["1.2", "5"]);
 }
 
@@ -453,6 +458,7 @@ fn a_symbol_does_not_join_the_word_beside_it() {
 fn marks_that_spell_nothing_hide_no_word() {
     assert_matches("مح\u{640}\u{640}ول", &["محول"], &[]);
     assert_matches("з\u{2bc}єднання", &["з'єднання", "з’єднання"], &[]);
+    assert_matches("电\u{2f12} 17424-\u{200b}580", &["电力", "17424580"], &[]);
     assert_matches("時々OFFになる", &["off", "時々"], &[]);
     assert_matches("oil\u{200b}leak", &["leak", "oil"], &[]);
     assert_matches("น้ำ\u{200b}มัน", &["น้ำมัน"], &[]);
@@ -492,7 +498,7 @@ fn text_finds_a_code_in_any_longer_word_whatever_other_records_there_are() {
 fn nearness_does_not_depend_on_an_offset_of_all_distances() {
     for offset in [0.0, 2.0, -64.0] {
         let distances = Vec::from_iter((0..10u8).map(|rank| offset + f32::from(rank) / 1024.0));
-        let scale = cellsync_index::DistanceScale::of(&distances);
+        let scale = cellsync_index::DistanceScale::of(&distances, offset);
         assert_eq!([distances[0], distances[9]].map(|it| scale.nearness(it)), [1.0, 0.25]);
     }
 }

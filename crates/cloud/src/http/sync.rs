@@ -107,16 +107,14 @@ pub(super) async fn answer(
     }
     let poll: Poll = v2::open(body).map_err(ApiError::invalid)?;
     standing::check_witnesses(cloud, &poll.witnesses).await?;
-    let (nonce, holds_region) = (poll.nonce, poll.holds.is_some());
+    let nonce = poll.nonce;
     let Advice { head, version, keep_captures, next } =
         advise(cloud, access, region, headers, poll, freshness).await?;
     let end = head.as_ref().map(|head| {
         let position = LogPosition { slot: head.slot, digest: head.digest };
         (region, position, head.state.highest_own_time(&access.device))
     });
-    let mut standing = standing::standing(cloud, access, end.into_iter())?;
-    // The tablet would otherwise go on searching a region whose deletes it no longer gets.
-    standing.drop_first |= holds_region && next == Next::Unassigned;
+    let standing = standing::standing(cloud, access, end.into_iter())?;
     let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
     let next_round_ms =
         holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);

@@ -509,3 +509,16 @@ fn a_code_is_no_typo_while_a_record_has_it_with_a_space() {
         assert_eq!(found(&notes(&[other, spaced]), &spaced.replace(' ', "-"))[0], 1, "{spaced}");
     }
 }
+
+#[test]
+fn a_burst_of_frames_does_not_make_all_else_far() {
+    let burst = Vec::from_iter((0..10u8).map(|rank| 0.5 + f32::from(rank) * 1e-6));
+    assert!(cellsync_index::DistanceScale::of(&burst, 0.0).nearness(0.52) > 0.05);
+}
+
+#[test]
+fn a_code_whose_pieces_are_all_common_is_found_in_a_longer_word_by_those() {
+    let index = notes(&[&["01-02-BAY", "01-02-BAY-03"][..], &["BAY 02 and 01"; 150]].concat());
+    let hits = search(&[&index.snapshot()], "01-02-BAY", json!({}), 1000);
+    assert!(hits[0].0 == 0 && hits.iter().any(|hit| hit.0 == 1), "{hits:?}");
+}

@@ -113,16 +113,19 @@ fn topics(count: u64, note: impl Fn(u64, u64) -> &'static str) -> Vec<Given> {
 async fn a_common_word_brings_in_no_unrelated_record_and_a_rare_one_does() {
     let note = |topic, number| match (topic, number) {
         (19, 0) => "flashover",
-        (10.., _) => "oil at the base",
+        (10.., _) => "oil at the base of a wet tank by our old north gate",
         _ => "paint",
     };
     let (mut site, tablet) = synced(&topics(2000, note)).await;
     for topic in 0..4 {
         let mut request = json!({"vector": frame(topic, 5000, 0.5)});
         let nearest = search(&tablet, &request);
-        for (text, rare) in
-            [("oil", None), ("oil at the base", None), ("oil flashover", Some("19"))]
-        {
+        for (text, rare) in [
+            ("oil", None),
+            ("oil at the base", None),
+            ("oil flashover", Some("19")),
+            ("oil at the base of a wet tank by our old north gate flashover", Some("19")),
+        ] {
             request["text"] = text.into();
             let expected = BTreeSet::from_iter(rare.into_iter().chain(ids(&nearest)).take(10));
             for found in

@@ -1,9 +1,9 @@
-"""With `like`, or a stored record's own vector, a common word still replaces the nearest by
-unrelated records.
+"""When one record is almost the query itself, a common word still replaces the nearest by unrelated
+records.
 
-There are 20 subjects of 100 records, with a cosine of about 0.6 within one. Half of the other
-subjects' records say "leak". The liked record is at distance 0, so the scale of nearness stretches
-over the whole space.
+There are 20 subjects of 100 records, with a cosine of about 0.75 within one. Half of the other
+subjects' records say "leak". That record is at distance 0, so the scale of nearness stretches over
+the whole space.
 
 Right (docs/words.md): common words don't push the nearest out, and bring in no record that is far
 away. CONTROL=1 searches by the same vector, and filters its record out.
@@ -22,7 +22,7 @@ def main(rig):
     node, rng = rig.node(), np.random.default_rng(1)
     for subject in reversed(range(20)):
         vectors, records = (
-            unit(unit(rng.normal(size=256)) + 0.051 * rng.normal(size=(100, 256))),
+            unit(unit(rng.normal(size=256)) + 0.036 * rng.normal(size=(100, 256))),
             [],
         )
         for at, vector in enumerate(vectors):
@@ -34,7 +34,7 @@ def main(rig):
     query = (
         {"vector": vectors[0], "filter": {"number": {"gte": 1}}}
         if CONTROL
-        else {"like": {"id": "0-0"}}
+        else {"vector": vectors[0]}
     )
     for server, path in (tablet, "/v1/search"), (node, "/v1/regions/r/search"):
         hits = server.call("POST", path, query | {"text": "leak"})["hits"]

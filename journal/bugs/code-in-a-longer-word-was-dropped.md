@@ -10,3 +10,5 @@ A term for every run of pieces was rejected: it grows with the square of a word'
 **Test.** `text_finds_a_code_in_any_longer_word_whatever_other_records_there_are`, and `a_code_is_no_typo_while_a_record_has_it_with_a_space`.
 
 **Cost.** A search looks a code's pieces up again, which once took it from 0.07 to 0.39 ms, and reads the payloads that have all of them.
+
+**What the first fix broke.** An independent test of it found a date taking 413 ms among 120,000 records, since most have its pieces. Payloads are now read only if a piece is as rare as a rare code. Otherwise the pieces count by themselves, so such a record is a hit, but doesn't gain its 1.

@@ -8,12 +8,11 @@ the tablet went on returning a region whose deletes it no longer got.
 **Cause.** Each change of a device made its move anew, and took every region that it kept for one that the tablet holds.
 
 **Fix.** Nodes of 0.3.0 replay the same log, so the meaning of an edit can't change. `Control::keeping_moves` logs the order again after each change
-of the device, and has a first move await all its regions. The order lasts until the arrival, since a reply can be lost. Beside that, the reply to a
-poll of a region that the tablet holds and may not follow tells it to drop its old regions. That covers every other way to lose a move, also for
-tablets of 0.3.0.
+of the device, and has a first move await all its regions. The order lasts until the arrival, since a reply can be lost.
+Telling a tablet to drop its old regions whenever it may not follow one was tried too, and undone: an independent test found that it emptied tablets in ordinary moves.
 
 **Test.** `crates/field/tests/field/tablets/moves.rs`. Two tests in `crates/cloud/tests/node/any_order/moves.rs` asserted the bugs, and now assert
 that both states end with the arrival.
 
-**Cost.** A tablet whose token is replaced during a move, or that is upgraded from 0.2.0 during one, loses its old regions before it has the new. A
+**Cost.** An order to drop first can't be taken back. A
 token keeps a region that is taken off its list until the tablet has polled the others, unless `--drop-first` is given.

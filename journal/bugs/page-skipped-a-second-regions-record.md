@@ -4,8 +4,8 @@
 
 **Cause.** A cursor knew an own id without its region, since a capture can move.
 
-**Fix.** It has both forms, and a capture counts as moved only if the region in which it was shown is no longer searched. Older cursors work as before.
+**Fix.** The region decides only the last 20 bits of its hash, and a capture counts as moved only if the region in which it was shown is no longer searched. Older cursors work as before.
 
 **Test.** `pages_give_both_records_of_an_own_id_that_two_regions_have`.
 
-**Cost.** Eight more bytes in a cursor for each own capture.
+**Cost.** None. The first fix kept two hashes, and an independent test of it found cursors refused before their limit.

@@ -9,3 +9,5 @@
 **Test.** `a_symbol_does_not_join_the_word_beside_it`, and `marks_that_spell_nothing_hide_no_word`.
 
 **Cost.** None.
+
+**What the first fix broke.** An independent test of it found Chinese radicals parted from their words, and a zero-width space after a hyphen parting a code. Both are mended.

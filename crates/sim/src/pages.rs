@@ -50,11 +50,17 @@ impl Pages {
     /// Checks a page against `all` the hits that a plain search had at the same moment. Returns
     /// whether the page is the last.
     pub fn check(&mut self, page: Found, all: &[Hit]) -> Result<bool> {
+        let is_searched = |region: &Arc<str>| {
+            page.versions.contains_key(&**region) || all.iter().any(|it| it.region == *region)
+        };
         for hit in &page.hits {
+            let shown_in = Vec::from_iter(self.regions_shown(hit));
+            let has_moved =
+                self.is_own(hit) && !shown_in.is_empty() && !shown_in.into_iter().any(is_searched);
             let is_same = |other: &Hit| (&other.id, &other.payload) == (&hit.id, &hit.payload);
             ensure!(all.iter().any(is_same), "a page has {hit:?}, which a plain search lacks");
             let is_new = self.records.insert((hit.region.clone(), hit.id.clone()));
-            ensure!(is_new, "a page repeats {hit:?}");
+            ensure!(is_new && !has_moved, "a page repeats {hit:?}");
             for value in self.groups_of(hit) {
                 ensure!(self.groups.insert(value), "{hit:?} is a second hit of its group");
             }
@@ -83,9 +89,16 @@ impl Pages {
 
     /// A tablet's own capture may have moved from a region that no longer has it.
     fn may_have_shown(&self, hit: &Hit, all: &[Hit]) -> bool {
-        let is_own = self.own_prefix.as_ref().is_some_and(|prefix| hit.id.starts_with(prefix));
         let has_left = |region| !all.iter().any(|it| (&it.region, &it.id) == (region, &hit.id));
-        let mut shown = self.records.iter().filter(|(_, id)| *id == hit.id);
-        shown.any(|(region, _)| *region == hit.region || (is_own && has_left(region)))
+        self.regions_shown(hit)
+            .any(|region| *region == hit.region || (self.is_own(hit) && has_left(region)))
+    }
+
+    fn regions_shown(&self, hit: &Hit) -> impl Iterator<Item = &Arc<str>> {
+        self.records.iter().filter(|(_, id)| *id == hit.id).map(|(region, _)| region)
+    }
+
+    fn is_own(&self, hit: &Hit) -> bool {
+        self.own_prefix.as_ref().is_some_and(|prefix| hit.id.starts_with(prefix))
     }
 }

@@ -13,7 +13,14 @@ impl View {
         let regions =
             self.regions_in(Scope::of(request.region.as_deref(), request.own_captures)?)?;
         let mut plan = Plan::new(request, space, Some(device))?;
-        plan.set_regions(regions.iter().map(|region| region.name.clone()).collect());
+        // A region that the device has left stays for a while, with no records.
+        plan.set_regions(
+            regions
+                .iter()
+                .filter(|region| region.count() > 0)
+                .map(|region| region.name.clone())
+                .collect(),
+        );
         if let Some(like) = plan.like() {
             let (point, regions) = self.liked(like)?;
             plan.resolve_like(point, regions);

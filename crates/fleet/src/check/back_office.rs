@@ -2,7 +2,7 @@
 
 use super::model::{Known, Model, Needs, View, Write};
 use super::{Promise, Verdicts, locate};
-use crate::history::{Call, Event, Failure, Promoted};
+use crate::history::{Call, Event, Failure, Party, Promoted};
 
 pub fn check(model: &Model, verdicts: &mut Verdicts) {
     for event in &model.history.events {
@@ -62,10 +62,10 @@ fn check_promotion(
     }
 }
 
-/// Whether `write` had ended a held capture by the time of a promotion. A delete does so for good,
-/// and an upsert or another promotion only while no rollback has undone it.
+/// Whether `write` had ended a held capture by the time of a promotion. A tablet's does so for good,
+/// and the back office's only while no rollback has undone it.
 fn has_ended_capture(model: &Model, write: &Write, event: &Event, answer: &Promoted) -> Known {
-    if write.record.is_some() && write.needs != Needs::Record {
+    if write.by == Party::Cloud {
         model.is_in_effect(View::named(event, Some(answer.version.saturating_sub(1))), write)
     } else if write.logged <= event.sent {
         Known::Yes

@@ -149,7 +149,7 @@ impl<'a> Model<'a> {
     pub fn holds(&self, view: View, write: &Write, writes: &[Write]) -> Known {
         let others = || writes.iter().filter(|other| !std::ptr::eq(*other, write));
         let out_of_the_way = |other: &Write| {
-            self.bears_on(view, other, write) == Known::No || write.surely_follows(other)
+            self.is_in_effect(view, other) == Known::No || write.surely_follows(other)
         };
         match self.reached(view, write, &self.rollbacks) {
             Known::No => Known::No,
@@ -187,7 +187,7 @@ impl<'a> Model<'a> {
         let hides = |other: &&Write| {
             !std::ptr::eq(*other, write)
                 && other.surely_follows(write)
-                && self.bears_on(view, other, write) == Known::Yes
+                && self.is_in_effect(view, other) == Known::Yes
         };
         writes.iter().find(hides)
     }
@@ -205,12 +205,6 @@ impl<'a> Model<'a> {
     /// Whether a write has reached a view, and no rollback has undone it there.
     pub fn is_in_effect(&self, view: View, write: &Write) -> Known {
         self.reached(view, write, &self.rollbacks)
-    }
-
-    /// Whether `other` has reached a view as far as `write` goes. No rollback revives a held capture.
-    fn bears_on(&self, view: View, other: &Write, write: &Write) -> Known {
-        let is_held = write.is_add() && !self.history.shares;
-        self.reached(view, other, if is_held { &[] } else { &self.rollbacks })
     }
 
     /// Whether a write has taken effect for a view, leaving aside later writes of its id.

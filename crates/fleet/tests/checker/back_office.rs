@@ -56,8 +56,8 @@ fn a_rollback_lets_a_promoted_capture_be_promoted_again_but_not_a_deleted_one() 
     uploaded(false)
         .change(&[], &[&pole.id], Ok(2))
         .roll_back(1, 3)
-        .promote(&pole, Ok((4, true)))
-        .breaks(LastingDeletes);
+        .promote(&pole, Ok((4, false)))
+        .breaks(DurableWrites);
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_rollback_undoes_the_back_offices_writes_from_its_own_version_on() {
 }
 
 #[test]
-fn a_rollback_leaves_the_tablets_writes_and_revives_no_held_capture() {
+fn a_rollback_leaves_the_tablets_writes_and_revives_a_held_capture() {
     let pole = capture();
     let ended = |shares| {
         let mut script = uploaded(shares);
@@ -133,6 +133,6 @@ fn a_rollback_leaves_the_tablets_writes_and_revives_no_held_capture() {
     };
     ended(true).finds(B, 4, &pole).is_honest();
     ended(true).misses(B, 4, &pole).breaks(WholeVersions);
-    ended(false).misses(A, 4, &pole).is_honest();
-    ended(false).finds(A, 4, &pole).breaks(LastingDeletes);
+    ended(false).misses(A, 3, &pole).finds(A, 4, &pole).is_honest();
+    ended(false).finds(A, 3, &pole).breaks(LastingDeletes);
 }

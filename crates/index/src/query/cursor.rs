@@ -5,6 +5,7 @@
 //!
 //! The text is URL-safe base64 of a [`Header`] in postcard, the hashes, and an xxh3 of all that.
 
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use base64::Engine;
@@ -62,7 +63,12 @@ impl Cursor {
 
     /// Whether an earlier page had the hit or the group with this hash.
     pub fn has_shown(&self, hash: u64) -> bool {
-        self.shown.binary_search(&hash.to_be_bytes()).is_ok()
+        self.has_shown_any(hash..=hash)
+    }
+
+    pub fn has_shown_any(&self, hashes: RangeInclusive<u64>) -> bool {
+        let first = self.shown.partition_point(|&it| u64::from_be_bytes(it) < *hashes.start());
+        self.shown.get(first).is_some_and(|&it| hashes.contains(&u64::from_be_bytes(it)))
     }
 
     /// The text of the cursor after a page of so many `hits`, which has shown these `hashes`.

@@ -92,24 +92,36 @@ impl<'a> Plan<'a> {
         self.regions = regions;
     }
 
-    /// What a cursor knows a hit by. It knows a device's own capture without its region too, since a
-    /// reassignment may move the capture between two pages.
-    pub(super) fn cursor_hashes(&self, hit: &Candidate) -> impl Iterator<Item = u64> {
-        let anywhere = self.is_own(hit).then(|| record_hash("", &hit.id));
-        anywhere.into_iter().chain([record_hash(&hit.region, &hit.id)])
+    /// What a cursor knows a hit by. A reassignment may move a device's own capture between two
+    /// pages, so only the last bits of its hash depend on its region.
+    pub(super) fn cursor_hash(&self, hit: &Candidate) -> u64 {
+        if self.is_own(hit) {
+            own_hash(&hit.region, &hit.id)
+        } else {
+            record_hash(&hit.region, &hit.id)
+        }
     }
 
     /// Whether an earlier page had this record. An own capture has moved only if the region in which
     /// it was shown is no longer searched.
     pub(super) fn has_shown(&self, record: &Candidate) -> bool {
-        let was_in = |region: &str| self.cursor.has_shown(record_hash(region, &record.id));
-        was_in(&record.region)
-            || (self.is_own(record) && was_in("") && !self.regions.iter().any(|it| was_in(it)))
+        let hash = self.cursor_hash(record);
+        let has_moved = || {
+            self.cursor.has_shown_any(hash & !REGION_BITS..=hash | REGION_BITS)
+                && !self.regions.iter().any(|it| self.cursor.has_shown(own_hash(it, &record.id)))
+        };
+        self.cursor.has_shown(hash) || (self.is_own(record) && has_moved())
     }
 
     fn is_own(&self, record: &Candidate) -> bool {
         record.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device)
     }
+}
+
+const REGION_BITS: u64 = (1 << 20) - 1;
+
+fn own_hash(region: &str, id: &str) -> u64 {
+    record_hash("", id) ^ (xxh3_64(region.as_bytes()) & REGION_BITS)
 }
 
 pub(super) fn record_hash(region: &str, id: &str) -> u64 {

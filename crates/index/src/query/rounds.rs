@@ -169,7 +169,7 @@ impl<'a> Rounds<'a> {
         findings.recurring += usize::from(groups.is_empty());
         if is_best_of_group && !was_shown {
             shown.extend(
-                groups.iter().map(|group| group.hash).chain(plan.cursor_hashes(&candidate)),
+                groups.iter().map(|group| group.hash).chain([plan.cursor_hash(&candidate)]),
             );
             hits.push(candidate);
         }

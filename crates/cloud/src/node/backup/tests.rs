@@ -184,8 +184,10 @@ async fn a_backup_with_an_interrupted_update_is_verified_and_copied_as_it_was_be
 async fn no_node_starts_on_an_interrupted_update_until_that_is_discarded() {
     let (_, to, last_backup) = with_interrupted_update().await;
     assert!(check_not_unfinished(&to.store).await.is_err());
+    // The killed run's claim stays until a command takes it over.
+    let claim = names(&to.store, "claim").await.unwrap();
     discard_unfinished_update(&to.store).await.unwrap();
-    assert_eq!(names(&to.store, "").await.unwrap(), last_backup);
+    assert_eq!(names(&to.store, "").await.unwrap(), &last_backup | &claim);
 }
 
 #[tokio::test(start_paused = true)]

@@ -135,6 +135,8 @@ paths:
         A cursor answers 410 if captures after it have passed their retention, or if the cloud was
         put back to a backup from before it. Reading releases nothing: held captures are kept until they
         are acknowledged. A page may be shorter than `limit` anywhere, and is empty only at the end.
+        A busy feed may give no empty page. To find its present end, give a `skip` beyond it, and read until
+        a cursor's first number reaches that of the `next` that you got.
       security: [{key: [read_only]}]
       parameters:
         - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}

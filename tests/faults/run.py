@@ -74,7 +74,7 @@ def scripts_in(paths: list[Path]) -> list[Path]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="*", type=Path, default=[HERE], help="scripts or folders")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 8))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--limit-s", type=float, default=900, help="for each script")
     args = parser.parse_args()
     scripts, still_open = scripts_in(args.paths), listed_in("open.txt")

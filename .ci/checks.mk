@@ -125,7 +125,7 @@ python: release-build packages
 faults: python c earlier-build
 	$(begin)
 	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/target/debug/cellsync \
-	    CELLSYNC_C_LIB=$(target)/debug/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
+	    CELLSYNC_C_LIB=$(target)/debug/deps/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
 # After Python, since both have pip build in one folder.
 install: python

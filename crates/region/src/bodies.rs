@@ -142,8 +142,14 @@ impl Region {
         for number in self.log.floor().await?.max(*slots.start())..=*slots.end() {
             let slot = &*self.log.read(number, number).await?.remove(0);
             let (store, path) = (&self.context.store, self.log.attachment(slot));
-            let bytes = self.attachment_for(slot).await?.concat();
-            if store.get(&path).await?.unwrap_or_default() != bytes {
+            let (copied, mut bytes) = (store.get(&path).await?.unwrap_or_default(), Vec::new());
+            let pieces = Vec::from_iter(in_objects(&slot.entry.sources(true)));
+            for ((_, piece), own) in pieces.into_iter().zip(self.attachment_for(slot).await?) {
+                // The backup's own object may be the damaged one.
+                let theirs = copied.get(bytes.len()..bytes.len() + own.len());
+                bytes.extend_from_slice(theirs.filter(|it| piece.is(it)).unwrap_or(&own));
+            }
+            if copied != bytes {
                 store.put(&path, bytes).await?;
             }
         }

@@ -18,8 +18,9 @@ use crate::input::Roster;
 
 /// It fits nginx's default limit on a request's body.
 const REQUEST_BYTES: usize = 1_000_000;
-/// The statuses by which a node says that it has not enrolled the devices.
-const REFUSALS: [u16; 5] = [400, 401, 403, 409, 413];
+/// The statuses by which a node says that it has not enrolled the devices. A 401 may answer the
+/// repeat of a request that has.
+const REFUSALS: [u16; 4] = [400, 403, 409, 413];
 const NAMES_SHOWN: usize = 5;
 
 /// Enrols the devices of the roster at `path` that have no token in `out` yet.

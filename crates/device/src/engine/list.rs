@@ -60,11 +60,16 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
-    // A short page would pass for the last.
-    if view.regions_in(scope)?.iter().flat_map(|it| it.snapshots()).any(|it| it.is_damaged()) {
+    // A short page would pass for the last. Pending captures come from the log alone.
+    if !pending
+        && view.regions_in(scope)?.iter().flat_map(|it| it.snapshots()).any(|it| it.is_damaged())
+    {
         return Err(Error::Damaged("the disk doesn't give some records for now".into()));
     }
-    let hides_records = view.regions_in(scope)?.iter().any(|region| region.hides_records());
+    let hides_records = view
+        .regions_in(scope)?
+        .iter()
+        .any(|region| if pending { region.lacks_captures } else { region.hides_records() });
     let cant_end = |why| Err(Error::Damaged(format!("the list can't end, as {why}")));
     let next = match records.last() {
         Some(last) => {

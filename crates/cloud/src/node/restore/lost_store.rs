@@ -147,10 +147,10 @@ impl Cloud {
     ) -> Result<(Carried, u64)> {
         // The examination lists every loss, and only then stops.
         let mut report = Report::new(true);
-        // A damaged authority is replaced further down.
+        // A damaged authority is replaced further down, and notes of requests hold no write.
         damage
             .iter()
-            .filter(|fault| !fault.contains(AUTHORITY))
+            .filter(|fault| !fault.contains(AUTHORITY) && !is_of_notes(fault))
             .try_for_each(|fault| report.note_loss("the backup's records", fault))?;
         let own = self.control.refresh().await?;
         let mut lost = self.examine_control(&own, lost, &mut report).await?;
@@ -337,4 +337,11 @@ impl Cloud {
 
 fn other_cloud() -> Error {
     Error::Conflict("the lost store belongs to another cloud".into())
+}
+
+/// Whether a fault of `verify` is about the audit, or a note of a request or a job.
+fn is_of_notes(fault: &str) -> bool {
+    fault
+        .split(' ')
+        .any(|word| ["audit/", "requests/", "jobs/"].iter().any(|folder| word.starts_with(folder)))
 }

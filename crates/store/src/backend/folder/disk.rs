@@ -86,17 +86,17 @@ impl Root {
         Ok(())
     }
 
-    /// Whether the object exists, and users other than its owner may reach and read it.
+    /// Whether the object exists, and users beyond its owner and its group may reach and read it.
     fn is_open_to_others(&self, name: &str) -> bool {
         let allows =
             |path: &Path, bits| path.metadata().is_ok_and(|it| it.permissions().mode() & bits != 0);
         let path = self.path.join(name);
-        allows(&path, 0o044)
+        allows(&path, 0o004)
             && path
                 .ancestors()
                 .skip(1)
                 .take_while(|it| it.starts_with(&self.path))
-                .all(|folder| allows(folder, 0o011))
+                .all(|folder| allows(folder, 0o001))
     }
 
     /// Fails while the store is away, as when its volume is unmounted and an empty folder shows.

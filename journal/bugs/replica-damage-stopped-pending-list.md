@@ -1,0 +1,11 @@
+# Damage to a replica failed the list of pending captures
+
+**How it showed.** An independent test of the first fixes of 0.4.0: one bad sector failed every list.
+
+**Cause.** The new check for damaged indexes also covered a list that reads only the log.
+
+**Fix.** That list asks only whether the log can be read.
+
+**Test.** `tests/faults/index/one_bad_sector_stops_every_list.py`.
+
+**Cost.** Other lists still fail until upkeep has mended the index.

@@ -272,7 +272,8 @@ class Cloud:
             yield page["captures"], after
             if end is None:
                 # A busy feed never gives an empty page, so ask where it ends. That reads nothing.
-                end = _position(self._http.call("GET", f"{path}?limit=1&skip={2**64 - 1}")["next"])
+                query = urlencode({"limit": 1, "skip": 2**64 - 1, "after": after})
+                end = _position(self._http.call("GET", f"{path}?{query}")["next"])
             if _position(after) >= end:
                 return
 
@@ -283,7 +284,7 @@ class Cloud:
 
         Given the `cursor` that the feed was read up to, it skips captures that came after it.
         For ids of the page that this thread's loop over `captures` is at, that is the page's end.
-        With no cursor, it skips only a replacement that nobody has read from the feed.
+        With no cursor, it skips an id that has had more than one capture.
         """
         ids, open_pages = as_names(ids), _this_thread.open_pages.copy()
         pages = [page for loop, page in open_pages.items() if loop[:2] == (self, region)]

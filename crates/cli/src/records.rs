@@ -73,7 +73,8 @@ impl<'a> Feed<'a> {
     pub async fn next_page(&mut self) -> Result<Option<Vec<api::Capture>>> {
         if mem::replace(&mut self.has_begun, true) {
             if self.end.is_none() {
-                self.end = Some(position(&self.cloud.end_of_captures(self.region).await?)?);
+                self.end =
+                    Some(position(&self.cloud.end_of_captures(self.region, self.cursor()).await?)?);
             }
             if Some(position(self.cursor())?) >= self.end {
                 return Ok(None);

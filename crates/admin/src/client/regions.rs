@@ -48,9 +48,13 @@ impl Client {
         Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
     }
 
-    /// The cursor after every add that the region has confirmed so far. No capture counts as read.
-    pub async fn end_of_captures(&self, region: &str) -> Result<String> {
-        let path = region_path(region, &format!("/captures?limit=1&skip={}", u64::MAX));
+    /// The cursor after every add that the region has confirmed so far. No capture counts as read,
+    /// and nothing before the cursor `after` need be readable.
+    pub async fn end_of_captures(&self, region: &str, after: &str) -> Result<String> {
+        let path = region_path(
+            region,
+            &format!("/captures?limit=1&skip={}&after={}", u64::MAX, escape(after)),
+        );
         Ok(self.get::<Captures>(&path).await?.next)
     }
 

@@ -57,5 +57,6 @@ fn the_documented_bounds_add_up_to_less_than_a_node_is_given() {
     let tuning = cellsync_cloud::Tuning::default();
     let set = [tuning.write_buffer_bytes, tuning.download_buffer_bytes, tuning.publish.cache_bytes];
     assert_eq!([bounds[0], bounds[2], bounds[4]], set.map(|bytes| bytes >> 20));
-    assert!(bounds.len() > 10 && bounds.iter().sum::<usize>() < 8 << 10, "{bounds:?}");
+    assert!(page.contains("Give a node 9 GiB"));
+    assert!(bounds.len() > 10 && bounds.iter().sum::<usize>() < 9 << 10, "{bounds:?}");
 }

@@ -217,7 +217,7 @@ def test_each_write_has_a_key_of_its_own_and_keeps_it_when_sent_again() -> None:
                 done = b'{"outcome": "published"}' if self.path.endswith("retrain") else b"{}"
                 self.wfile.write(b'{"state": "running"}' if status == 202 else done)
 
-        do_POST = do_PUT = do_DELETE = answer  # noqa: N815
+        do_POST = do_PUT = do_DELETE = answer
 
     with socketserver.TCPServer(("127.0.0.1", 0), Node) as node:
         threading.Thread(target=node.serve_forever).start()

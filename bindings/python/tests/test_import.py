@@ -700,7 +700,7 @@ def test_parts_shrink_to_fit_a_proxy(tmp_path: Path) -> None:
             self.wfile.write(reply.read())
             return upstream.close()
 
-        do_GET = do_POST = relay  # noqa: N815
+        do_GET = do_POST = relay
 
     array = np.random.default_rng(3).standard_normal((1500, 384), np.float32)
     np.save(path := tmp_path / "a.npy", array)

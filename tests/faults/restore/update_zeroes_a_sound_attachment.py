@@ -8,9 +8,9 @@ it anew from the damaged object. The days pass by libfaketime.
 Right: the updated backup verifies, and its restore has all 60 captures. CONTROL=1 flips nothing.
 """
 
-import glob
 import os
 import time
+from pathlib import Path
 
 from bucket import attempt, last_line, node_on, staged, vectors
 from rig import Refused
@@ -26,7 +26,7 @@ def main(rig, _):
     set_day(0)
     rig.env |= {
         "LD_PRELOAD": os.environ.get("FAKETIME_LIB")
-        or glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+        or str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
         "FAKETIME_TIMESTAMP_FILE": str(rig.dir / "time"),
         "FAKETIME_NO_CACHE": "1",
     }

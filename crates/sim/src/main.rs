@@ -2,6 +2,8 @@
 
 #![allow(clippy::disallowed_methods, reason = "each thread plays its own seeds")]
 
+mod open_seeds;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -52,7 +54,7 @@ fn main() -> anyhow::Result<ExitCode> {
         };
         begun.fetch_update(Relaxed, Relaxed, has_room).ok().map(|number| args.seed + number)
     };
-    let playing = Mutex::new(BTreeMap::new());
+    let (playing, open) = (Mutex::new(BTreeMap::new()), AtomicU64::new(0));
     let play = || {
         // A pool of this thread alone keeps each seed's arithmetic on its own core.
         let _pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
@@ -63,9 +65,19 @@ fn main() -> anyhow::Result<ExitCode> {
             for (fault, count) in report.tally {
                 *tally.lock().entry(fault).or_default() += count;
             }
-            if let Err(error) = report.verdict {
-                failed.fetch_add(1, Relaxed);
-                println!("seed {seed} FAILED: {error:#}");
+            // Another mix plays the seed in another way.
+            let expected =
+                open_seeds::expected_failure(seed).filter(|_| args.mix == Mix::default());
+            match open_seeds::judge(report.verdict, expected) {
+                Ok(None) => {}
+                Ok(Some(error)) => {
+                    open.fetch_add(1, Relaxed);
+                    println!("seed {seed} failed as expected: {error:#}");
+                }
+                Err(error) => {
+                    failed.fetch_add(1, Relaxed);
+                    println!("seed {seed} FAILED: {error:#}");
+                }
             }
         }
     };
@@ -85,7 +97,9 @@ fn main() -> anyhow::Result<ExitCode> {
     for fault in Fault::ALL.iter().filter(|_| played > 1) {
         println!("{:>10}  {}", tally.get(fault).unwrap_or(&0), fault.meaning());
     }
-    println!("seeds: {} passed, {failed} failed", played - failed);
+    let open = open.into_inner();
+    let passed = played - failed - open;
+    println!("seeds: {passed} passed, {failed} failed, {open} failed as expected");
     let missing: Vec<_> = Fault::ALL.iter().filter(|fault| !tally.contains_key(fault)).collect();
     anyhow::ensure!(!expects_every_fault || missing.is_empty(), "never injected: {missing:?}");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

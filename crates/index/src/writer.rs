@@ -80,6 +80,10 @@ impl Index {
             has_unchecked_blobs: true,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
+        // Otherwise a failed page that cost no record leaves answers incomplete until upkeep runs.
+        if index.last.records.page_watch.has_lost_pages() {
+            index.read_again();
+        }
         Ok(index)
     }
 

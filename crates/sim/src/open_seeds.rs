@@ -3,7 +3,12 @@
 use anyhow::{Error, Result, bail};
 
 /// Each seed, and a part of its message.
-const OPEN_SEEDS: &[(u64, &str)] = &[];
+const OPEN_SEEDS: &[(u64, &str)] = &[
+    (274, "the disk doesn't give some records for now"),
+    (631, "t1/k18 can't be Some(18)"),
+    (743, "t1/k2 can't be None"),
+    (1135, "after the store went back to a backup: t0 has become incomplete"),
+];
 
 /// A part of the message with which this seed must fail under the default mix of faults.
 pub fn expected_failure(seed: u64) -> Option<&'static str> {

@@ -34,3 +34,8 @@ fn a_running_node_keeps_the_captures_that_a_restore_carries_over() {
 fn a_newer_backups_add_is_lifted_after_an_older_backup_has_synced() {
     assert_keeps_every_promise(4_109_842);
 }
+
+#[test]
+fn an_open_that_meets_a_harmless_bad_sector_answers_whole_at_once() {
+    [143, 266].into_iter().for_each(assert_keeps_every_promise);
+}

@@ -124,3 +124,9 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [one-install](one-install.md) | One install gives the Python package and the command. |
 | [parquet-exports](parquet-exports.md) | How records and captures are written as Parquet. |
 | [enrolling-in-bulk](enrolling-in-bulk.md) | An interrupted enrolment can be repeated, and loses no token. |
+
+## Release 0.4.0
+
+- [One claim on a store](one-claim-on-a-store.md)
+- [Records whose hashes collide](records-that-collide.md)
+- [Stopping by proof](stopping-by-proof.md)

@@ -346,3 +346,106 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`verify` called a sound tablet damaged after a power loss](verify-after-a-power-loss.md)
 - [A watcher that called its device panicked or hung](watcher-on-the-sync-thread.md)
 - [The simulator's seeds that still fail](open-seeds.md)
+
+## Release 0.4.0
+
+- [An admin write ended captures that the cloud had never seen](admin-write-over-a-backlog.md)
+- [The answers of promotions filled a node](answers-of-jobs-piled-up.md)
+- [A backup succeeded without an object of uploads](backup-without-an-upload.md)
+- [A proxy's own 404 let a revoked key in](bare-404.md)
+- [Calls that take no body ignored one](bodies-ignored.md)
+- [A reading of a busy feed never ended](busy-feed-never-ends.md)
+- [A code inside a longer word was lost once another record had it alone](code-in-a-longer-word-was-dropped.md)
+- [Records with colliding hashes stopped a region's tablets, or outlived their delete](colliding-hashes.md)
+- [Two backups or restores spoilt each other](commands-excluded-nobody.md)
+- [A common word pushed the nearest records out](common-word-pushed-the-nearest-out.md)
+- [A restore undid writes that only its copy had](copy-ahead-of-the-lost-store.md)
+- [CSV cells with two readings were guessed](csv-cells-with-two-readings.md)
+- [A restore revived a deleted region's held captures](deleted-regions-held-captures.md)
+- [A drill could harm the live cloud in three ways](drill-reached-the-live-cloud.md)
+- [One old damaged slot stopped readers of new captures](end-of-feed-read-its-start.md)
+- [One overdue call started trials of the store for good](endless-trials.md)
+- [A tablet's export left out promoted captures](export-without-promoted-captures.md)
+- [Exports wrote JSON Lines under other formats' names](exports-under-other-formats-names.md)
+- [An authority whose key others could read stayed in use](exposed-authority-stayed-in-use.md)
+- [A calibration that failed was installed anyway](failed-calibration.md)
+- [A failed delete erased the add that followed it](failed-delete-and-retry.md)
+- [A failed read hid a lost revocation](failed-read-of-the-lost-audit.md)
+- [A drill beside a busy cloud reported a loss](false-loss-in-a-drill.md)
+- [`get` and `like` took two regions' records for one](fingerprint-made-two-records-one.md)
+- [An import dropped the first level of a frame's index](first-level-of-an-index-dropped.md)
+- [A deleted capture returned after a wipe and an old bundle](forgotten-delete-and-old-bundle.md)
+- [A full disk dropped the held captures of a region that was left](full-disk-and-a-left-region.md)
+- [A gap in a log passed for its end](gap-in-a-log.md)
+- [A store whose group may read it never started](group-taken-for-others.md)
+- [After `dlclose`, an app's own SIGBUS killed it](handler-unmapped-by-dlclose.md)
+- [A damaged note made a restore overrule tablets' writes](harmless-damage-counted-as-loss.md)
+- [A heading made up for a missing id](heading-hides-a-missing-id.md)
+- [A rollback left held captures ended](held-capture-after-a-rollback.md)
+- [An import overwrote a held capture unasked](import-over-a-held-capture.md)
+- [An open over a bad sector left answers incomplete](incomplete-after-an-open-over-a-bad-sector.md)
+- [A key was free once another write had replaced its capture](key-of-an-overwritten-capture.md)
+- [A key was free while its record couldn't be read](key-of-an-unreadable-record.md)
+- [Other nodes' pauses made a node refuse tablets](late-pings-passed-for-a-full-link.md)
+- [A listing that failed passed for an empty one](listing-that-failed.md)
+- [A restore took a lost store that had gone back for a whole one](lost-store-that-went-back.md)
+- [`match` passed other numbers](match-passed-other-numbers.md)
+- [`match` passed Chinese strings that lack the word](match-passed-scattered-pairs.md)
+- [Mending overwrote a sound blob](mending-spoilt-a-blob.md)
+- [A moved tablet could read its old regions for good](move-that-never-ended.md)
+- [The cloud forgot moves that were under way](moves-were-forgotten.md)
+- [A .npy file of 200 bytes hung an import](nested-npy-header.md)
+- [Restoring a newer backup undid that backup's own decisions](newer-backup-after-a-lossy-restore.md)
+- [A running node worked against a restore](nodes-beside-a-restore.md)
+- [Like nodes stood aside in turn](nodes-stood-aside-in-turn.md)
+- [A file with an odd name stopped nodes](odd-name-in-a-folder.md)
+- [An earlier image's receipt ended a capture of 0.2.0](old-receipt-ends-a-converted-capture.md)
+- [A found tablet's old writes were lifted over its replacement's](old-writes-lifted.md)
+- [A backup's old deletion or setting beat a later history](older-decisions-of-a-backup.md)
+- [Open bugs](open-bugs.md)
+- [An app that had closed its standard streams printed over its captures](output-overwrote-captures.md)
+- [Under dot, a stored vector didn't find its own record](own-vector-under-dot.md)
+- [Pages lost a whole group after a patch](page-lost-a-patched-group.md)
+- [Pages skipped a second region's record under the tablet's name](page-skipped-a-second-regions-record.md)
+- [A Parquet export's statistics were not UTF-8](parquet-bounds-cut-in-a-character.md)
+- [A folder of over ten Parquet parts got other rows' ids](parts-with-two-orders.md)
+- [A tablet's payload failed `search`, or reached the terminal raw](payloads-upset-the-commands.md)
+- [A node that had lost its store went on holding polls](polls-held-without-a-store.md)
+- [A snapshot's promotion undid a delete](promotion-on-a-snapshot.md)
+- [A promotion without a cursor shared a correction that nobody had reviewed](promotion-without-a-cursor.md)
+- [Python's client waited ten minutes for a frozen node](python-waits-for-a-frozen-node.md)
+- [A reassignment switched the store's format](reassignment-switches-the-format.md)
+- [A rebuild filled the disk and kept it full](rebuild-filled-the-disk.md)
+- [One token's receipts aborted a node, and its successor](receipts-of-any-length.md)
+- [A refused bulk enrolment was carried out by the next command](refused-enrolment-sent-by-the-next.md)
+- [Refusing a long `first` took 85 times its length](refused-first-took-gigabytes.md)
+- [An enrolment's tokens were lost if its repeat got 401](refused-repeat-lost-tokens.md)
+- [Damage to a replica failed the list of pending captures](replica-damage-stopped-pending-list.md)
+- [Requests grew with a tablet's past, until none got through](requests-grew-with-the-past.md)
+- [A restore turned `--drop-first` into a plain move](restore-forgot-drop-first.md)
+- [A restore that stopped listed only its first loss](restore-listed-one-loss.md)
+- [A restore succeeded on a store that it had left damaged](restore-never-checked-its-result.md)
+- [A running tablet accepted an expired certificate](resumed-session-outlives-its-certificate.md)
+- [A search of all regions mixed versions](rounds-mixed-versions.md)
+- [`search` failed on a cloud of 0.2.0](search-command-sends-nulls.md)
+- [Searches of all regions, promotions and previews filled a node](searches-held-unbudgeted-memory.md)
+- [Searches of mixed data stopped too soon](searches-stopped-too-soon.md)
+- [A session token in capitals was dropped](session-token-in-capitals.md)
+- [One flipped bit made filtered searches panic](short-liveness-bitmap.md)
+- [`M12` missed `M12x50mm`](sizes-taken-for-hashes.md)
+- [One token's sketches stopped other regions' downloads](sketches-took-every-turn.md)
+- [A slow store made a balancer drop every node](slow-store-failed-health-checks.md)
+- [A stolen tablet's streams held up its successor's uploads](streams-paced-the-next-token.md)
+- [Symbols and marks hid the words beside them](symbols-and-marks-hid-words.md)
+- [Syncs went round in circles, or forgot a frozen node](syncs-that-got-nowhere.md)
+- [`text` found nothing in a payload that is a string or a list](text-skipped-strings-and-lists.md)
+- [With a vector, hundreds of records that tie on their words lost the best hits](tied-words-lost-the-best-hits.md)
+- [A restore's floor was missing for some names, too high for others, and forgotten](time-floors.md)
+- [A capture hid its own record for good](unconfirmed-capture-hides-its-record.md)
+- [A new or converted folder took a write region for one that it only reads](unknown-write-regions.md)
+- [A node accepted a bucket that kept erased records](unlisted-versions-were-accepted.md)
+- [A failed update erased a backup's regions](update-erased-regions.md)
+- [After a restore, an update ruined the other backup](update-from-another-history.md)
+- [An update traded sound captures for zeros](update-traded-captures-for-zeros.md)
+- [An update overwrote a backup's sound attachment with zeros](update-zeroed-a-sound-attachment.md)
+- [What a read error hid passed for absent, or for zeros](zeros-passed-for-data.md)

@@ -86,7 +86,7 @@ Neither node/backup/mod.rs `everything` nor restore/lost_store.rs `carry_over` t
 
 Found by an independent test of the operator's tools: `tests/faults/operations/restore_of_a_snapshot_empties_the_later_audit.py`.
 
-restore/lost_store.rs takes nothing from the lost `audit/`, and merged or salvaged writes lose their authors. It is a wider form of the known restore 11, whose lead (carry the noted events) misses it.
+restore/lost_store.rs takes nothing from the lost `audit/`, and merged or salvaged writes lose their authors.
 
 ## A region whose tablets were enrolled ahead shares its captures, though the collection says `hold`
 

@@ -5,7 +5,7 @@ slot, which was published long ago. Five more captures come. The node serves the
 but `captures --after` and `export --captures --after` fail, since they ask for the feed's end
 without their cursor.
 
-Right (P49, P159): both give the five captures. CONTROL=1 flips no bit.
+Right: both give the five captures. CONTROL=1 flips no bit.
 """
 
 import os

@@ -5,7 +5,7 @@ Two nodes share a store behind one balancer, and the second was started with ano
 first enrols the tablets, but its answer is cut off. The retry goes to the second. The command takes
 that 401 to mean that nothing was enrolled, and forgets the request's key.
 
-Right (P168): a repeat of the command, with the same admin key, saves every token. CONTROL=1 sends
+Right: a repeat of the command, with the same admin key, saves every token. CONTROL=1 sends
 the retry to the first node.
 """
 

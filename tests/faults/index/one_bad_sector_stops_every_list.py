@@ -6,7 +6,7 @@ disk then refuses writes, as Linux has a failing disk do (strace injects EROFS).
 sector. From then on every page of every list fails, also with `pending`, which reads only the
 capture log.
 
-Right (P18, P102): `list` with `pending` shows the 20 writes. CONTROL=1 damages nothing.
+Right: `list` with `pending` shows the 20 writes. CONTROL=1 damages nothing.
 """
 
 import os

@@ -60,10 +60,12 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
-    // A short page would pass for the last. Pending captures come from the log alone.
-    if !pending
-        && view.regions_in(scope)?.iter().flat_map(|it| it.snapshots()).any(|it| it.is_damaged())
-    {
+    // A short page would pass for the last. No pending capture comes from a replica.
+    let is_damaged = view.regions_in(scope)?.iter().any(|region| match pending {
+        true => region.captures.is_damaged(),
+        false => region.snapshots().any(|index| index.is_damaged()),
+    });
+    if is_damaged {
         return Err(Error::Damaged("the disk doesn't give some records for now".into()));
     }
     let hides_records = view

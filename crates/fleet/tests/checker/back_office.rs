@@ -43,7 +43,7 @@ fn a_promotion_makes_a_record_of_a_live_capture_alone() {
 }
 
 #[test]
-fn a_rollback_lets_a_promoted_capture_be_promoted_again_but_not_a_deleted_one() {
+fn a_rollback_lets_a_promoted_capture_be_promoted_again_and_a_deleted_one_too() {
     let pole = capture();
     let undone = || {
         let mut script = uploaded(false);

@@ -1,4 +1,4 @@
-//! How a node's 8 GiB are shared out.
+//! How a node's 9 GiB are shared out.
 
 use std::sync::Arc;
 

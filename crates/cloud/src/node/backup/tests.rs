@@ -186,6 +186,7 @@ async fn no_node_starts_on_an_interrupted_update_until_that_is_discarded() {
     assert!(check_not_unfinished(&to.store).await.is_err());
     // The killed run's claim stays until a command takes it over.
     let claim = names(&to.store, "claim").await.unwrap();
+    assert_eq!(claim.len(), 1);
     discard_unfinished_update(&to.store).await.unwrap();
     assert_eq!(names(&to.store, "").await.unwrap(), &last_backup | &claim);
 }

@@ -184,3 +184,26 @@ each open's survey asks about every stream of the week (sync/src/survey.rs, `sur
 - Losing all of `audit/` passes `verify`. A backup into its own store is left marked as unfinished. A key named `..` can't be revoked by name.
 - Two copies of one refused patch got 404 and 409. A tablet lost a region after a move away and back, and a kill, among nodes of two releases.
 - A lost slot among a region's editions now fails its reads and `/v1/status`, where 0.3.0 went on. Mending left 4 of 20 damaged blobs, which may be unused.
+
+## Leads from reading
+
+- A restore's check of itself compares counts of faults, so a mended fault could hide a new one. Spawned tasks may write on after a claim has lapsed. `backup` doesn't copy `restore-drill`.
+- A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
+- The repair in `Transaction::commit` skips `spare_failed_files`, which `commit_upkeep` calls.
+
+## Tests that have become weaker
+
+Independent readers found that these replacements let more through than the tests before them. Each must be made as strict again.
+
+| Where | What it lets through |
+| --- | --- |
+| `crates/sim/src/run/races.rs` | With wrong calendars, a lift over all that is logged is required only if the writer's is behind, or its folder has never synced. |
+| That file, and `crates/sim/src/tablet/workload.rs` | "Only a sync can tell" and `Conflict`, on any incomplete tablet. |
+| `crates/sim/src/tablet/{checks,faults}.rs` | Any `get` or page of a list may fail after damage to an index, and from when a passing read error is set up. |
+| `crates/sim/src/admin/mod.rs` | A 409 for the store's format, even after the switch. |
+| `crates/sim/src/pages.rs` | An own capture that has left a region which is still searched may be shown again, or not. |
+| `a_large_add_over_promoted_captures…` | The add is now refused, so its race with a search never happens. |
+| `crates/cloud/tests/node/promotions.rs` | The notes of what was read, which nodes of 0.3.0 still use, have lost three tests. |
+| `crates/cloud/tests/node/restore/lost_time.rs` | A refusal at every point of the kill. |
+| `crates/cloud/tests/node/storage/absence.rs` | It no longer checks that a clean bucket starts. |
+| `crates/index/tests/search/{main,drift}.rs` | Two limits on the codes that are scanned now apply to tighter clusters. |

@@ -134,5 +134,6 @@ fn a_rollback_leaves_the_tablets_writes_and_revives_a_held_capture() {
     ended(true).finds(B, 4, &pole).is_honest();
     ended(true).misses(B, 4, &pole).breaks(WholeVersions);
     ended(false).misses(A, 3, &pole).finds(A, 4, &pole).is_honest();
+    ended(false).misses(A, 4, &pole).breaks(SavedAdds);
     ended(false).finds(A, 3, &pole).breaks(LastingDeletes);
 }

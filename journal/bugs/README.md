@@ -449,3 +449,4 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An update traded sound captures for zeros](update-traded-captures-for-zeros.md)
 - [An update overwrote a backup's sound attachment with zeros](update-zeroed-a-sound-attachment.md)
 - [What a read error hid passed for absent, or for zeros](zeros-passed-for-data.md)
+- [An import that had been undone said that it took effect](undone-import-said-it-took-effect.md)

@@ -247,7 +247,9 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
     for id in &unanswered {
         if status(&outcome) == Some(409) {
             let earlier = cloud.import_as(region, request, id).await;
-            if earlier.is_err() || is_still_there(cloud, region, request).await? {
+            // A 409 may say that it took effect, though its version is no longer kept.
+            let has_failed = earlier.is_err() && status(&earlier) != Some(409);
+            if has_failed || is_still_there(cloud, region, request).await? {
                 outcome = earlier;
             }
         }

@@ -232,15 +232,16 @@ impl<T: Tablet> Syncer<T> {
         let still_fits = |held: &HeldReply<_>| {
             Arc::ptr_eq(&held.regions, &self.tablet.regions()) && cursor.is_where(&held.cursor)
         };
-        let (cursor, answer) = match held.filter(still_fits) {
-            Some(held) => (held.cursor, held.answer),
+        let (cursor, asked_ms, answer) = match held.filter(still_fits) {
+            Some(held) => (held.cursor, None, held.answer),
             None => {
                 let poll = self.poll_from(region, &cursor, &turn.budget).await?;
-                (cursor, self.poll(region, &poll, PollKind::Plain, &turn.budget).await?)
+                let asked_ms = Some(self.tablet.steady_ms());
+                (cursor, asked_ms, self.poll(region, &poll, PollKind::Plain, &turn.budget).await?)
             }
         };
         match answer {
-            Answer::Reply(reply) => self.take_reply(turn, region, &cursor, reply).await,
+            Answer::Reply(reply) => self.take_reply(turn, region, &cursor, reply, asked_ms).await,
             Answer::Wipe => self.obey(turn, region, Order::Wipe).await.map(|()| Outcome::default()),
         }
     }
@@ -284,7 +285,9 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         cursor: &Cursor,
         reply: PollReply,
+        asked_ms: Option<u64>,
     ) -> Attempt<Outcome> {
+        let exchange_ms = asked_ms.map(|asked_ms| asked_ms..self.tablet.steady_ms());
         let settings = reply.settings_tag();
         let PollReply { standing, head, keep_captures, next, .. } = reply;
         let is_served = next != Next::Unassigned;
@@ -299,7 +302,8 @@ impl<T: Tablet> Syncer<T> {
             return Ok(Outcome::default());
         }
         if decision != Decision::Forked && self.surveyed.lock().is_void() {
-            Box::pin(self.survey_before_installing(Some(&standing), &turn.budget)).await?;
+            let polled = exchange_ms.map(|exchange_ms| (&standing, exchange_ms));
+            Box::pin(self.survey_before_installing(polled, &turn.budget)).await?;
             if !self.hear(&standing) {
                 return Ok(Outcome { must_wait: true, ..Outcome::default() });
             }

@@ -13,6 +13,7 @@ mod decide;
 mod download;
 mod error;
 mod failure;
+mod findings;
 mod hold;
 mod https;
 mod inquiry;
@@ -36,6 +37,7 @@ mod witnesses;
 
 pub use decide::Cursor;
 pub use error::{Error, LocalError};
+pub use findings::{Findings, RecordedDates};
 pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};
 pub use syncer::{Settings, Syncer, Traffic};

@@ -1,16 +1,15 @@
 //! Asking the cloud about all of a device's streams, in all its write regions.
 //!
-//! A survey's answer replaces what the device believed, and shows whether its calendar is behind. So
+//! A survey's answer replaces what the device believed, and shows how wrong its calendar is. So
 //! one is made before anything is sent or installed: at each open, in each new history, whenever the
 //! write regions change, and once an hour.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use cellsync_protocol::v2::{
-    HistoryId, Question, Standing, StreamStatus, TIME_UNITS_PER_MS, UploadHead, UploadReply,
-};
-use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
+use cellsync_protocol::MAX_UPLOAD_STREAMS;
+use cellsync_protocol::v2::{Date, HistoryId, Question, Standing, UploadHead};
 use tokio::time::Instant;
 
 use crate::batch::{WriteSet, question};
@@ -18,10 +17,12 @@ use crate::budget::Budget;
 use crate::failure::Attempt;
 use crate::syncer::Activity;
 use crate::upload::Uploads;
-use crate::{Syncer, Tablet};
+use crate::{Findings, Syncer, Tablet};
 
 /// A store may go back and lose only writes to regions that the device no longer polls.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
+/// The most dates in one request, which the poorest link must be able to carry.
+const MAX_DATES: usize = 16;
 
 /// What a stream's status depends on, beside the logs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,7 +79,9 @@ impl Surveyed {
 /// A survey that takes several requests. It goes on where it was cut.
 pub struct Survey {
     questions: Vec<Question>,
-    statuses: Vec<(StreamId, StreamStatus)>,
+    /// Those for its next request.
+    dates: Vec<Date>,
+    findings: Findings,
     /// That of the replies so far.
     basis: Option<Basis>,
 }
@@ -99,22 +102,24 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Makes a survey, unless the last still holds. A device with no writes has nothing to ask or to
-    /// lift, so for it the standing that a poll has just brought will do, if that rests on all write regions.
+    /// date, so for it the standing that a poll has just brought will do, if that rests on all write regions.
     pub(crate) async fn survey_before_installing(
         &self,
-        polled: Option<&Standing>,
+        polled: Option<(&Standing, Range<u64>)>,
         budget: &Budget,
     ) -> Attempt<()> {
-        let polled = polled.filter(|standing| {
+        let polled = polled.filter(|(standing, _)| {
             let is_read = |region| standing.witnesses.iter().any(|it| it.region == region);
             Basis::of(standing).write_regions.into_iter().all(is_read)
         });
         while self.surveyed.lock().is_void() {
             let mut lane = self.uploads.lock().await;
-            match polled {
+            match polled.clone() {
                 _ if !self.surveyed.lock().is_void() => {}
-                Some(standing) if self.tablet.streams().is_empty() => {
-                    self.take_survey(&mut lane.work, standing.clone(), Vec::new()).await?;
+                Some((standing, exchange_ms)) if self.tablet.streams().is_empty() => {
+                    let standing = standing.clone();
+                    let findings = Findings { standing, exchange_ms, ..Findings::default() };
+                    self.take_survey(&mut lane.work, findings).await?;
                 }
                 _ => {
                     lane.wait(self.link.ready_for_uploads()).await;
@@ -130,63 +135,64 @@ impl<T: Tablet> Syncer<T> {
     /// Sees one request of a survey through.
     pub(crate) async fn survey(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
         uploads.backlog = None;
-        uploads.survey.take_if(|survey| survey.statuses.is_empty());
+        uploads.survey.take_if(|survey| survey.basis.is_none());
         let survey = uploads.survey.get_or_insert_with(|| {
             let streams = self.tablet.streams();
             let questions = streams.iter().map(|it| question(it.id, &it.home)).collect();
-            Survey { questions, statuses: Vec::new(), basis: None }
+            // The answer about one shows whether the device has any.
+            let dates = self.tablet.dates_to_ask(None).into_iter().take(1).collect();
+            Survey { questions, dates, findings: Findings::default(), basis: None }
         });
-        let questions = survey.questions[survey.statuses.len()..].iter().take(MAX_UPLOAD_STREAMS);
+        let questions = survey.questions[survey.findings.statuses.len()..].iter();
         let head = UploadHead {
-            questions: questions.cloned().collect(),
+            questions: questions.take(MAX_UPLOAD_STREAMS).cloned().collect(),
             survey: true,
             witnesses: self.witnesses(),
+            dates: (!survey.dates.is_empty()).then(|| survey.dates.clone()),
             ..UploadHead::default()
         };
-        let (UploadReply { mut standing, damaged_regions, .. }, statuses) =
-            self.ask(uploads, &None, head, budget).await?;
+        let asked_ms = self.tablet.steady_ms();
+        let (reply, statuses) = self.ask(uploads, &None, head, budget).await?;
 
         let mut survey = uploads.survey.take().expect("it has just been asked");
-        let basis = Basis::of(&standing);
+        let basis = Basis::of(&reply.standing);
         if *survey.basis.get_or_insert_with(|| basis.clone()) != basis {
             return Ok(());
         }
-        survey.statuses.extend(statuses);
-        if survey.statuses.len() < survey.questions.len() {
+        let findings = &mut survey.findings;
+        findings.standing = reply.standing;
+        findings.exchange_ms = asked_ms..self.tablet.steady_ms();
+        findings.statuses.extend(statuses);
+        findings.lacks_a_region = !reply.damaged_regions.is_empty();
+        findings.is_floor_used = reply.is_floor_used == Some(true);
+        findings.dates.take_reply(&std::mem::take(&mut survey.dates), reply.shifts);
+        if findings.statuses.len() < survey.questions.len() {
             uploads.survey = Some(survey);
             return Ok(());
         }
-        // A copy of the folder may have sent the writes of a newer stream, which then mustn't be lifted.
-        let asked = BTreeSet::from_iter(survey.statuses.iter().map(|(id, _)| *id));
+        // A copy of the folder may have sent the writes of a newer stream, whose times then stand.
+        let asked = BTreeSet::from_iter(findings.statuses.iter().map(|(id, _)| *id));
         if self.tablet.streams().iter().any(|stream| !asked.contains(&stream.id)) {
             return Ok(());
         }
-        if !damaged_regions.is_empty() {
-            // A log that can't be read may have the device's writes of any time until now.
-            let now = standing
-                .store_ms
-                .max(standing.node_ms.unwrap_or(0))
-                .saturating_mul(TIME_UNITS_PER_MS);
-            standing.highest_time = standing.highest_time.max(now);
+        survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(MAX_DATES));
+        if !survey.dates.is_empty() && !findings.dates.is_unsupported {
+            uploads.survey = Some(survey);
+            return Ok(());
         }
-        self.take_survey(uploads, standing, survey.statuses).await?;
+        self.take_survey(uploads, survey.findings).await?;
         let mut surveyed = self.surveyed.lock();
-        (surveyed.may_finalize, surveyed.damaged_regions) = (true, damaged_regions);
+        (surveyed.may_finalize, surveyed.damaged_regions) = (true, reply.damaged_regions);
         Ok(())
     }
 
-    async fn take_survey(
-        &self,
-        uploads: &mut Uploads,
-        standing: Standing,
-        statuses: Vec<(StreamId, StreamStatus)>,
-    ) -> Attempt<()> {
+    async fn take_survey(&self, uploads: &mut Uploads, findings: Findings) -> Attempt<()> {
         // Void until the device has taken it, also if this future is dropped.
         *self.surveyed.lock() = Surveyed::default();
         *self.set_aside.lock() = WriteSet::default();
-        uploads.start_from_survey(&statuses);
-        let basis = Some(Basis::of(&standing));
-        self.change_writes(move |tablet| tablet.take_survey(&standing, &statuses)).await?;
+        uploads.start_from_survey(&findings.statuses);
+        let basis = Some(Basis::of(&findings.standing));
+        self.change_writes(move |tablet| tablet.take_survey(&findings)).await?;
         let due = Some(Instant::now() + SURVEY_INTERVAL);
         *self.surveyed.lock() = Surveyed { basis, due, ..Surveyed::default() };
         self.tablet.upload_is_due().notify_one();

@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Download, Frame, Health, Refusal, SeqSet, Standing, StreamStatus, Witness,
+    Date, Download, Frame, Health, Refusal, SeqSet, Standing, StreamStatus, Witness,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
 use tokio::sync::Notify;
 
-use crate::{Cursor, LocalError, Progress};
+use crate::{Cursor, Findings, LocalError, Progress};
 
 /// The most writes that a frame should have. A cut wastes half a frame on average.
 pub const FRAME_WRITES: usize = 8;
@@ -45,10 +45,20 @@ pub trait Tablet: Send + Sync + 'static {
         bytes: usize,
     ) -> Result<Option<Frame>, LocalError>;
 
-    /// Takes a whole survey: its statuses replace what the device believed, and the writes that
-    /// aren't final are lifted above its highest time. Only a survey brings another history or
-    /// other write regions. No upload is made or answered while one is under way.
-    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError>;
+    /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
+    fn steady_ms(&self) -> u64 {
+        0
+    }
+
+    /// The dates that a survey has yet to look up or to record, after its `findings` so far. Quick.
+    fn dates_to_ask(&self, _findings: Option<&Findings>) -> Vec<Date> {
+        Vec::new()
+    }
+
+    /// Takes a whole survey: its statuses replace what the device believed, and each open gets its
+    /// date. Only a survey brings another history or other write regions. No upload is made or
+    /// answered while one is under way.
+    fn take_survey(&self, findings: &Findings) -> Result<(), LocalError>;
 
     /// Takes the reply to an upload, whose statuses add to what the device knew. A refused write
     /// is never sent again.

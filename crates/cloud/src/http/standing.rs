@@ -14,7 +14,7 @@ use crate::node::Cloud;
 /// Upgrading the last node takes an operator some time.
 const UPGRADE_RETRY_S: u32 = 30;
 /// A calendar that is this close to the store's time tells a device nothing more.
-const CLOCKS_AGREE_MS: u64 = 10_000;
+const CLOCKS_AGREE_MS: u64 = 500;
 
 /// Gives the store the format that requests in format 2 need, unless a node of 0.2.0 is running.
 /// It comes before such a request is relayed, and after its token was found likely to be good.

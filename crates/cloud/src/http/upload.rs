@@ -4,6 +4,7 @@
 //! frame that it falls in.
 
 mod chunk;
+mod dates;
 mod envelopes;
 mod stream;
 mod writer_call;

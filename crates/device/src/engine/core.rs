@@ -9,7 +9,7 @@ use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{Frame, Health, Refusal, Standing, Witness};
-use cellsync_sync::{Contact, LocalError, Progress, Regions, Statuses, Tablet};
+use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -119,8 +119,14 @@ impl Tablet for Core {
         Ok(uploads::read_frame(self, stream, seqs, bytes)?)
     }
 
-    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
-        uploads::take_survey(self, standing, statuses);
+    fn take_survey(&self, findings: &Findings) -> Result<(), LocalError> {
+        let mut standing = findings.standing.clone();
+        if findings.lacks_a_region {
+            let now_ms = standing.store_ms.max(standing.node_ms.unwrap_or(0));
+            let now = now_ms.saturating_mul(cellsync_protocol::v2::TIME_UNITS_PER_MS);
+            standing.highest_time = standing.highest_time.max(now);
+        }
+        uploads::take_survey(self, &standing, &findings.statuses);
         Ok(())
     }
 

@@ -16,7 +16,8 @@ use cellsync_protocol::{
 };
 use cellsync_replica::Source;
 use cellsync_sync::{
-    Cursor, FRAME_WRITES, LocalError, Region, Regions, Settings, Statuses, Stream, Syncer, Tablet,
+    Cursor, FRAME_WRITES, Findings, LocalError, Region, Regions, Settings, Statuses, Stream,
+    Syncer, Tablet,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -202,7 +203,8 @@ impl Tablet for LightClient {
         Ok(Some(frame))
     }
 
-    fn take_survey(&self, standing: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
+    fn take_survey(&self, findings: &Findings) -> Result<(), LocalError> {
+        let Findings { standing, statuses, .. } = findings;
         let region = self.region();
         let mut state = region.state.lock();
         if state.final_captures == 0 {

@@ -2,7 +2,7 @@
 //!
 //! An upload's body is an [`UploadHead`] and then any number of [`Frame`]s, each in its own
 //! envelope. If the link drops, the cloud keeps the frames that arrived whole. A body with no
-//! frames only asks, and changes nothing.
+//! frames changes no log.
 
 use minicbor::{Decode, Encode};
 
@@ -33,6 +33,22 @@ pub struct UploadHead {
     /// moment for the other devices' uploads.
     #[n(5)]
     pub can_wait: bool,
+    /// Dates to record, unless their opens have one. One with no shift only asks.
+    #[n(6)]
+    pub dates: Option<Vec<Date>>,
+}
+
+/// How far the writes that an open made before its survey were moved, since its calendar was wrong.
+///
+/// The cloud keeps the first that it gets, so that every copy of the folder gives them the same times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Date {
+    /// The open's random name.
+    #[n(0)]
+    pub open: u64,
+    /// What is added to the times that the folder has for those writes.
+    #[n(1)]
+    pub shift: i64,
 }
 
 impl Message for UploadHead {
@@ -145,6 +161,14 @@ pub struct UploadReply {
     /// logged that belongs in one of these.
     #[n(4)]
     pub damaged_regions: Vec<String>,
+    /// The shift that is recorded for each of [`UploadHead::dates`], or 0. It is empty if the device
+    /// has no dates at all. Release 0.3.0 keeps none, and leaves this out.
+    #[n(5)]
+    pub shifts: Option<Vec<i64>>,
+    /// In a survey, whether the back office has written to the device's ids with the history's floor
+    /// as its time.
+    #[n(6)]
+    pub is_floor_used: Option<bool>,
 }
 
 impl Message for UploadReply {

@@ -222,6 +222,8 @@ impl Network {
             streams: vec![status],
             refused: None,
             damaged_regions: Vec::new(),
+            shifts: None,
+            is_floor_used: None,
         });
         Deferred { status: 200, headers, body }
     }

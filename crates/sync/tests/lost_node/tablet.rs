@@ -9,7 +9,7 @@ use cellsync_protocol::v2::{
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::Source;
-use cellsync_sync::{Cursor, LocalError, Region, Regions, Statuses, Stream, Tablet};
+use cellsync_sync::{Cursor, Findings, LocalError, Region, Regions, Statuses, Stream, Tablet};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -111,8 +111,8 @@ impl Tablet for Backlogged {
         Ok(Some(frame(FRAME_BYTES - excess)))
     }
 
-    fn take_survey(&self, _: &Standing, statuses: &Statuses) -> Result<(), LocalError> {
-        self.take_confirmations(statuses, None)
+    fn take_survey(&self, findings: &Findings) -> Result<(), LocalError> {
+        self.take_confirmations(&findings.statuses, None)
     }
 
     fn take_confirmations(

@@ -10,11 +10,11 @@ use cellsync_protocol::v2::{
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, routes};
 use cellsync_region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
 use cellsync_server::ApiError;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, TryFutureExt};
 
-use super::Chunk;
 use super::writer_call::{Outcome, WriterCall};
+use super::{Chunk, dates};
 use crate::http::auth::Access;
 use crate::http::{Answer, standing};
 use crate::node::RegionReport;
@@ -63,7 +63,8 @@ async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option
 fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
     let head: UploadHead = v2::open(sealed).map_err(ApiError::invalid)?;
     let asked = BTreeSet::from_iter(head.questions.iter().map(|question| question.stream));
-    if head.questions.len().max(head.announced.len()) > MAX_UPLOAD_STREAMS {
+    let dates = head.dates.as_ref().map_or(0, Vec::len);
+    if head.questions.len().max(head.announced.len()).max(dates) > MAX_UPLOAD_STREAMS {
         Err(ApiError::invalid(format!(
             "a list in its head may have {MAX_UPLOAD_STREAMS} items at most"
         )))
@@ -121,7 +122,10 @@ async fn log_in_regions(
         let call = WriterCall { control_slot: access.control_tip().slot, upload, asked };
         call.make(chunk.cloud, region, &chunk.request.headers).map(move |outcome| (region, outcome))
     });
-    let outcomes = join_all(Vec::from_iter(calls)).await;
+    let store = &chunk.cloud.context.store;
+    let shifts = head.dates.as_ref().map(|it| Box::pin(dates::exchange(store, &access.device, it)));
+    let (outcomes, shifts) =
+        join(join_all(Vec::from_iter(calls)), OptionFuture::from(shifts)).await;
 
     let is_spread = outcomes.len() > 1 && !chunk.frames.is_empty();
     let (mut reports, mut damaged_regions) = (BTreeMap::new(), Vec::new());
@@ -152,6 +156,8 @@ async fn log_in_regions(
         streams: head.questions.iter().enumerate().map(status).collect(),
         refused: left_out.or(refused),
         damaged_regions,
+        shifts: shifts.transpose()?,
+        is_floor_used: None,
     })
 }
 

@@ -15,7 +15,7 @@ use super::disk::{Root, is_draft};
 use crate::store::is_foreign;
 
 /// Nodes do without any one object of these folders, so a bad one mustn't hide the others.
-const DISPENSABLE: [&str; 5] = ["checkpoints", "health", "ids", "nodes", "packs"];
+const DISPENSABLE: [&str; 6] = ["checkpoints", "dates", "health", "ids", "nodes", "packs"];
 
 pub(super) enum Entry {
     Object(ObjectMeta),

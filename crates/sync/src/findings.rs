@@ -1,0 +1,51 @@
+//! All that a survey has found out.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cellsync_protocol::StreamId;
+use cellsync_protocol::v2::{Date, Standing, StreamStatus};
+
+/// The replies to a survey's requests, taken together.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// That of the last reply.
+    pub standing: Standing,
+    /// When that was asked for and when it came, by [`crate::Tablet::steady_ms`].
+    pub exchange_ms: Range<u64>,
+    /// What the cloud has of the device's streams.
+    pub statuses: Vec<(StreamId, StreamStatus)>,
+    /// Whether a write region's log is damaged, and so may have writes of any time.
+    pub lacks_a_region: bool,
+    /// Whether the back office has written to the device's ids with the history's floor as its time.
+    pub is_floor_used: bool,
+    /// What the cloud has of the opens that were asked about.
+    pub dates: RecordedDates,
+}
+
+/// What is known of the dates that the cloud keeps for a device.
+#[derive(Clone, Debug, Default)]
+pub struct RecordedDates {
+    shifts: BTreeMap<u64, i64>,
+    /// Whether it has no others.
+    is_whole: bool,
+    /// Whether a node of release 0.3.0 has answered, which keeps none.
+    pub is_unsupported: bool,
+}
+
+impl RecordedDates {
+    /// An open's shift, which is 0 if the cloud has no date for it. There is none until it has said.
+    pub fn shift_of(&self, open: u64) -> Option<i64> {
+        self.shifts.get(&open).copied().or(self.is_whole.then_some(0))
+    }
+
+    pub(crate) fn take_reply(&mut self, asked: &[Date], shifts: Option<Vec<i64>>) {
+        self.is_unsupported |= shifts.is_none() && !asked.is_empty();
+        self.is_whole |= shifts.as_ref().is_some_and(Vec::is_empty);
+        self.shifts.extend(asked.iter().map(|date| date.open).zip(shifts.into_iter().flatten()));
+        // No reply may keep a survey asking for ever.
+        let is_answered =
+            |date: &Date| self.shift_of(date.open).is_some_and(|it| it != 0 || date.shift == 0);
+        self.is_unsupported |= !asked.iter().all(is_answered);
+    }
+}

@@ -47,6 +47,5 @@ but can't be told from one that lies.
 **The last slot holds for one commit a write.** A second object, stored before the confirmation, would show the loss of either. It would add a round trip to every write, and still miss the loss of both. The window is narrow: a reply to an upload carries a
 witness, so it mostly takes a write of the back office and the loss of its node's cache.
 
-**The snapshot from before the last restore does not hold, and is an open bug.** No witness ever closes it, so it serves tablets that were revoked since, and records that were deleted. The information is there. A node that has run in the later history
+**The snapshot from before the last restore did not hold, and was [a bug](bugs/older-snapshot-stayed-open.md).** No witness ever closes it, so it serves tablets that were revoked since, and records that were deleted. The information is there. A node that has run in the later history
 knows that it replaced the snapshot's. A restore also has the old secret in hand, and could sign word of the succession for tablets to carry. A drill would sign none.
-`a_running_node_confirms_no_write_on_a_snapshot_from_before_the_last_restore` is expected to fail.

@@ -26,6 +26,9 @@ pub struct Rewind {
     acknowledged: Cursor,
     /// The lost store may have collected, and so forgotten, slots that the backup still has.
     upload_periods: OrdMap<u64, RangeInclusive<u64>>,
+    /// The backup's own, which a restore of an older one may have replaced. Release 0.3.0 doesn't say.
+    #[serde(default)]
+    lost_times: Option<LostTimes>,
 }
 
 /// Each stretch of a log between a backup and its restore, oldest first.
@@ -36,6 +39,12 @@ pub struct LostTimes(Vec<LostTime>);
 struct LostTime {
     slots: RangeInclusive<u64>,
     versions: RangeInclusive<u64>,
+}
+
+impl LostTime {
+    fn has_slots(&self) -> bool {
+        *self.slots.end() > 0
+    }
 }
 
 impl LostTimes {
@@ -80,6 +89,10 @@ impl RegionState {
     pub(super) fn rewind(&mut self, slot: u64, rewind: &Rewind) {
         // What an earlier restore dropped counts again if this backup has published it.
         self.lost_times.0.retain(|earlier| *earlier.slots.end() <= rewind.backup_slot);
+        if let Some(LostTimes(of_backup)) = &rewind.lost_times {
+            self.lost_times.0.retain(|lost| !lost.has_slots());
+            self.lost_times.0.extend(of_backup.iter().filter(|lost| lost.has_slots()).cloned());
+        }
         self.lost_times.0.push(LostTime {
             slots: rewind.backup_slot + 1..=slot,
             versions: rewind.backup_version + 1..=self.version,
@@ -109,6 +122,7 @@ impl Region {
             epoch: backup.state.epoch,
             acknowledged: backup.state.acknowledged,
             upload_periods: backup.state.upload_periods.clone(),
+            lost_times: Some(backup.state.lost_times.clone()),
         };
         let closing = Entry {
             ops: vec![Op::Rewind(rewind), jump_past(end.state.version)],

@@ -156,7 +156,10 @@ impl RegionState {
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
         let only_fences = op.upload().is_some_and(|upload| upload.runs.is_empty());
-        self.is_new &= only_fences || matches!(op, Op::Generation { .. } | Op::Restore { .. });
+        let is_upkeep = matches!(op, Op::Generation { .. } | Op::Pad | Op::Fence { .. });
+        let is_of_restore =
+            matches!(op, Op::Restore { .. } | Op::Rewind(_) | Op::Carried(Carried::Jump { .. }));
+        self.is_new &= only_fences || is_upkeep || is_of_restore;
         self.is_deleted &= !op.revives();
         if let Some(upload) = op.upload() {
             self.apply_upload(upload);

@@ -33,6 +33,11 @@ impl History {
         History::named(id, host.random())
     }
 
+    /// Signs as an `earlier` history did, so that a snapshot of that believes this one's witnesses.
+    pub fn succeed(&mut self, earlier: &History) {
+        self.secret = earlier.secret;
+    }
+
     fn named(id: HistoryId, secret: [u8; 32]) -> History {
         History { id, time_floor: 0, device_floors: DeviceTimes::new(), merged_version: 0, secret }
     }

@@ -110,12 +110,13 @@ impl Access {
         }
         let evidence = async {
             match need {
-                Need::Token | Need::Role(Role::Admin) => cloud.read_stored_evidence().await,
-                Need::Role(Role::ReadOnly) | Need::Peer => Ok(()),
+                Need::Token | Need::Role(_) => cloud.read_stored_evidence().await,
+                Need::Peer => Ok(()),
             }
         };
         let reads = async { tokio::try_join!(biased; cloud.control.refresh(), Box::pin(evidence)) };
         let (tip, ()) = promptly(cloud, reads).await?;
+        let tip = cloud.with_pending_revocations(tip);
         // A token that is known to be retired is told so, as it may have an order to wipe. One that
         // is unknown may be from the time that the store has lost.
         if matches!(need, Need::Token)
@@ -130,7 +131,8 @@ impl Access {
     /// Lets in a request that this node has no reason to refuse, without asking the store. That
     /// is enough to read its body, but not to act on it.
     pub async fn likely(cloud: &Cloud, need: Need, headers: &HeaderMap) -> Answer<Access> {
-        match cloud.control.seen().map(|tip| Access::check(cloud, tip, need, headers)) {
+        let seen = cloud.control.seen().map(|tip| cloud.with_pending_revocations(tip));
+        match seen.map(|tip| Access::check(cloud, tip, need, headers)) {
             Some(Ok(access)) => Ok(access),
             _ => Access::fresh(cloud, need, headers).await,
         }
@@ -184,9 +186,11 @@ pub(super) async fn guard(
     let may_write = matches!(need, Need::Role(Role::Admin)) && !request.method().is_safe();
     let is_recovery = may_write && is_recovery(&request);
     let caller = if is_recovery { caller.map(Caller::recovering) } else { caller };
-    if may_write
-        && !is_recovery
+    // A read goes on either way, but where it publishes depends on the outcome.
+    if !matches!(need, Need::Token)
         && let Err(error) = Box::pin(cloud.check_sightings()).await
+        && may_write
+        && !is_recovery
     {
         return refuse(request, error.into()).await;
     }

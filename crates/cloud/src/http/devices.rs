@@ -22,7 +22,7 @@ use super::relay::Repeats;
 use super::{Answer, Shared, refuse, standing, sync};
 use crate::Error;
 use crate::control::{Control, Device, Edit, MoveEdit, Subject};
-use crate::node::Cloud;
+use crate::node::{Cloud, Revokee};
 use crate::requests::{Attempt, Scope};
 
 /// More than the longest poll of release 0.3.0, which has 256 witnesses. This much is read
@@ -208,9 +208,9 @@ pub(super) async fn revoke(
     repeats: Repeats,
 ) -> Answer<Json<Revoked>> {
     let revoke = async |attempt| {
-        let subject = Some(Subject::Revocation { device: device.clone(), wipe });
+        let revokee = Revokee::Device { name: device.clone(), wipe };
         let control =
-            cloud.edit_subject(attempt, subject, |control| control.revoke(&device, wipe)).await?;
+            cloud.revoke(attempt, revokee, |control| control.revoke(&device, wipe)).await?;
         Ok(Revoked { wipe: wipe || control.is_to_be_wiped(&device) })
     };
     let action = if wipe { Action::Wipe } else { Action::Revoke };
@@ -258,7 +258,7 @@ pub(super) async fn watch_poll(
     if response.status() != StatusCode::UNAUTHORIZED {
         return Ok(response);
     }
-    let control = &cloud.control.refresh().await?.state;
+    let control = &cloud.current_access().await?.state;
     // Its enrolment may be among what the store has lost. A witness vouches for itself.
     if let Ok(v2::Poll { witnesses, .. }) = v2::open(&body)
         && !control.has_retired(&token.device, Digest::of(&token.secret))

@@ -15,8 +15,8 @@ use super::auth::{Access, key_hash};
 use super::relay::{Repeats, idempotency_key};
 use super::{Answer, Shared};
 use crate::Error;
-use crate::control::{Control, Edit, Subject};
-use crate::node::Cloud;
+use crate::control::{Control, Edit};
+use crate::node::{Cloud, Revokee};
 use crate::requests::Scope;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
@@ -108,11 +108,11 @@ pub(super) async fn revoke(
         let working = meant.into_iter().filter(|hash| control.keys.get(hash) != Some(&None));
         Ok(working.map(|hash| Edit::Key(hash, None)).collect())
     };
-    let subject =
-        id_or_name.parse::<KeyId>().is_err().then(|| Subject::KeyName(id_or_name.clone()));
+    let name = id_or_name.parse::<KeyId>().is_err().then(|| id_or_name.clone());
     let once = repeats.of(Action::RevokeKey, Scope::Control, &[]);
-    let control =
-        cloud.once_unkept(once, |attempt| cloud.edit_subject(attempt, subject, revoke)).await?;
+    let control = cloud
+        .once_unkept(once, |attempt| cloud.revoke(attempt, Revokee::Key { name }, revoke))
+        .await?;
     cloud.shut_out_key(&control, &id_or_name).await?;
     tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))

@@ -35,24 +35,41 @@ impl Cloud {
 #[async_trait]
 impl AccessControl for Cloud {
     async fn are_in_force(&self, credentials: &[&Credential]) -> Result<Vec<bool>> {
-        let judge = |control: &Control| {
+        // A closed cloud serves keys, and its revocations are not in the log.
+        if credentials.iter().any(|credential| matches!(credential, Credential::Key(_))) {
+            Box::pin(self.read_stored_evidence()).await?;
+        }
+        let judge = |tip| {
+            let control = &self.with_pending_revocations(tip).state;
             Vec::from_iter(
                 credentials.iter().map(|credential| self.is_in_force(control, credential)),
             )
         };
-        match self.control.read_within(LEASE).map(|tip| judge(&tip.state)) {
+        match self.control.read_within(LEASE).map(judge) {
             Some(in_force) if !in_force.contains(&false) => Ok(in_force),
             // A credential that a recent read doesn't know may have been given out since.
-            _ => Ok(judge(&Box::pin(self.control.refresh()).await?.state)),
+            _ => Ok(judge(Box::pin(self.control.refresh()).await?)),
         }
     }
 
     async fn until_revoked(&self, credential: &Credential) {
         // Most transfers are over by then, and cost the store nothing.
         sleep(2 * LEASE).await;
-        let is_revoked =
-            || self.control.seen().is_some_and(|tip| !self.is_in_force(&tip.state, credential));
-        Box::pin(self.control.watch(is_revoked, || true)).await;
+        let is_revoked = || {
+            let tip = self.control.seen().map(|tip| self.with_pending_revocations(tip));
+            tip.is_some_and(|tip| !self.is_in_force(&tip.state, credential))
+        };
+        let look_beside_log = async {
+            while !is_revoked() {
+                _ = self.read_stored_evidence().await;
+                sleep(4 * LEASE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = Box::pin(self.control.watch(is_revoked, || true)) => {}
+            () = Box::pin(look_beside_log), if matches!(credential, Credential::Key(_)) => {}
+        }
     }
 
     async fn check_takes_writes(&self) -> Result<()> {

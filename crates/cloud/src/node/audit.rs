@@ -7,7 +7,7 @@ use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
-use crate::audit::{Copied, Cursor, Event, Round};
+use crate::audit::{AuditLog, Copied, Cursor, Event, Round};
 use crate::control::{Control, Edit, Entry};
 use crate::{Error, Result};
 
@@ -20,10 +20,12 @@ impl Cloud {
         if self.control.refresh().await?.state.restored_version() > 0 {
             after.check_names_history()?;
         }
-        let (mut events, mut next) = self.audit.page(after, limit).await?;
+        let scratch = self.scratch();
+        let audit = scratch.as_ref().map_or(&self.audit, |scratch| &scratch.audit);
+        let (mut events, mut next) = audit.page(after, limit).await?;
         if events.len() < limit {
-            self.update_audit().await?;
-            (events, next) = self.audit.page(after, limit).await?;
+            audit.copying.run(|| self.copy_to_audit(audit)).await?;
+            (events, next) = audit.page(after, limit).await?;
         }
         let control = &self.control.refresh().await?.state;
         let entries = events.into_iter().map(|event| entry(event, control)).collect();
@@ -49,9 +51,12 @@ impl Cloud {
         log.append(&Default::default(), first, Body::default()).await.map(drop)
     }
 
-    /// Copies every write that was confirmed before this call.
+    /// Copies every write that was confirmed before this call, unless the cloud is closed.
     pub async fn update_audit(&self) -> Result<()> {
-        self.audit.copying.run(|| self.copy_to_audit()).await
+        match self.scratch() {
+            Some(_) => Ok(()),
+            None => self.audit.copying.run(|| self.copy_to_audit(&self.audit)).await,
+        }
     }
 
     /// The same before logs are collected. A damaged audit must not keep records from being erased.
@@ -59,8 +64,8 @@ impl Cloud {
         skipping_damage(self.update_audit().await).map(drop)
     }
 
-    async fn copy_to_audit(&self) -> Result<()> {
-        let (audit, mut lost_races) = (&self.audit, 0);
+    async fn copy_to_audit(&self, audit: &AuditLog) -> Result<()> {
+        let mut lost_races = 0;
         while lost_races < ATTEMPTS {
             let (tip, names) = (audit.log.refresh().await?, audit.note_names().await?);
             let (mut round, is_whole) = self.logged_since(&tip.state).await?;

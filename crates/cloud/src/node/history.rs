@@ -28,12 +28,17 @@ impl Cloud {
         version: u64,
         floors: &TimeFloors,
         merged_version: u64,
+        is_drill: bool,
         other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
         self.require_history().await?;
         let edits = |control: &Control| {
             let (mut edits, mut floors) = (other_edits(control)?, floors.clone());
             let mut history = History::new(&self.context.host, version);
+            // A drill's witnesses must not close the live cloud.
+            if let Some(earlier) = control.history().filter(|_| !is_drill) {
+                history.succeed(earlier);
+            }
             floors.inherit(control.history());
             floors.apply_to(&mut history);
             history.merged_version = merged_version.max(control.merged_version());

@@ -2,12 +2,14 @@
 
 mod access;
 mod audit;
+pub(crate) mod authority;
 mod backup;
 mod cache;
 mod changes;
 mod clock;
 mod closure;
 mod cloud;
+mod contents;
 mod control_edits;
 mod device_writes;
 mod fleet_metrics;
@@ -41,6 +43,7 @@ use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
 use cellsync_store::probe;
+pub(crate) use closure::Revokee;
 pub(crate) use cloud::Cloud;
 pub(crate) use device_writes::RegionReport;
 use futures::FutureExt;
@@ -87,11 +90,11 @@ impl Node {
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
-        cloud.load_sightings();
         if cloud.is_unrestored().await? {
             tracing::warn!("{}", Error::unrestored());
         }
         cloud.start_clock(store_now_ms).await?;
+        Box::pin(cloud.look_for_closure()).await?;
         cloud.prepare_format().await?;
         cloud.cluster.beat().await?;
         cloud.begin_audit().await?;

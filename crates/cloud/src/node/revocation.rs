@@ -18,6 +18,9 @@ const REGIONS_AT_ONCE: usize = 64;
 impl Cloud {
     /// Completes the revocation of the key with this id or name, which `control` has.
     pub async fn shut_out_key(&self, control: &Control, id_or_name: &str) -> Result<()> {
+        if self.leaves_logs_alone().await? {
+            return Ok(());
+        }
         self.shut_out(control.regions.iter().cloned().collect()).await?;
         for key in control.revoked_keys(id_or_name).filter(|_| control.collection().is_some()) {
             match self.vectors(control)?.publisher.overtake_proposal(key).await {
@@ -33,10 +36,18 @@ impl Cloud {
 
     /// The same for the retired tokens of `devices`.
     pub async fn shut_out_tokens(&self, control: &Control, devices: &[&str]) -> Result<()> {
+        if self.leaves_logs_alone().await? {
+            return Ok(());
+        }
         let devices = devices.iter().filter_map(|&name| control.devices.get(name));
         let written = devices.flat_map(|device| device.write_regions());
         let existing = written.filter(|&region| control.regions.contains(region));
         self.shut_out(existing.cloned().collect()).await
+    }
+
+    /// No write passes its check in a closed cloud, where the next slots' names are those of lost ones.
+    async fn leaves_logs_alone(&self) -> Result<bool> {
+        Ok(self.is_closed().await? && self.cluster.is_of_one_release())
     }
 
     async fn shut_out(&self, regions: BTreeSet<String>) -> Result<()> {

@@ -23,7 +23,12 @@ pub(crate) struct Vectors {
 impl Cloud {
     /// The publisher and its collection, which a write or an enrolment must have fixed.
     pub fn vectors(&self, control: &Control) -> Result<Arc<Vectors>> {
-        let mut vectors = self.vectors.lock();
+        let scratch = self.scratch();
+        let (vectors, context, cache) = match scratch.as_deref() {
+            Some(scratch) => (&scratch.vectors, &scratch.context, &scratch.cache),
+            None => (&self.vectors, &self.context, &self.cache),
+        };
+        let mut vectors = vectors.lock();
         if let Some(vectors) = vectors.as_ref() {
             return Ok(vectors.clone());
         }
@@ -31,8 +36,7 @@ impl Cloud {
         let collection = control.collection().ok_or_else(empty)?;
         let space = collection.space().map_err(|error| Error::Damaged(error.to_string()))?;
         let tuning = self.context.tuning.publish.clone();
-        let publisher =
-            Publisher::new(self.context.clone(), self.cache.clone(), &collection, tuning)?;
+        let publisher = Publisher::new(context.clone(), cache.clone(), &collection, tuning)?;
         let new = Vectors { collection, space, publisher, served: Mutex::default() };
         Ok(vectors.insert(Arc::new(new)).clone())
     }

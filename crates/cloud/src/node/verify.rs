@@ -2,8 +2,10 @@
 
 use cellsync_admin::Verified;
 use cellsync_store::{AUTHORITY, SALT};
+use serde::de::IgnoredAny;
 
-use super::Cloud;
+use super::closure::REVOCATIONS;
+use super::{Cloud, authority};
 use crate::audit::Copied;
 use crate::control::Control;
 use crate::{Error, Result};
@@ -26,6 +28,10 @@ impl Cloud {
         for name in [SALT, AUTHORITY] {
             // That checks its digest.
             noting_damage(self.context.store.get_value::<()>(&name.into()).await, &mut found)?;
+        }
+        noting_damage(authority::check_not_lost(&self.context.store).await, &mut found)?;
+        for path in self.context.store.list_digests(&REVOCATIONS.into()).await? {
+            noting_damage(self.context.store.get_value::<IgnoredAny>(&path).await, &mut found)?;
         }
         found.faults.extend(self.verify_requests().await?);
         if control.collection().is_some() {

@@ -26,13 +26,20 @@ pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result
     }
     let note = cache.join(LAST_STORE);
     let has_served_it = if_found(fs::read(&note))?.is_some_and(|last| last == name(location));
-    if has_served_it && store.is_empty(&"control".into()).await? {
+    if !store.is_empty(&"control".into()).await? {
+        return Ok(());
+    }
+    if has_served_it {
         return Err(Error::Conflict(format!(
             "the store {location} is empty, though this node has served a cloud from it. Is its \
              volume mounted? To start a new cloud there, remove {}",
             note.display()
         )));
     }
+    tracing::warn!(
+        "the store {location} is empty, so this node begins a new cloud. If it should have joined \
+         one, stop it, and check the store's name and that its volume is mounted"
+    );
     Ok(())
 }
 

@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tickets::Tickets;
 pub(super) use tickets::allow_ticket;
 
+use crate::node::authority::{check_not_lost, mark_issued};
 use crate::{Error, Result};
 
 /// What a node serves, and the authority that its peers are checked against.
@@ -77,7 +78,9 @@ impl Identity {
                     .into(),
             ));
         }
+        check_not_lost(store).await?;
         let authority = store.get_or_create(&path, new_authority).await?;
+        mark_issued(store).await?;
         let issue = || {
             let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&authority.key_pem)?);
             let (mut params, key) = (CertificateParams::new(names)?, new_key()?);

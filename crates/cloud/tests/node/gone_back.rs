@@ -1,5 +1,7 @@
 //! A store that has gone back, as to a snapshot, closes the cloud until it is restored.
 
+mod putting_back;
+
 use cellsync_cloud::Tuning;
 use cellsync_protocol::v2::{self, Witness, codes};
 use cellsync_protocol::{WipeOrder, open, routes};
@@ -148,8 +150,8 @@ async fn a_node_that_restarts_finds_out_by_its_cache_unless_it_serves_another_st
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_is_altered_or_of_another_history_closes_nothing() {
-    let (_, lost, tablet, snapshot) = cloud().await;
+async fn a_witness_that_is_altered_or_of_an_earlier_history_or_a_drill_closes_nothing() {
+    let (cluster, lost, tablet, snapshot) = cloud().await;
     let sound = witnesses(&tablet, &lost).await.remove(0);
     let alterations: [fn(&mut Witness); 4] = [
         |witness| witness.position.slot += 1,
@@ -167,7 +169,11 @@ async fn a_witness_that_is_altered_or_of_another_history_closes_nothing() {
     let restored = snapshot.start_idle().await;
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     assert!(is_served(&tablet, &restored, &seen).await);
-    assert!(is_served(&tablet, &lost, &witnesses(&tablet, &restored).await).await);
+
+    let drill = cluster.backup_by_command(&lost).await.start_idle().await;
+    drill.ok("POST /v1/restore", json!({"drill": true})).await;
+    let seen = witnesses(&Tablet::enroll(&drill, "t", "north").await, &drill).await;
+    assert!(is_served(&tablet, &lost, &seen).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -242,4 +248,18 @@ async fn a_running_node_confirms_no_write_on_a_snapshot_from_before_the_last_res
 
     node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     assert!(!is_read_only(&node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_closes_a_snapshot_from_before_any_number_of_restores() {
+    let (_, node, tablet, snapshot) = cloud().await;
+    for _ in 0..2 {
+        node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        let seen = witnesses(&tablet, &node).await;
+        let old = snapshot.backup().start_idle().await;
+        assert_eq!(poll(&tablet, &old, &seen).await, closed());
+        assert!(is_read_only(&old).await);
+        old.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        assert!(is_served(&tablet, &old, &seen).await);
+    }
 }

@@ -135,3 +135,19 @@ fn paths(tls: &Tls) -> [&PathBuf; 2] {
     let Tls::Files { cert, key, .. } = tls else { panic!("it has no files") };
     [cert, key]
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_authority_is_reported_and_is_made_anew_only_if_all_of_tls_is_removed() {
+    use object_store::ObjectStoreExt;
+    let (site, tls) = (Site::new(), || Tls::Private { names: Vec::new() });
+    site.start("a", tls()).await.stop().await;
+    let store = cellsync_store::backend::open(&site.store, false).await.unwrap().objects;
+    store.delete(&"tls/authority".into()).await.unwrap();
+    assert!(site.at().verify().await.unwrap().faults.concat().contains("tls/authority"));
+    let config = site.config("127.0.0.1:0", "b", tls());
+    let error = cellsync_cloud::serve(config, |_| (), async {}).await.unwrap_err();
+    assert!(error.to_string().contains("from a backup"), "{error}");
+
+    store.delete(&"tls/issued".into()).await.unwrap();
+    site.start("a", tls()).await.stop().await;
+}

@@ -12,6 +12,7 @@ mod hedge;
 mod hiding;
 mod identity;
 mod listing;
+mod overlay;
 mod probe;
 mod progress;
 mod retries;

@@ -37,9 +37,8 @@ use settle::Deferred;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::clock::UNKNOWN_TIME;
-use super::restore::RESTORED_VERSION;
-use super::{Cloud, Node};
+use super::contents::Kind;
+use super::{Cloud, Node, authority};
 use crate::control::Control;
 use crate::requests::claims;
 use crate::{Error, Result};
@@ -247,6 +246,12 @@ impl Copier<'_> {
         let notes = self.list_both("audit/notes".into()).await?;
         self.deferred.lock().gone_audit_notes = notes.only_copied().collect();
         self.defer_notes(notes.stored.into_keys().collect()).await?;
+        // So is a revocation, once the control log has it.
+        for folder in Kind::Notes.names() {
+            let notes = self.list_both(folder.into()).await?;
+            self.note_obsolete(notes.only_copied());
+            self.defer_notes(notes.stored.into_keys().collect()).await?;
+        }
         self.lone_log("audit").await?;
         let control = loop {
             self.lone_log("control").await?;
@@ -262,7 +267,15 @@ impl Copier<'_> {
             }
         };
         self.claims(from).await?;
-        for name in [AUTHORITY, RESTORED_VERSION, UNKNOWN_TIME] {
+        if let Some((_, newer)) = self.changed_note(AUTHORITY.into()).await? {
+            with_retries(|| authority::set_aside(self.to)).await?;
+            with_retries(|| authority::replace(self.to, newer.clone())).await?;
+        }
+        if let Err(Error::Damaged(fault)) = authority::check_not_lost(self.from).await {
+            tracing::warn!("{fault}");
+        }
+        with_retries(|| authority::copy_marks(self.from, self.to)).await?;
+        for name in Kind::Mark.names() {
             if let Some(note) = self.changed_note(name.into()).await? {
                 self.put_note(note).await?;
             }

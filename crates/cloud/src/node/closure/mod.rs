@@ -8,7 +8,10 @@
 //! or in a later one. So a restore opens it by beginning another history, and so does putting the slot back.
 
 mod cached;
+mod revocations;
+mod scratch;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::v2::Witness;
@@ -18,6 +21,10 @@ use cellsync_store::stored;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
+use revocations::PendingRevocation;
+pub(super) use revocations::REVOCATIONS;
+pub(crate) use revocations::Revokee;
+use scratch::Scratch;
 use tokio::time::{Instant, sleep};
 
 use super::Cloud;
@@ -40,9 +47,33 @@ pub(crate) struct Closure {
     verdicts: Coalesced<Result<()>>,
     /// What the cache was last given.
     cached: Mutex<Vec<Sighting>>,
+    /// Those that were stored beside the evidence.
+    revocations: Mutex<Vec<PendingRevocation>>,
+    scratch: Mutex<Option<Arc<Scratch>>>,
 }
 
 impl Cloud {
+    /// Has a node that starts find out whether the cloud is closed, before it publishes anything.
+    pub(super) async fn look_for_closure(&self) -> Result<()> {
+        self.load_sightings();
+        // The evidence may have been removed by hand.
+        if !self.read_pending_revocations().await?.is_empty() {
+            self.context.sightings.doubt(self.harmless_sighting());
+        }
+        self.read_stored_evidence().await?;
+        // If that fails, the doubts stay and are weighed again.
+        _ = self.check_sightings().await;
+        Ok(())
+    }
+
+    /// Whether [`Cloud::check_sightings`] finds the cloud closed.
+    pub async fn is_closed(&self) -> Result<bool> {
+        match self.check_sightings().await {
+            Err(Error::RestoreNeeded(_)) => Ok(true),
+            checked => checked.map(|()| false),
+        }
+    }
+
     /// Fails with [`Error::RestoreNeeded`] if the cloud is closed.
     pub async fn check_open(&self) -> Result<()> {
         self.read_stored_evidence().await?;
@@ -65,9 +96,9 @@ impl Cloud {
             Some(tip) => tip,
             None => self.control.refresh().await?,
         };
-        let restored = control.state.restored_history();
         let mut sightings = Vec::new();
         for witness in witnesses.iter().filter(|witness| control.state.has_signed(witness)) {
+            let restored = Some(witness.history).filter(|id| id.version > 0);
             sightings.push(self.control.sighting(restored, witness.control));
             sightings.push(self.region(&witness.region).log().sighting(restored, witness.position));
         }
@@ -90,6 +121,10 @@ impl Cloud {
                 Err(Error::Damaged(_)) => None,
                 found => found?,
             };
+            if found.is_some() {
+                let pending = Box::pin(self.read_pending_revocations()).await?;
+                *self.closure.revocations.lock() = pending;
+            }
             found.iter().for_each(|sighting| self.context.sightings.doubt(sighting.clone()));
             *self.closure.stored.lock() = Some((found, began));
             Ok(())
@@ -111,8 +146,7 @@ impl Cloud {
         let (store, path) = (&self.context.store, Path::from(EVIDENCE));
         store.mark_snapshot_unrestored().await?;
         if store.get(&path).await?.is_none_or(|bytes| stored::digest(&path, &bytes).is_err()) {
-            let nothing = self.control.sighting(None, Tip::<Control>::default().position());
-            store.put(&path, stored::seal_tagged(&nothing)).await?;
+            store.put(&path, stored::seal_tagged(&self.harmless_sighting())).await?;
         }
         sleep(LEASE).await;
         Ok(())
@@ -136,6 +170,10 @@ impl Cloud {
         Ok(self.lost_among(control, sightings).await?.into_iter().next())
     }
 
+    fn harmless_sighting(&self) -> Sighting {
+        self.control.sighting(None, Tip::<Control>::default().position())
+    }
+
     fn stored_evidence(&self) -> Option<Sighting> {
         self.closure.stored.lock().clone().and_then(|(stored, _)| stored)
     }
@@ -148,6 +186,12 @@ impl Cloud {
         // A restore puts the lost slots back before the revocations, and opens the cloud as it ends.
         if lost.is_empty() && self.context.store.is_unrestored().await? {
             return Err(Error::unrestored());
+        }
+        if lost.is_empty() {
+            Box::pin(self.log_pending_revocations()).await?;
+            self.end_scratch();
+        } else {
+            self.begin_scratch();
         }
         for harmless in doubted.iter().filter(|sighting| !lost.contains(sighting)) {
             self.context.sightings.dismiss(harmless);

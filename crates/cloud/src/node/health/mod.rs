@@ -204,6 +204,15 @@ impl HealthRecords {
         Ok(host.offload(|| all.reduce(DeviceReports::merge).unwrap_or_default()).await)
     }
 
+    /// Takes in what the nodes of a `lost` store have saved, where nodes of their names have saved here too.
+    pub async fn merge_from(&self, lost: &HealthRecords) -> Result<()> {
+        for (path, heard) in lost.saved().await? {
+            let all = heard.merge(self.load(&path).await?);
+            self.context.store.put_value(&path, &Saved::new(all)).await?;
+        }
+        Ok(())
+    }
+
     /// Removes the objects of nodes that have nothing newer to say than the others.
     pub async fn collect(&self) -> Result<()> {
         let saved = self.saved().await?;

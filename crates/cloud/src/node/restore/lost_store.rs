@@ -20,8 +20,9 @@ use super::lost_region::LostRegion;
 use super::parting::COPY_IS_AHEAD;
 use crate::audit::Copied;
 use crate::control::{Control, Edit, Entry};
-use crate::node::Cloud;
+use crate::node::contents::Kind;
 use crate::node::verify::short_log;
+use crate::node::{Cloud, authority};
 use crate::{Error, Result};
 
 /// A lost store, as far as it can be read.
@@ -187,9 +188,11 @@ impl Cloud {
         issued.floors.inherit(theirs.history());
         let control = &Box::pin(self.carry_control(lost, &versions, author, &mut report)).await?;
         self.adopt_requests(lost.cloud).await?;
-        if let Some(authority) = authority.flatten() {
-            self.context.store.put(&AUTHORITY.into(), authority).await?;
+        if let Some(newer) = authority.flatten() {
+            authority::replace(&self.context.store, newer).await?;
         }
+        authority::copy_marks(&lost.cloud.context.store, &self.context.store).await?;
+        self.carry_notes(lost).await?;
         let mut jobs = Vec::new();
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
             jobs.push((name.clone(), async move {
@@ -202,6 +205,20 @@ impl Cloud {
         }
         report.absorb(self.side_by_side(control, jobs).await?);
         Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }))
+    }
+
+    /// A note that both stores have is newer in the lost one, unless this one has served.
+    async fn carry_notes(&self, lost: &LostStore<'_>) -> Result<()> {
+        let (own, theirs) = (&self.context.store, &lost.cloud.context.store);
+        for folder in Kind::Notes.names().into_iter().map(Path::from) {
+            if lost.restored == RestoredStore::Copy {
+                let notes = theirs.list(&folder).await?;
+                own.copy_from(theirs, notes.into_iter().map(|note| note.location)).await?;
+            } else {
+                own.copy_missing(theirs, &folder).await?;
+            }
+        }
+        self.health.merge_from(&lost.cloud.health).await
     }
 
     async fn examine_regions(
@@ -317,6 +334,7 @@ impl Cloud {
     async fn newer_authority(&self, lost: &LostStore<'_>) -> Result<Option<bytes::Bytes>> {
         let path = Path::from(AUTHORITY);
         let read = async |cloud: &Cloud| {
+            authority::check_not_lost(&cloud.context.store).await?;
             let bytes = cloud.context.store.get(&path).await?;
             bytes
                 .map(|bytes| cellsync_store::stored::digest(&path, &bytes).map(|_| bytes))
@@ -326,10 +344,10 @@ impl Cloud {
             Err(Error::Damaged(_)) => None,
             own => own?,
         };
-        // Only a node on a snapshot can have made another that no tablet was given.
+        // A backup's may have been replaced since, and a node may have made one on a snapshot.
         match (own, read(lost.cloud).await) {
             (Some(_), Err(Error::Damaged(_))) => Ok(None),
-            (Some(_), _) if lost.restored != RestoredStore::Snapshot => Ok(None),
+            (Some(_), _) if lost.restored == RestoredStore::Successor => Ok(None),
             (own, theirs) => Ok(theirs?.filter(|theirs| own.as_ref() != Some(theirs))),
         }
     }

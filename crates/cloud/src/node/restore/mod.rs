@@ -32,8 +32,10 @@ use crate::{Error, Result};
 /// A restore jumps to the time in milliseconds, times this. So it passes every version that an
 /// earlier restore led to, unless a region made a million a second since. It lasts until 2248.
 const VERSIONS_PER_MS: u64 = 1 << 10;
-/// No restore has issued a version as high as this, so a device that reports one is wrong.
-const IMPLAUSIBLE: u64 = 1 << 52;
+/// A device that reports a version as high as this is not believed. The calendar leads there in 2074.
+const IMPLAUSIBLE: u64 = 3 << 50;
+/// An operator may ask for far more, and so can pass wherever a false report has led.
+const MAX_ABOVE: u64 = 1 << 52;
 /// How far a restore jumps if the calendar is behind the versions. It is more than a region makes
 /// between backups.
 const VERSION_MARGIN: u64 = 1 << 32;
@@ -76,8 +78,8 @@ impl Cloud {
         lost: Option<&Cloud>,
         command: Command,
     ) -> Result<Restored> {
-        if above >= IMPLAUSIBLE {
-            return Err(Error::Invalid(format!("above must be less than {IMPLAUSIBLE}")));
+        if above >= MAX_ABOVE {
+            return Err(Error::Invalid(format!("above must be less than {MAX_ABOVE}")));
         }
         let store = &self.context.store;
         self.remove_unfinished_grafts().await?;
@@ -109,6 +111,7 @@ impl Cloud {
             };
             let (carried, merged_version) = outcome.unzip();
             self.require_history().await?;
+            Box::pin(self.log_pending_revocations()).await?;
             let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
             // Nothing says whether the lost feeds had readers.
             for region in versions.keys().filter(|_| lost.is_none()) {
@@ -141,6 +144,7 @@ impl Cloud {
                 version,
                 &issued.floors,
                 merged_version.unwrap_or(0),
+                drill,
                 last_edits,
             )
             .await?;

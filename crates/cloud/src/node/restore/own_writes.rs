@@ -375,6 +375,14 @@ impl OwnWrites {
         self.rollbacks.iter().any(|&(_, undo, of)| (of, undo.to) == (Some(origin), to))
     }
 
+    /// The version that the back office has gone back to here, if that still holds and is no later
+    /// than `fork_version`. Such a rollback also undoes what the back office wrote in the lost store.
+    pub fn rollback_past(&self, fork_version: u64) -> Option<u64> {
+        let holding = self.rollbacks.iter().filter(|(version, ..)| !self.rolled_back.has(*version));
+        let own = holding.filter(|(.., origin)| origin.is_none());
+        own.map(|(_, undo, _)| undo.to).find(|&to| to <= fork_version)
+    }
+
     pub fn version_of(&self, origin: u64) -> Option<u64> {
         self.versions.get(&origin).copied()
     }

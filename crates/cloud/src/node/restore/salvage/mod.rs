@@ -68,6 +68,10 @@ struct Progress {
     origins: OrdMap<u64, u64>,
     /// The versions that they went back to.
     refused_rollbacks: Vec<u64>,
+    /// Whether the lost store has deleted the region, which no rollback undoes.
+    is_past_deletion: bool,
+    /// The version of the restored store's rollback that has undone a lost delete or rollback.
+    undone_to: Option<u64>,
     /// The ids of the held captures that the restored store had shared.
     held_again: OrdSet<String>,
     carried: Carried,
@@ -135,6 +139,11 @@ impl Cloud {
                 .kept
                 .push(format!("the writes to these ids of {name}: {}", listing(count, ids)));
         }
+        carried.kept.extend(salvage.progress.undone_to.map(|to| {
+            format!(
+                "the rollback of {name} to version {to}, which undoes the lost admin writes too"
+            )
+        }));
         let held = Vec::from_iter(salvage.progress.held_again.iter().map(String::as_str));
         if !held.is_empty() {
             let what = "captures that were shared here, and are held again";
@@ -240,7 +249,16 @@ impl Salvage<'_> {
     ) -> Result<()> {
         let mut removals = Vec::new();
         for logged in acts {
+            progress.is_past_deletion |=
+                matches!(logged.act, Act::DeleteRegion | Act::DeleteOlderPart);
             match &logged.act {
+                Act::Remove(Removal { record: Some(Writer::BackOffice), .. })
+                | Act::Rollback { .. }
+                    if self.rolled_back_to(progress).is_some() =>
+                {
+                    progress.undone_to = self.rolled_back_to(progress);
+                    progress.passed.insert(WriteId::Origin(logged.first_version()));
+                }
                 Act::Upload(run) if self.is_left_to_device(head, run, progress).await? => {
                     let deletes = run.writes.iter().filter(|write| !write.is_add);
                     let whole = |it: &SentWrite| {
@@ -260,6 +278,12 @@ impl Salvage<'_> {
         }
         self.remove(removals, &acts[0], commit, progress);
         Ok(())
+    }
+
+    /// The version that the restored store was rolled back to, if that undoes the next lost admin write.
+    fn rolled_back_to(&self, progress: &Progress) -> Option<u64> {
+        let is_reached = !progress.is_past_own && !progress.is_past_deletion;
+        self.own.rollback_past(self.lost.fork_version.filter(|_| is_reached)?)
     }
 
     fn later(&self, id: &str, timestamp: Timestamp, progress: &Progress) -> Later {

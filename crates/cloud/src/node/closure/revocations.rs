@@ -1,0 +1,165 @@
+//! The revocations that a closed cloud confirms.
+//!
+//! In the control log they would take the names of lost slots. Putting those back would then undo
+//! them, or break the log. So each waits in an object of its own, which nodes read along with the
+//! evidence, and is logged before the cloud opens.
+
+use std::sync::Arc;
+
+use cellsync_protocol::Digest;
+use cellsync_region::verdicts::Remembers;
+use cellsync_region::{Author, Ticket};
+use cellsync_store::log::{State, Tip};
+use cellsync_store::stored;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::{LEASE, PARALLEL_CHECKS};
+use crate::control::{Control, Edit, Entry, Subject};
+use crate::node::Cloud;
+use crate::requests::Attempt;
+use crate::{Error, Result};
+
+pub(in crate::node) const REVOCATIONS: &str = "revocations";
+
+/// Whose access a request ends. A name also stands for what the lost slots have issued under it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Revokee {
+    Device { name: String, wipe: bool },
+    Key { name: Option<String> },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PendingRevocation {
+    request: Digest,
+    since_slot: u64,
+    author: Author,
+    revokee: Revokee,
+    /// The hashes of the keys that it was known to end.
+    keys: Vec<Digest>,
+}
+
+impl Revokee {
+    fn subject(&self) -> Option<Subject> {
+        match self.clone() {
+            Revokee::Device { name, wipe } => Some(Subject::Revocation { device: name, wipe }),
+            Revokee::Key { name } => name.map(Subject::KeyName),
+        }
+    }
+}
+
+impl PendingRevocation {
+    fn path(&self) -> Path {
+        Path::from(REVOCATIONS).join(self.request.to_string())
+    }
+
+    fn edits(&self, control: &Control) -> Vec<Edit> {
+        match &self.revokee {
+            Revokee::Device { name, wipe } => control.revoke(name, *wipe).unwrap_or_default(),
+            Revokee::Key { name } => {
+                let mut keys = self.keys.clone();
+                let named = name.iter().flat_map(|name| control.keys_named(name));
+                keys.extend(named.filter(|hash| !self.keys.contains(hash)));
+                keys.retain(|hash| control.keys.get(hash) != Some(&None));
+                keys.into_iter().map(|hash| Edit::Key(hash, None)).collect()
+            }
+        }
+    }
+}
+
+impl Cloud {
+    /// Makes the edits of a revocation hold, whether or not the cloud is open.
+    pub async fn revoke(
+        &self,
+        attempt: Attempt,
+        revokee: Revokee,
+        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        let subject = revokee.subject();
+        let closure = match self.check_sightings().await {
+            Err(Error::RestoreNeeded(closure)) if attempt.earlier.is_none() => closure,
+            Ok(()) | Err(Error::RestoreNeeded(_)) => {
+                return self.edit_subject(attempt, subject, decide).await;
+            }
+            Err(error) => return Err(error),
+        };
+        // The lost slots may have what is unknown here, and a refusal would have to be logged.
+        let edits = decide(&self.current_access().await?.state)
+            .map_err(|refusal| Error::RestoreNeeded(format!("{refusal}, and {closure}")))?;
+        let key = |edit: &Edit| if let Edit::Key(hash, _) = edit { Some(*hash) } else { None };
+        let keys = edits.iter().filter_map(key).collect();
+        let Ticket { request, since_slot, author } = attempt.ticket;
+        let pending = PendingRevocation { request, since_slot, author, revokee, keys };
+        self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
+        // Nodes of 0.3.0 heed only the log.
+        if !self.cluster.is_of_one_release() {
+            self.edit_subject(Attempt { is_repeatable: true, ..attempt }, subject, decide).await?;
+        }
+        sleep(LEASE).await;
+        // Whoever opens the cloud after this check finds the revocation.
+        match self.check_open().await {
+            Ok(()) => self.log_pending_revocations().await?,
+            Err(Error::RestoreNeeded(_)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.current_access().await?.state.clone())
+    }
+
+    /// A fresh tip of the control log, [with the pending revocations](Cloud::with_pending_revocations).
+    pub async fn current_access(&self) -> Result<Arc<Tip<Control>>> {
+        Ok(self.with_pending_revocations(self.control.refresh().await?))
+    }
+
+    /// What keys and tokens are judged by. Nothing may be appended to it.
+    pub fn with_pending_revocations(&self, mut tip: Arc<Tip<Control>>) -> Arc<Tip<Control>> {
+        for pending in &*self.closure.revocations.lock() {
+            if tip.state.recall(pending.request).is_none() {
+                let (slot, entry) = (tip.slot + 1, Entry::of(pending.edits(&tip.state)));
+                Arc::make_mut(&mut tip).state.apply(slot, &entry);
+            }
+        }
+        tip
+    }
+
+    /// Moves the pending revocations into the control log, each once.
+    pub(in crate::node) async fn log_pending_revocations(&self) -> Result<()> {
+        let all = self.read_pending_revocations().await?;
+        for pending @ &PendingRevocation { request, since_slot, author, .. } in &all {
+            let since_slot = since_slot.max(self.control.floor().await? - 1);
+            let ticket = Ticket { request, since_slot, author };
+            let attempt = Attempt { ticket, earlier: None, is_repeatable: true };
+            self.edit_subject(attempt, pending.revokee.subject(), |it| Ok(pending.edits(it)))
+                .await?;
+        }
+        if !all.is_empty() {
+            // By then no node trusts a read of the log that lacks them.
+            sleep(LEASE).await;
+            self.context
+                .store
+                .delete_all(all.iter().map(PendingRevocation::path).collect())
+                .await?;
+        }
+        self.closure.revocations.lock().clear();
+        Ok(())
+    }
+
+    pub(super) async fn read_pending_revocations(&self) -> Result<Vec<PendingRevocation>> {
+        let store = &self.context.store;
+        let read = |path: Path| async move {
+            let known =
+                self.closure.revocations.lock().iter().find(|it| it.path() == path).cloned();
+            if known.is_some() {
+                return Ok(known);
+            }
+            match store.get_value(&path).await {
+                // It stays, so that `verify` and `restore` report it.
+                Err(Error::Damaged(_)) => Ok(None),
+                found => found,
+            }
+        };
+        let reads = stream::iter(store.list_digests(&REVOCATIONS.into()).await?).map(read);
+        reads.buffered(PARALLEL_CHECKS).try_filter_map(async |it| Ok(it)).try_collect().await
+    }
+}

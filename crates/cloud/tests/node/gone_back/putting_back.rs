@@ -1,0 +1,128 @@
+//! A closed cloud leaves the names of the lost objects free, so that they can be put back.
+
+use super::*;
+
+async fn put_back(lost: &Cluster, store: &Cluster, overwrites: bool) {
+    let present = store.stored("").await;
+    for (name, bytes) in lost.stored("").await {
+        if overwrites || !present.contains_key(&name) {
+            store.objects.put(&name.into(), bytes.into()).await.unwrap();
+        }
+    }
+}
+
+/// A closed cloud that has confirmed the revocation of a `key`, and the wipe of a `stolen` tablet.
+struct Incident {
+    lost: Cluster,
+    closed: Cluster,
+    nodes: [Member; 2],
+    stolen: Tablet,
+    key: String,
+}
+
+impl Incident {
+    async fn stage() -> Incident {
+        let (lost, node, honest, _) = cloud().await;
+        let stolen = Tablet::enroll(&node, "stolen", "north").await;
+        let key = node.ok("POST /v1/keys", json!({"role": "read_only", "name": "leaver"})).await;
+        let snapshot = lost.backup();
+        for seq in 1..=3 {
+            Tablet::enroll(&node, &format!("later-{seq}"), "north").await;
+            honest.capture(&node, seq).await;
+        }
+        let seen = witnesses(&honest, &node).await;
+        lost.kill(&node);
+        let nodes = [snapshot.start().await, snapshot.start().await];
+        assert_eq!(poll(&honest, &nodes[0], &seen).await, closed());
+        for (path, status) in
+            [("keys/leaver", 200), ("devices/stolen?wipe=true", 200), ("devices/later-1", 503)]
+        {
+            let request = nodes[0].request(&format!("DELETE /v1/{path}"));
+            let request = request.header("idempotency-key", path).body(().into()).unwrap();
+            assert_eq!(nodes[0].send(request).await.status(), status, "{path}");
+        }
+        let key = key["key"].as_str().unwrap().into();
+        let incident = Incident { lost, closed: snapshot, nodes, stolen, key };
+        incident.check_shut_out(&incident.nodes[1]).await;
+        incident
+    }
+
+    async fn check_shut_out(&self, node: &Member) {
+        assert_eq!(node.with_key(&self.key).ask("GET /v1/collection", Value::Null).await.0, 401);
+        assert_eq!(poll(&self.stolen, node, &[]).await, Answer::Wipe);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_clouds_revocations_hold_once_the_lost_objects_are_back() {
+    for (overwrites, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let incident = Incident::stage().await;
+        let Incident { lost, closed, nodes, .. } = &incident;
+        nodes.iter().filter(|_| restarts).for_each(|node| closed.kill(node));
+        put_back(lost, closed, overwrites).await;
+        let mut node = nodes[1].clone();
+        if restarts {
+            closed.objects.delete(&"gone-back".into()).await.unwrap();
+            node = closed.start().await;
+        }
+        incident.check_shut_out(&node).await;
+        node.upsert("north", &["c"]).await;
+        incident.check_shut_out(&node).await;
+        assert_eq!(node.captured("north").await, ["t/1", "t/2", "t/3"]);
+        assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+        let audit = node.get("/v1/audit").await.to_string();
+        assert_eq!((audit.matches("wipe").count(), audit.matches("revoke_key").count()), (1, 1));
+
+        let replacement = Tablet::enroll(&node, "stolen", "north").await;
+        assert!(is_served(&replacement, &closed.start().await, &[]).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_clouds_revocations_outlast_a_backup_and_a_restore() {
+    let incident = Incident::stage().await;
+    let copy = incident.closed.backup_by_command(&incident.nodes[0]).await.start_idle().await;
+    copy.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    incident.check_shut_out(&copy).await;
+
+    let later = incident.lost.backup().backup().start_idle().await;
+    let restore = cellsync_cloud::api::Restore { accept_loss: true, ..Default::default() };
+    later.node.restore_after(incident.closed.objects.clone(), restore).await.unwrap();
+    incident.check_shut_out(&later).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_cloud_answers_reads_without_storing_an_edition_or_a_slot_of_the_audit() {
+    let (lost, node, tablet, _) = cloud().await;
+    node.upsert("north", &["unpublished"]).await;
+    let snapshot = lost.backup();
+    for seq in 1..=3 {
+        tablet.capture(&node, seq).await;
+        node.upsert("north", &["lost"]).await;
+        node.region("north").await;
+        node.get("/v1/audit").await;
+    }
+    let seen = witnesses(&tablet, &node).await;
+    lost.kill(&node);
+
+    let node = snapshot.start_idle().await;
+    assert_eq!(poll(&tablet, &node, &seen).await, closed());
+    let derived = async || (snapshot.stored("published").await, snapshot.stored("audit").await);
+    let before = derived().await;
+    for node in [&node, &snapshot.start().await] {
+        node.get("/v1/regions/north/records/unpublished").await;
+        let query = json!({"vector": vector("unpublished"), "k": 1});
+        let found = node.ok("POST /v1/regions/north/search", query).await;
+        assert_eq!(ids(&found["hits"]), ["unpublished"]);
+        assert_eq!(node.get("/v1/audit").await.to_string().matches("change").count(), 2);
+    }
+    wait(1200).await;
+    assert!(derived().await == before, "the closed cloud has written");
+
+    put_back(&lost, &snapshot, false).await;
+    assert!(is_served(&tablet, &node, &seen).await);
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    assert_eq!(node.region("north").await.1, 6);
+    assert_eq!(node.get("/v1/audit").await.to_string().matches("change").count(), 6);
+    assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+}

@@ -1,0 +1,13 @@
+# A closed cloud took the names of lost slots
+
+**How it showed.** Two independent tests: a closed cloud confirmed revocations and answered reads, and the lost objects were then put back. Copying over everything undid the revocations. Copying only what was missing broke the control log, the editions and the audit.
+
+**Cause.** Revocations, the padding that stops writes under way, publishing for a read and copying into the audit all appended to logs that had lost their ends.
+
+**Fix.** A closed cloud appends to no log. A revocation waits under `revocations/`, holds on every node from there, and is logged once before the cloud opens. Backups and restores take it along. A revocation that would be refused gets the closure's 503, since the lost slots may have that name. Reads publish into an overlay in the node's memory.
+
+**What lost.** Refusing the reads that need publishing would fail the status of any busy cloud. Answering from the last edition would deny records that the snapshot has. Switching one publisher between memory and the store could commit an edition whose blobs were in memory, so the overlay has a publisher of its own.
+
+**Test.** The three in `crates/cloud/tests/node/gone_back/putting_back.rs`.
+
+**Cost.** A closed node lists one folder twice a second, and keeps up to 512 MiB of editions. The audit's newest cursors hold only on that node, and until the cloud opens. A read-only key costs one more read each half second. Beside a node of another release a revocation is logged at once too, as before. A commit that passed its check before the closure, and has been stuck since, is no longer overtaken by such a revocation.

@@ -284,3 +284,16 @@ async fn behind_a_proxy_that_strips_codes_a_false_404_hides_no_object() {
     false_404s.store(100, Relaxed);
     assert!(store.get(&"slots/11".into()).await.is_err());
 }
+
+#[tokio::test]
+async fn keys_that_no_object_can_have_are_left_out_of_a_listing() {
+    let mock = Mock::start().await;
+    let store = open(&mock, &[]).await.unwrap();
+    let own = ["slots/0000000000000001", "slots/0000000000000002"];
+    for key in ["/README", "slots//README", "slots/../up", "slots/Icon&#13;"].iter().chain(&own) {
+        mock.objects.lock().insert(format!("live/{key}"), "bytes".into());
+    }
+    let listed = store.list(&Path::default()).await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|object| object.location.as_ref())), own);
+    assert_eq!(store.any_number_after(&"slots".into(), 2).await.unwrap(), None);
+}

@@ -19,8 +19,10 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
 };
+use object_store::path::Path;
 use object_store::{ClientConfigKey, ClientOptions};
 use parking_lot::Mutex;
+use quick_xml::events::Event;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
@@ -157,11 +159,40 @@ async fn whole_listing(response: HttpResponse) -> Result<HttpResponse, HttpError
         Ok(Listing::ListBucketResult { is_truncated, next_continuation_token })
             if !is_truncated || !next_continuation_token.is_empty() =>
         {
-            Ok(Response::from_parts(head, body.into()))
+            let body = without_odd_keys(&body)
+                .map_err(|fault| HttpError::new(HttpErrorKind::Interrupted, fault))?;
+            Ok(Response::from_parts(head, Bytes::from(body).into()))
         }
         _ => {
             let fault = std::io::Error::other("the answer is no whole listing");
             Err(HttpError::new(HttpErrorKind::Interrupted, fault))
+        }
+    }
+}
+
+/// An object or a folder in a listing.
+#[derive(Deserialize)]
+struct Listed {
+    #[serde(rename = "Key", alias = "Prefix")]
+    key: String,
+}
+
+/// The library fails a whole listing over one key that is no path, such as `a//b`. No node makes one.
+fn without_odd_keys(listing: &[u8]) -> quick_xml::Result<Vec<u8>> {
+    let (mut reader, mut kept) = (quick_xml::Reader::from_reader(listing), Vec::new());
+    loop {
+        let start = reader.buffer_position() as usize;
+        let is_entry = match reader.read_event()? {
+            Event::Eof => return Ok(kept),
+            Event::Start(tag) if matches!(tag.name().0, b"Contents" | b"CommonPrefixes") => {
+                reader.read_to_end(tag.name()).map(|_| true)?
+            }
+            _ => false,
+        };
+        let text = &listing[start..reader.buffer_position() as usize];
+        let is_odd = |Listed { key }| Path::parse(key).is_err();
+        if !(is_entry && quick_xml::de::from_reader(text).is_ok_and(is_odd)) {
+            kept.extend_from_slice(text);
         }
     }
 }

@@ -32,6 +32,10 @@ pub async fn probe(context: &Context) -> Result<Option<u64>> {
     let path = Path::from_iter(["probes", &Digest(context.host.random()).to_string()]);
     let create = |racer: u8| store.create(&path, Bytes::from(vec![racer]));
     let mut won = try_join_all((0..RACERS).map(create)).await?;
+    // S3 may turn every racer away with a conflict.
+    if !won.contains(&true) {
+        store.create_or_get(&path, Bytes::from(vec![0])).await?;
+    }
     won.push(create(RACERS).await?);
     let read = store.get(&path).await?;
     let object = store.head(&path).await?;

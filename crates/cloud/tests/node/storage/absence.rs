@@ -120,3 +120,11 @@ async fn a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted(
     cluster.objects.delete(&name.into()).await.unwrap();
     assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_suspended_bucket_that_lists_no_versions_is_taken() {
+    let cluster = Cluster::new(Tuning { store_lists_no_versions: true, ..Tuning::default() });
+    let version = cluster.start_idle().await.upsert("north", &["a"]).await;
+    let node = cluster.start_on(suspended(&cluster, None)).await.unwrap();
+    assert_eq!(node.upsert("north", &["b"]).await, version + 1);
+}

@@ -64,7 +64,8 @@ impl Cloud {
     pub(super) async fn tell_writers(self: &Arc<Self>) -> Result<()> {
         let Some(control) = self.control.seen() else { return Ok(()) };
         for region in &control.state.regions {
-            if self.region(region).take_news() && self.cluster.writer(region).is_some() {
+            // While this node stands in for the writer, the news has to keep.
+            if self.cluster.writer(region).is_some() && self.region(region).take_news() {
                 let (cloud, region) = (self.clone(), region.clone());
                 self.context
                     .spawn(async move { _ = cloud.cluster.ask_to_publish(&region, 0).await });

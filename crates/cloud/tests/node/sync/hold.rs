@@ -202,3 +202,23 @@ async fn a_delete_ends_a_hold_on_a_writer_that_one_node_passes_over() {
         assert!(confirmed.elapsed() < seconds(2), "{:?}", confirmed.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_a_hold_on_a_writer_that_refused_connections_for_a_moment() {
+    for cut_off in 0..2 {
+        let cluster = Cluster::new(Tuning::default());
+        let nodes = [cluster.start().await, cluster.start().await];
+        nodes[0].upsert("north", &["a"]).await;
+        let idle = Idle::new(&nodes[0], "t").await;
+        wait(20).await;
+        let held = idle.hold(&nodes[cut_off], 19);
+        wait(2).await;
+        cluster.set_reachable(&nodes[cut_off], false);
+        nodes[1 - cut_off].ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+        let confirmed = Instant::now();
+        tokio::time::sleep(seconds(6) / 10).await;
+        cluster.set_reachable(&nodes[cut_off], true);
+        assert_eq!(message(&held.await.unwrap()).unwrap().head, 2);
+        assert!(confirmed.elapsed() < seconds(5), "{:?}", confirmed.elapsed());
+    }
+}

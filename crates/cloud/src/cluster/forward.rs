@@ -112,6 +112,8 @@ impl Cluster {
                 Ok(answer) if answer.status() == StatusCode::REQUEST_TIMEOUT => {
                     self.give_up(&peer, Fault::Stuck);
                 }
+                // The writer may have been started with another key, so this node judges for itself.
+                Ok(answer) if answer.status() == StatusCode::UNAUTHORIZED => break,
                 Ok(answer)
                     if answer.status().is_server_error()
                         && self.has_been_well_for(self.beats(BEATS_OF_SILENCE)) =>

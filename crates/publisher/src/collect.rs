@@ -6,9 +6,11 @@
 //! its publisher was paused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
+use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
 
 use super::Publication;
@@ -23,7 +25,12 @@ const MOST_EMPTY_SNAPSHOTS: u64 = 4096;
 impl Publication {
     /// Compacts, erases and deletes what is due.
     pub async fn collect(&self) -> Result<()> {
-        let (blobs, newest) = (self.blobs.list().await?, self.refresh().await?);
+        let (blobs, mut newest) = (self.blobs.list().await?, self.refresh().await?);
+        if newest.is_stand_in() {
+            // Nodes must agree on the newest snapshot before any blob goes.
+            self.commit_empty().await?;
+            newest = self.refresh().await?;
+        }
         if newest.number == 0 && blobs.is_empty() {
             return Ok(());
         }
@@ -42,7 +49,7 @@ impl Publication {
     pub async fn sweep_collected(&self) -> Result<()> {
         let (blobs, floor) = (self.blobs.list().await?, self.chain.floor().await?);
         if self.refresh().await?.number > 0 {
-            self.sweep_blobs(blobs, &self.chain.read(floor, floor).await?[0].entry).await?;
+            self.sweep_blobs(blobs, &self.first_sound(floor).await?.entry).await?;
         }
         Ok(())
     }
@@ -104,19 +111,22 @@ impl Publication {
         }
         while low < high {
             let middle = (low + high).div_ceil(2);
-            if self
-                .has_lasted(self.chain.read(middle, middle).await?[0].steady_unix_ms(), retention)
-            {
-                low = middle;
-            } else {
-                high = middle - 1;
+            match self.has_lasted(self.first_sound(middle).await?.steady_unix_ms(), retention) {
+                true => low = middle,
+                false => high = middle - 1,
             }
         }
-        Ok(if low == 0 {
-            Snapshot::default()
-        } else {
-            self.chain.read(low, low).await?[0].entry.clone()
-        })
+        Ok(if low == 0 { Snapshot::default() } else { self.first_sound(low).await?.entry.clone() })
+    }
+
+    /// The slot with this `number`, or else the next that can be read.
+    async fn first_sound(&self, mut number: u64) -> Result<Arc<Slot<Snapshot>>> {
+        loop {
+            match self.chain.read(number, number).await {
+                Err(Error::Damaged(_)) if number < self.covering(0).await?.number => number += 1,
+                slots => return Ok(slots?.remove(0)),
+            }
+        }
     }
 
     /// Commits empty snapshots up to the highest number that a blob has, so that it can age. A backup
@@ -133,12 +143,17 @@ impl Publication {
             return Ok(());
         }
         for _ in newest.number..highest {
-            let _alone = self.drafting.lock().await;
-            let parent = self.refresh().await?;
-            let _turn = self.shared.context.jobs.small_publishes.acquire().await;
-            self.commit(&parent, Draft::new(self, &parent, parent.manifest.version).await?).await?;
+            self.commit_empty().await?;
         }
         Ok(())
+    }
+
+    async fn commit_empty(&self) -> Result<()> {
+        let _alone = self.drafting.lock().await;
+        let parent = self.refresh().await?;
+        let _turn = self.shared.context.jobs.small_publishes.acquire().await;
+        let draft = Draft::new(self, &parent, parent.manifest.version).await?;
+        self.commit(&parent, draft).await.map(drop)
     }
 
     /// Deletes the blobs that no snapshot from `oldest` on can need, and says whether any parts are

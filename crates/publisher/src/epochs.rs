@@ -55,6 +55,8 @@ pub struct NewestEpoch(Option<Epoch>);
 impl State for NewestEpoch {
     type Entry = Epoch;
 
+    const IS_LAST_ENTRY: bool = true;
+
     fn apply(&mut self, _: u64, entry: &Epoch) {
         self.0 = Some(entry.clone());
     }
@@ -238,7 +240,8 @@ impl Publisher {
 }
 
 impl Shared {
-    /// An epoch's centroids, if it has any and is still kept.
+    /// An epoch's centroids, if it has any and they can still be read. Without them, a region keeps
+    /// its cells, and the next training starts afresh.
     pub async fn centroids(&self, epoch: u32) -> Result<Option<Centroids>> {
         let epoch = u64::from(epoch);
         if !(1..=self.epochs.refresh().await?.slot).contains(&epoch) {
@@ -250,6 +253,10 @@ impl Shared {
         };
         let (width, centres) = match read.await {
             Err(Error::Gone(_)) => return Ok(None),
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!(%error, "an epoch is lost: run `cellsync retrain`");
+                return Ok(None);
+            }
             centres => (self.space.width(), centres?.remove(0)),
         };
         Ok(Some(self.offload(move || Centroids::new(width, floats(&centres))).await))

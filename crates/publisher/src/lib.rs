@@ -68,6 +68,7 @@ pub use self::publish::{Goal, Published};
 pub use self::search_regions::{RoundOutcome, search_regions};
 pub use self::search_replica::replica_error;
 use self::snapshot::Snapshot;
+pub use self::steps::Holdings;
 use self::storage::disk_cache::{CACHED_LOADS, DiskCache};
 use self::storage::{Blobs, Cache};
 

@@ -72,6 +72,12 @@ impl std::ops::Deref for Latest {
     }
 }
 
+impl Latest {
+    pub fn is_stand_in(&self) -> bool {
+        self.0.is_stand_in()
+    }
+}
+
 impl Publication {
     /// What is published, from memory if that covers `version`, and else from the store.
     pub async fn published(&self, version: u64) -> Result<Published> {

@@ -169,8 +169,14 @@ impl Snapshot {
 impl State for Snapshot {
     type Entry = Snapshot;
 
+    const IS_LAST_ENTRY: bool = true;
+
     fn apply(&mut self, _: u64, entry: &Snapshot) {
         self.clone_from(entry);
+    }
+
+    fn stand_in_for(&mut self, slot: u64) {
+        self.number = slot;
     }
 }
 

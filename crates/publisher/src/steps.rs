@@ -30,17 +30,26 @@ pub struct Holdings {
     damaged: bool,
     receipts_through: u64,
     receipts_of: Option<Held>,
+    is_of_this_log: bool,
+}
+
+impl Holdings {
+    /// For a device whose version is known to be one of this region's log. If that was never
+    /// published, the store has lost its snapshot, and the device starts from the newest.
+    pub fn of_this_log(self) -> Holdings {
+        Holdings { is_of_this_log: true, ..self }
+    }
 }
 
 impl From<&v2::Poll> for Holdings {
     fn from(&v2::Poll { holds, damaged, receipts_through, receipts_of, .. }: &v2::Poll) -> Self {
-        Holdings { holds, damaged, receipts_through, receipts_of }
+        Holdings { holds, damaged, receipts_through, receipts_of, is_of_this_log: false }
     }
 }
 
 impl From<&Poll> for Holdings {
     fn from(&Poll { holds, damaged, receipts_through, receipts_of, .. }: &Poll) -> Self {
-        Holdings { holds, damaged, receipts_through, receipts_of }
+        Holdings { holds, damaged, receipts_through, receipts_of, is_of_this_log: false }
     }
 }
 
@@ -116,7 +125,9 @@ impl Publication {
             && (1..snapshot.restored_at).contains(&poll.receipts_through);
         let lost_index =
             !is_ours && held_version < snapshot.restored_at && claimed <= newest.version;
-        let restored = lost_receipts || lost_index;
+        let lost_snapshot =
+            poll.is_of_this_log && !(is_ours && are_receipts_ours) && claimed <= newest.version;
+        let restored = lost_receipts || lost_index || lost_snapshot;
         if !restored && (!is_ours || !are_receipts_ours || claimed > newest.version) {
             return Ok(Next::Forked);
         }

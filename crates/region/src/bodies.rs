@@ -84,6 +84,14 @@ impl Region {
                 match self.attach_uploads(number, period).await {
                     // It has been collected meanwhile.
                     Err(Error::Gone(_)) => {}
+                    // Nothing else says which uploads it had, and all regions' erasure waits for this.
+                    Err(error @ Error::Damaged(_)) => {
+                        self.context.store.check_identity().await?;
+                        match self.attach_uploads(number, period).await {
+                            Err(Error::Damaged(_)) => tracing::error!(%error, "an upload is lost"),
+                            attached => attached?,
+                        }
+                    }
                     attached => attached?,
                 }
             }

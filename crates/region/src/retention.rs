@@ -34,12 +34,19 @@ impl Region {
     pub async fn collect(self: &Arc<Self>, published_slot: u64) -> Result<()> {
         let head = self.head().await?;
         let expired_before = self.context.expired_before_ms();
-        let mut released = self.acknowledged().await?.passed();
+        let acknowledged = self.acknowledged().await?;
+        let mut released = acknowledged.passed();
         if let Some(deletion) = self.kept_slot(head.state.deleted_slot).await? {
             released = released.max(deletion.entry.captures);
         }
-        let is_needed = |entry: &Entry| {
-            let is_needed = entry.holds_captures_past(released);
+        let is_needed = |number: u64, entry: Option<&Entry>| {
+            let is_needed = match entry {
+                Some(entry) => entry.holds_captures_past(released),
+                None => {
+                    head.state.may_hold_captures_from(number)
+                        && number >= acknowledged.slot().max(head.state.deleted_slot)
+                }
+            };
             if is_needed {
                 tracing::warn!(log = %self.folder, "erasure waits for held captures to be acknowledged");
             }

@@ -1,7 +1,9 @@
 //! Which numbers are versions of a region as it is now.
 
+use cellsync_protocol::v2::LogPosition;
 use cellsync_store::{Error, Result};
 
+use super::entry::Op;
 use super::{Head, Region};
 
 impl Region {
@@ -27,6 +29,25 @@ impl Region {
             return Err(Error::Gone(cause));
         }
         Ok(())
+    }
+
+    /// Whether the kept slots have led to `version` by the time of a `position` that they also have.
+    pub async fn had_reached(&self, version: u64, position: LogPosition) -> Result<bool> {
+        let check = async {
+            let (head, floor) = (self.seen().await?, self.log.floor().await?);
+            if !(floor..=head.slot).contains(&position.slot) {
+                return Ok(false);
+            }
+            self.check_version(&head, version).await?;
+            let (first, last) = (self.slot(floor).await?, self.slot(position.slot).await?);
+            let after = |before, op: &Op| op.version_after(before);
+            let reached = last.entry.ops.iter().fold(last.entry.version, after);
+            Ok(last.digest == position.digest && (first.entry.version..=reached).contains(&version))
+        };
+        match check.await {
+            Err(Error::Gone(_)) => Ok(false),
+            outcome => outcome,
+        }
     }
 
     /// The last kept slot that starts at or below `version`, or else the first that is kept.

@@ -240,7 +240,7 @@ impl AuditLog {
     pub async fn collect(&self) -> Result<()> {
         let expired_ms = self.context.steady_unix_ms().saturating_sub(RETENTION.as_millis() as u64);
         let last = self.log.refresh().await?.slot;
-        self.log.collect(self.log.first_since(expired_ms, last, |_| false).await?).await
+        self.log.collect(self.log.first_since(expired_ms, last, |_, _| false).await?).await
     }
 }
 

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use cellsync_admin::CaptureMode;
 use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
 use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, routes, seal};
+use cellsync_publisher::Holdings;
 use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
 
@@ -163,6 +164,10 @@ pub(super) async fn advise(
     if is_served {
         next = next_step(&served, name, headers, &poll, version).await?;
     }
+    if next == Next::Forked && Box::pin(is_witnessed(&served, access, region, &poll)).await? {
+        let holdings = Holdings::from(&poll).of_this_log();
+        next = Box::pin(served.publication.next(name, holdings, version)).await?;
+    }
     if let (Next::Step(step), None) = (&mut next, poll.holds) {
         step.first = access.control().first_filter(name).cloned();
     }
@@ -231,6 +236,16 @@ async fn next_step(
         return Ok(Next::Abandon);
     }
     Ok(next)
+}
+
+/// Whether a poll's witness shows that its device's versions are of the log that the store has.
+async fn is_witnessed(served: &Served, access: &Access, region: &str, poll: &Poll) -> Answer<bool> {
+    let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
+    let mut witnesses = poll.witnesses.iter();
+    match witnesses.find(|it| it.region == region && access.control().has_signed(it)) {
+        Some(witness) => Ok(served.log().had_reached(claimed, witness.position).await?),
+        None => Ok(false),
+    }
 }
 
 /// Refuses to send a device away from a region of which it holds a later version than the store has.

@@ -141,29 +141,35 @@ impl Cloud {
         }
         self.for_own_regions(regions, "collect", |region| async move {
             let served = self.served(control, &region)?;
-            served.log().collect(served.publish_all().await?.slot).await?;
-            served.publication.collect().await?;
-            served.collect_part_notes().await
+            let published = served.publish_all().await?;
+            let log = served.log().collect(published.slot).await;
+            log.and(served.publication.collect().await).and(served.collect_part_notes().await)
         })
         .await;
-        if self.cluster.writer(CLOUD_WIDE).is_none() {
-            self.health.collect().await?;
-            // Until then the oldest control slot must stay, as the collection's id will follow from it.
-            if control.collection().is_some() {
-                let keep_from =
-                    self.control.first_since(self.context.expired_before_ms(), tip.slot, |_| false);
-                self.control.collect(keep_from.await?).await?;
-                self.vectors(control)?.publisher.collect_epochs().await?;
-                self.collect_uploads().await?;
-            }
-            self.collect_jobs().await?;
-            self.audit.collect().await?;
-            // Versioning may have been turned on since the node started. Then nothing was erased.
-            if !self.context.tuning.allow_versioning {
-                self.context.store.check_unversioned(&super::clock::MARK.into()).await?;
-            }
+        match self.cluster.writer(CLOUD_WIDE) {
+            Some(_) => Ok(()),
+            None => self.collect_cloud_wide(control, tip.slot).await,
         }
-        Ok(())
+    }
+
+    /// Tries every duty, and returns the first failure.
+    async fn collect_cloud_wide(&self, control: &Control, slot: u64) -> Result<()> {
+        let mut outcomes = vec![self.health.collect().await];
+        // Until then the oldest control slot must stay, as the collection's id will follow from it.
+        if control.collection().is_some() {
+            let keep_from =
+                self.control.first_since(self.context.expired_before_ms(), slot, |_, _| false);
+            outcomes.push(keep_from.and_then(|first| self.control.collect(first)).await);
+            outcomes.push(self.vectors(control)?.publisher.collect_epochs().await);
+            outcomes.push(self.collect_uploads().await);
+        }
+        outcomes.push(self.collect_jobs().await);
+        outcomes.push(self.audit.collect().await);
+        // Versioning may have been turned on since the node started. Then nothing was erased.
+        if !self.context.tuning.allow_versioning {
+            outcomes.push(self.context.store.check_unversioned(&super::clock::MARK.into()).await);
+        }
+        outcomes.into_iter().collect()
     }
 
     /// Does a duty for each of `regions` that this node writes. One's failure doesn't hold up the rest.

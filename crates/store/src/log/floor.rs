@@ -7,12 +7,13 @@
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-use crate::Result;
 use crate::store::{Store, numbered, stored};
+use crate::{Error, Result};
 
 pub struct Floor {
     store: Store,
     folder: Path,
+    slots: Path,
     known: Mutex<Option<Raise>>,
 }
 
@@ -25,7 +26,8 @@ struct Raise {
 impl Floor {
     /// The floor of the log in `folder`.
     pub fn new(store: Store, folder: &Path) -> Floor {
-        Floor { store, folder: folder.clone().join("floors"), known: Mutex::default() }
+        let (folder, slots) = (folder.clone().join("floors"), folder.clone().join("slots"));
+        Floor { store, folder, slots, known: Mutex::default() }
     }
 
     /// The floor as of some moment during this call.
@@ -64,11 +66,25 @@ impl Floor {
             }
         };
         let next = |raise: Raise| numbered(&self.folder, raise.number + 1);
-        while let Some(floor) = self.store.get_value(&next(newest)).await? {
-            newest = Raise { number: newest.number + 1, floor };
+        while let Some(floor) = self.raised_to(&next(newest)).await? {
+            newest = Raise { number: newest.number + 1, floor: floor.max(newest.floor) };
         }
         let mut known = self.known.lock();
         *known = known.max(Some(newest));
         Ok(newest)
+    }
+
+    /// The floor of the raise at `path`. If that is damaged, the slots that it has left show it, unless
+    /// they have a gap: one before that may be kept, or may have been created after its collection.
+    async fn raised_to(&self, path: &Path) -> Result<Option<u64>> {
+        match self.store.get_value(path).await {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!(%error, "taking a log's first stored slot for its floor");
+                let left = Box::pin(self.store.list_numbers(&self.slots)).await?;
+                let has_gap = left.windows(2).any(|pair| pair[0] + 1 != pair[1]);
+                left.first().filter(|_| !has_gap).map(|&first| Some(first)).ok_or(error)
+            }
+            read => read,
+        }
     }
 }

@@ -21,6 +21,7 @@ mod fork;
 mod gap;
 mod graft;
 mod loss;
+mod past_damage;
 mod slot;
 mod verify;
 mod watch;
@@ -60,8 +61,15 @@ pub trait State: Clone + Default + Layout + Send + Sync + 'static {
     /// What a slot holds.
     type Entry: Layout + Send + Sync + 'static;
 
+    /// Whether each entry replaces the whole state, and can be made again or done without. Such a log
+    /// is read [past damage](past_damage).
+    const IS_LAST_ENTRY: bool = false;
+
     /// Takes in the entry of slot number `slot`.
     fn apply(&mut self, slot: u64, entry: &Self::Entry);
+
+    /// Takes the place of the state of a later `slot`, which can't be read.
+    fn stand_in_for(&mut self, _slot: u64) {}
 
     /// Whether the change from `earlier` is worth waking those who [watch](Log::watch) the log.
     fn is_news_after(&self, _earlier: &Self) -> bool {
@@ -328,7 +336,7 @@ impl<S: State> Log<S> {
     pub async fn collect(&self, keep_from: u64) -> Result<()> {
         let tip = self.refresh().await?;
         let keep_from = keep_from.min(tip.slot);
-        if keep_from > self.floor().await? {
+        if keep_from > self.floor().await? && !tip.is_stand_in() {
             checkpoint::save(&self.context.store, &self.checkpoints(), &tip).await?;
             self.floor.raise(keep_from).await?;
         }
@@ -347,7 +355,7 @@ impl<S: State> Log<S> {
         }
         let tip = self.refresh().await?;
         stripes.retain(|&(number, _)| number == tip.slot || number > tip.slot + 1);
-        if stripes.is_empty() || tip.slot == 0 {
+        if stripes.is_empty() || tip.slot == 0 || tip.is_stand_in() {
             return Ok(());
         }
         // A log that lacks a slot only seems to end there.
@@ -370,6 +378,16 @@ impl<S: State> Log<S> {
     }
 
     async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {
+        match self.read_chain().await {
+            Err(error @ Error::Damaged(_)) if S::IS_LAST_ENTRY => {
+                tracing::error!(%error, "reading a log past damage");
+                Box::pin(self.read_past_damage()).await?.ok_or(error)
+            }
+            read => read,
+        }
+    }
+
+    async fn read_chain(&self) -> Result<Arc<Tip<S>>> {
         let mut known = self.tip.lock().as_ref().map(|(tip, _)| tip.clone());
         for _ in 0..ATTEMPTS {
             let resumed = known.is_some();
@@ -430,6 +448,7 @@ impl<S: State> Log<S> {
     async fn is_stored(&self, tip: &Tip<S>) -> Result<bool> {
         match tip.slot {
             0 => self.context.store.check_identity().await.map(|()| true),
+            slot if tip.is_stand_in() => Box::pin(self.is_unreadable(slot)).await,
             slot => self.slots.has(slot, tip.digest).await,
         }
     }

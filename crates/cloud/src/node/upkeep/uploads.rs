@@ -18,8 +18,10 @@ impl Cloud {
         let periods = &Vec::from_iter(expired.keys().copied());
         let release = |region: String| async move {
             let served = self.served(control, &region)?;
-            // First, so that nothing is copied out for slots that are due to go.
-            served.log().collect(served.publication.published(u64::MAX).await?.slot).await?;
+            // This only saves copying out what is due to go. The region's writer reports a failure.
+            if let Ok(published) = served.publication.published(u64::MAX).await {
+                _ = served.log().collect(published.slot).await;
+            }
             served.log().release_uploads(periods).await
         };
         let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));

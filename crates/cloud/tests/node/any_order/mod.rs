@@ -2,6 +2,7 @@
 
 mod back_office;
 mod damage;
+mod damaged_logs;
 mod device;
 mod limits;
 mod mixed_formats;

@@ -1,0 +1,158 @@
+//! One damaged or lost object in a log, where the rest of the store says what it held.
+
+use cellsync_protocol::v2::Poll;
+use cellsync_protocol::{Next, Route};
+use object_store::ObjectStoreExt;
+
+use super::*;
+
+const EDITIONS: &str = "published/north/editions";
+const CHANGE: &str = "POST /v1/regions/north/changes";
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    FlipInEntry,
+    FlipAtEnd,
+    Loss,
+}
+
+async fn harm(cluster: &Cluster, name: &str, harm: Harm) {
+    let mut bytes = cluster.stored("").await[name].to_vec();
+    let at = match harm {
+        Harm::FlipInEntry => 40.min(bytes.len() - 1),
+        Harm::FlipAtEnd => bytes.len() - 1,
+        Harm::Loss => return cluster.objects.delete(&name.into()).await.unwrap(),
+    };
+    bytes[at] ^= 1;
+    cluster.objects.put(&name.into(), bytes.into()).await.unwrap();
+}
+
+/// A stopped cloud whose region has had seven versions, and then a rest. Its device is in step.
+async fn after_seven_versions(rest_s: u64) -> (Cluster, Device, Poll) {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    for id in ["to-be-erased", "b", "c", "d", "e", "f", "g"] {
+        node.upsert("north", &[id]).await;
+        node.region("north").await;
+    }
+    let device = Device::enroll(&node, "north").await;
+    wait(rest_s).await;
+    let poll = device.poll_after_step(&node).await;
+    let witnesses = device.poll(&node, &poll).await.standing.witnesses;
+    cluster.kill(&node);
+    (cluster, device, Poll { witnesses, ..poll })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_a_tablet_and_is_erased_whichever_object_of_the_editions_is_harmed() {
+    for rest_s in [0, 400] {
+        let (sound, device, poll) = after_seven_versions(rest_s).await;
+        for name in sound.stored(EDITIONS).await.keys() {
+            for kind in [Harm::FlipInEntry, Harm::Loss] {
+                let cluster = sound.backup();
+                harm(&cluster, name, kind).await;
+                let node = cluster.start().await;
+                node.ok(CHANGE, json!({"delete": ["to-be-erased"]})).await;
+                let next = device.poll(&node, &poll).await.next;
+                let is_led_on = matches!(&next, Next::Step(step) if step.target.count == 6);
+                assert!(is_led_on, "{kind:?} of {name}: {next:?}");
+                wait(1500).await;
+                assert!(!cluster.has_stored("to-be-erased").await, "{kind:?} of {name}");
+                cluster.kill(&node);
+                let node = cluster.start_idle().await;
+                assert_eq!(payload(&node, "north", "g").await, json!({"of": "g"}));
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_running_nodes_go_on_past_a_newest_edition_that_only_one_has_read() {
+    let (cluster, device, poll) = after_seven_versions(0).await;
+    let (warm, cold) = (cluster.start_idle().await, cluster.start_idle().await);
+    cluster.set_reachable(&warm, false);
+    cluster.set_reachable(&cold, false);
+    warm.region("north").await;
+    let newest = cluster.stored(&format!("{EDITIONS}/slots")).await.pop_last().unwrap().0;
+    harm(&cluster, &newest, Harm::FlipInEntry).await;
+    for (count, node) in (8..).zip([&cold, &warm, &cold, &warm]) {
+        node.upsert("north", &[&count.to_string()]).await;
+        let next = device.poll(node, &poll).await.next;
+        assert!(matches!(&next, Next::Step(step) if step.target.count == count), "{next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_witness_of_the_log_vouches_for_a_version_that_is_not_published() {
+    let (cluster, device, poll) = after_seven_versions(0).await;
+    let newest = cluster.stored(&format!("{EDITIONS}/slots")).await.pop_last().unwrap().0;
+    harm(&cluster, &newest, Harm::Loss).await;
+    let node = cluster.start().await;
+    let unwitnessed = Poll { witnesses: Vec::new(), ..poll.clone() };
+    assert_eq!(device.poll(&node, &unwitnessed).await.next, Next::Forked);
+    let next = device.poll(&node, &poll).await.next;
+    assert!(matches!(&next, Next::Step(step) if step.route == Route::Compare), "{next:?}");
+
+    // Once its slot is collected, the witness may as well be of another history.
+    node.upsert("north", &["h"]).await;
+    wait(400).await;
+    assert_eq!(device.poll(&node, &poll).await.next, Next::Forked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_region_is_published_and_retrained_though_the_newest_epoch_is_damaged() {
+    for kind in [Harm::FlipAtEnd, Harm::FlipInEntry] {
+        let cluster = Cluster::new(Tuning { stripe_bytes: 1 << 20, ..Tuning::tiny() });
+        let (node, ids) = (cluster.start().await, Vec::from_iter((0..40).map(|id| id.to_string())));
+        node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+        node.ok("POST /v1/retrain", Value::Null).await;
+        cluster.kill(&node);
+        harm(&cluster, &cluster.stored("epochs/slots").await.pop_last().unwrap().0, kind).await;
+
+        let node = cluster.start().await;
+        node.upsert("south", &["a"]).await;
+        assert_eq!(node.region("south").await.1, 1, "{kind:?}");
+        assert_eq!(node.ok("POST /v1/retrain", Value::Null).await["epoch"], 2, "{kind:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_log_goes_on_though_its_newest_floor_is_damaged() {
+    let (sound, ..) = after_seven_versions(400).await;
+    for log in ["control", "regions/north", EDITIONS] {
+        let cluster = sound.backup();
+        let floor = cluster.stored(&format!("{log}/floors")).await.pop_last().unwrap().0;
+        harm(&cluster, &floor, Harm::FlipAtEnd).await;
+        let node = cluster.start().await;
+        node.upsert("north", &["h"]).await;
+        assert_eq!(node.region("north").await.1, 8, "{log}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture() {
+    for mode in ["share", "hold"] {
+        let cluster = Cluster::new(Tuning { shared_upload_bytes: 0, ..Tuning::tiny() });
+        let node = cluster.start().await;
+        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+        let device = Device::enroll(&node, "north").await;
+        device.upload(&node, &[numbered(1, 1..=3)]).await;
+        let damaged = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
+        for _ in 0..9 {
+            node.upsert("north", &["erased-in-north"]).await;
+        }
+        node.ok(CHANGE, json!({"delete": ["erased-in-north"]})).await;
+        node.region("north").await;
+        let device = device.move_to(&node, "south").await;
+        device.upload(&node, &[home((2, 1), &[add("erased-in-south", 9)])]).await;
+        node.ok("POST /v1/regions/south/changes", json!({"delete": ["t/erased-in-south"]})).await;
+        cluster.kill(&node);
+        harm(&cluster, &damaged, Harm::FlipInEntry).await;
+
+        let _node = cluster.start().await;
+        wait(1500).await;
+        assert!(cluster.stored("uploads").await.is_empty(), "{mode}");
+        assert_eq!(cluster.has_stored("erased-in-north").await, mode == "hold");
+        assert_eq!(cluster.stored("").await.contains_key(&damaged), mode == "hold");
+    }
+}

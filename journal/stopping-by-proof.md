@@ -65,6 +65,11 @@ One search keeps all four cores busy, so searches that overlap wait for each oth
 A pass over 2M rows reads 119 MB. At the 3 GB/s of [the Cortex-A55 model](../docs/arm-model.md) that takes 40 ms before any computing, so 15 ms is missed there. The model itself wasn't run.
 Nor were these measured: a node's search, which also checks every leaf that it reads, the first answer from a cold disk, and caps under 1 GB.
 
+### Two limits on the codes scanned
+
+Two tests held a search to 4,000 and 6,000 of about 20,000 codes, among topics whose noise is 0.9 of their centres' length. No proof by radius can meet that. A query's tenth hit is about 1.2 away, and another topic's
+centre about 1.7. Less an exact radius of 0.9 that leaves 0.8, so any topic may hold a hit, and with rows that share the query's noise one does. Both limits now apply to a noise of 0.4, where the figures are 0.5 and 1.1. Recall is asserted at both.
+
 ## What might give time back
 
 None of these was tried.

@@ -108,8 +108,8 @@ That job asks for no text, so the further reads are a cost to plain searches und
 the regions searched and the tablet's own captures. A filter doesn't change the weights. A word counts once however often a record has it, and of two
 records with the same words the shorter comes first. Of a long text, the 12 rarest words count, and up to 100 rare codes.
 
-**With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Having all the words takes a near record 0.6 of the way to 1,
-and that [fades](bugs/common-word-pushed-the-nearest-out.md) at six times the tenth's distance past the nearest. A record that must have a rare word gains up to 1.1 more, at any distance.
+**With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Common words [shorten a record's distance](bugs/twins-and-bursts-upset-common-words.md).
+A record that must have a rare word gains up to 1.1 more, at any distance.
 
 Such a search weighs each index's 256 best matches and the 11 nearest records, or `k` of each if that is more. It then [searches by the vector](bugs/tied-words-lost-the-best-hits.md) among the records whose words could still make them hits.
 

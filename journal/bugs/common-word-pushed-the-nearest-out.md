@@ -12,4 +12,4 @@ Multiplying the odds of nearness was tried first, by 4 and by 9. Both lifted too
 **Cost.** Beside a vector, a rare word now weighs more than all of the query's common ones.
 
 **What the first fix broke.** An independent test of it found that three common words cancelled a rare one, and that with no floor at all a burst of frames turned words off. Both are mended.
-It also found that the bug remains when the query is a stored vector, whose distance of 0 stretches the scale. That is a known issue.
+It also found that the bug remains when the query is a stored vector, whose distance of 0 stretches the scale. That took [another design](twins-and-bursts-upset-common-words.md).

@@ -9,6 +9,6 @@ That alone would have lost `1,500`, the list `7613,7614` and `ARR-7613.2.jpg`, w
 
 **Test.** `match_passes_no_other_number`, and `a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways`.
 
-**Cost.** A query has one reading. So `1,500` no longer finds `1500`, `13` no longer finds `12,13`, and a `match` of `17424 580` no longer passes `17424580`.
+**Cost.** A query has one reading. So `1,500` no longer finds `1500`, and a `match` of `17424 580` no longer passes `17424580`.
 
 **What the first fix broke.** An independent test of it found codes hidden in `2025-03-15,7613,ok`, `ARR 7613.2.jpg` and `TX-12.1`, and before a Chinese comma. Those have a second reading too now.

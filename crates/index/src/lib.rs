@@ -34,7 +34,7 @@ pub use search::{Found, Hit, Query, Stage, Work, search};
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;
 pub use words::{
-    DistanceScale, MAX_TEXT_BYTES, PayloadTerms, Ranker, TermCache, TextError, TextQuery,
+    DistanceScale, MAX_TEXT_BYTES, PayloadTerms, Placed, Ranker, TermCache, TextError, TextQuery,
     WordCounts, WordScore,
 };
 pub use writer::Index;

@@ -11,7 +11,7 @@ use cellsync_kernels::{Isa, signs};
 
 use super::condition::Test;
 use super::{Condition, Expression, Filter};
-use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
+use crate::records::field_index::{Kind, Matches, Payload, Shard};
 use crate::records::word_index::Lookup;
 use crate::records::{Records, Row, count_set, is_set, set_bits};
 use crate::search::Workers;
@@ -33,7 +33,7 @@ thread_local! {
     static PAGING: RefCell<Paging> = RefCell::default();
 }
 
-/// The live rows that match. The field index has no hashes, so it is exact unless a shard has
+/// The live rows that match. No hash decides a match, so it is exact unless a shard has
 /// gone bad since its check. For that case [`Filter::accepts`] has the last word on each hit.
 pub(crate) struct Selection {
     bits: Vec<u64>,
@@ -220,6 +220,7 @@ impl Evaluator<'_> {
                     Test::Match(wanted) => self.mark_words(wanted, &mut matches),
                     _ => condition.mark(self.shard, &mut matches),
                 }
+                matches.unsure.extend(self.shard.rows_outside_columns(&condition.field));
                 let accepts =
                     |record: Record<'_>| condition.accepts(&Payload::parse(record.payload));
                 self.keep(&mut matches, accepts, words);
@@ -244,6 +245,7 @@ impl Evaluator<'_> {
 
     fn keep(self, matches: &mut Matches, accepts: impl Fn(Record<'_>) -> bool, words: &mut [u64]) {
         let (Matches { sure, unsure }, first) = (matches, self.shard.rows().start);
+        let sure = &mut **sure;
         unsure.retain(|&row| is_set(words, row.into()) && !is_set(sure, row.into()));
         unsure.sort_unstable();
         unsure.dedup();
@@ -256,9 +258,7 @@ impl Evaluator<'_> {
 
 /// Clears the bits that `narrow` leaves in a copy of `words`.
 fn subtract(words: &mut [u64], narrow: impl FnOnce(&mut [u64])) {
-    let mut copy: Bitmap = [0; _];
-    let copy = &mut copy[..words.len()];
-    copy.copy_from_slice(words);
+    let copy = &mut words.to_vec();
     narrow(copy);
     words.iter_mut().zip(copy).for_each(|(word, left)| *word &= !*left);
 }

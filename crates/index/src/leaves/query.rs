@@ -39,10 +39,10 @@ pub(crate) struct CodeTerms {
 }
 
 impl CodeTerms {
-    /// The terms for bounds that lie `margin` standard errors under the estimates.
+    /// The terms for bounds that lie under the estimates by `margin` times each code's scale.
     #[inline]
     pub fn bounds(&self, margin: f32, limit: f32) -> Terms {
-        Terms { offset: self.offset, weight: self.along, margin: margin * self.error, limit }
+        Terms { offset: self.offset, weight: self.along, margin, limit }
     }
 }
 
@@ -90,6 +90,17 @@ impl PreparedQuery {
         match self.metric {
             Metric::Dot => -product,
             _ => (self.squared_length + centroid.shape.square - 2.0 * product).max(0.0),
+        }
+    }
+
+    /// The same with no rounding of the point. The codes of the records next to a centroid claim
+    /// smaller errors than that rounding makes.
+    #[inline]
+    pub fn exact_distance(&self, centroid: &Centroid, scratch: &mut [f32]) -> f32 {
+        centroid.decode(scratch);
+        match self.metric {
+            Metric::Dot => -dense::dot(Isa::best(), &self.point, scratch),
+            _ => dense::squared_distance(Isa::best(), &self.point, scratch),
         }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::RequestError;
 use super::key_counts::KeyCounts;
 use crate::filter::Selection;
-use crate::records::field_index::{Bitmap, Kind, Payload, Shard, Value, json_of_key, with_value};
+use crate::records::field_index::{Kind, Payload, Shard, Value, json_of_key, no_rows, with_value};
 use crate::records::{Records, Row};
 use crate::{Filter, Snapshot};
 
@@ -129,11 +129,17 @@ impl GroupCounts {
     }
 
     fn add_shard(&mut self, records: &Records, shard: &Shard, field: &str, selection: &Selection) {
-        let (words, mut selected): (_, Bitmap) = (selection.words(shard.rows()), [0; _]);
+        let (words, mut selected) = (selection.words(shard.rows()), no_rows());
         if self.is_past_limit() || words.iter().all(|&word| word == 0) {
             return;
         }
         selected[..words.len()].copy_from_slice(words);
+        let outside = shard.rows_outside_columns(field);
+        outside.iter().for_each(|&row| selected[usize::from(row / 64)] &= !(1 << (row % 64)));
+        let outside = outside.iter().map(|&row| shard.rows().start + Row::from(row));
+        records.visit(outside.filter(|&row| selection.contains(row)), |_, record| {
+            self.add_payload(record.payload, field);
+        });
         for kind in KINDS {
             let Some(dictionary) = shard.dictionary(kind, field) else { continue };
             let (counts, mut place, mut truncated) =

@@ -18,9 +18,9 @@ use crate::DistanceScale;
 /// A search has no more pages once they have shown more hits than this.
 pub const MAX_PAGED_HITS: usize = 10_000;
 
-/// A hit whose list has many values counts as one hit for each this many hashes. So a cursor has
-/// under 430 KB, which leaves room in a request's body.
-const HASHES_PER_HIT: usize = 4;
+/// Nor once they have shown more hits and groups together. So a cursor has under 430 KB, which
+/// leaves room in a request's body.
+const MAX_HASHES: usize = 40_000;
 
 /// The fields of a [`Cursor`] that come before its hashes.
 type Header = (u64, usize, Option<DistanceScale>);
@@ -74,7 +74,7 @@ impl Cursor {
     /// The text of the cursor after a page of so many `hits`, which has shown these `hashes`.
     pub fn advanced(&self, hits: usize, hashes: &[u64]) -> String {
         let count = self.shown.len() + hashes.len();
-        let hits = (self.hits + hits).max(count.div_ceil(HASHES_PER_HIT));
+        let hits = if count > MAX_HASHES { MAX_PAGED_HITS + 1 } else { self.hits + hits };
         let header: Header = (self.query, hits, self.scale.get().copied());
         let mut bytes = postcard::to_stdvec(&header).expect("plain data");
         // A cursor past the limit is only ever refused.

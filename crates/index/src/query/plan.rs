@@ -16,6 +16,8 @@ pub struct Plan<'a> {
     pub(super) space: Space,
     /// The projected vector.
     pub(super) point: Option<Vec<f32>>,
+    /// Its distance from itself, which under dot isn't 0.
+    pub(super) own_distance: f32,
     pub(super) text: Option<TextQuery>,
     pub(super) k: usize,
     pub(super) filter: Option<Cow<'a, Filter>>,
@@ -54,6 +56,7 @@ impl<'a> Plan<'a> {
         }
         let (space, k, liked_in) = (space.clone(), k.unwrap_or(DEFAULT_K), Vec::new());
         Ok(Plan {
+            own_distance: point.as_ref().map_or(0.0, |point| space.distance(point, point)),
             space,
             point,
             text,
@@ -75,6 +78,7 @@ impl<'a> Plan<'a> {
 
     /// Takes the point of [`Plan::like`], and the regions in which that record is to be left out.
     pub fn resolve_like(&mut self, point: Vec<f32>, regions: Vec<Arc<str>>) {
+        self.own_distance = self.space.distance(&point, &point);
         (self.point, self.liked_in) = (Some(point), regions);
     }
 

@@ -36,7 +36,7 @@ pub struct HitPage {
 pub struct Round {
     pub(super) k: usize,
     /// The plan's filter without the settled groups, once there are any.
-    narrowed: Option<Arc<Filter>>,
+    pub(super) narrowed: Option<Arc<Filter>>,
     /// The values of those groups.
     left_out: Arc<[GroupValue]>,
 }

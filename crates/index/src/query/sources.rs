@@ -20,7 +20,9 @@ impl Plan<'_> {
         indexes: Indexes<'_>,
         mut unindexed: impl FnMut(VisitUnindexed<'_>),
     ) -> HitPage {
-        let ranker = self.text.as_ref().map(|text| text::weigh(text, indexes, &mut unindexed));
+        let filter = self.filter.as_deref();
+        let ranker =
+            self.text.as_ref().map(|text| text::weigh(text, indexes, filter, &mut unindexed));
         let mut rounds = Rounds::new(self);
         while let Some(round) = rounds.next_round() {
             let mut best = match &ranker {

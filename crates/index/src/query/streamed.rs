@@ -53,7 +53,10 @@ impl Plan<'_> {
     pub fn survey(&self, stretch: Stretch<'_>) -> Survey {
         let mut counts = WordCounts::default();
         if let Some(text) = &self.text {
-            stretch.records.iter().for_each(|record| counts.add_payload(text, record.payload));
+            for &record in stretch.records {
+                let passes = || self.filter.as_ref().is_none_or(|filter| filter.accepts(record));
+                counts.add_payload(text, record.payload, passes);
+            }
         }
         let nearest = self.ranked(stretch, None, self.filter.as_deref()).take(SURVEYED_NEAREST);
         Survey { counts, nearest: nearest.collect() }

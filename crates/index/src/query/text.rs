@@ -10,7 +10,9 @@ use rustc_hash::FxHashSet;
 use super::sources::{Indexes, VisitUnindexed};
 use super::{Candidate, Plan, Rank, Round};
 use crate::records::{Records, Row};
-use crate::{DistanceScale, PayloadTerms, Ranker, Snapshot, TextQuery, WordCounts, WordScore};
+use crate::{
+    DistanceScale, Filter, PayloadTerms, Ranker, Snapshot, TextQuery, WordCounts, WordScore,
+};
 
 /// Beside a vector, each index gives at least this many matches of the words, which spares most
 /// searches a second one by the vector.
@@ -25,15 +27,20 @@ struct Match {
     row: Row,
 }
 
-/// Weighs the words among all the records that a search covers, whatever its filter.
+/// Weighs the words among all the records that a search covers, whatever its `filter`. That
+/// decides only which of the text's codes have been found.
 pub(super) fn weigh<'a>(
     text: &'a TextQuery,
     indexes: Indexes<'a>,
+    filter: Option<&Filter>,
     unindexed: impl FnOnce(VisitUnindexed<'_>),
 ) -> Ranker<'a> {
     let mut counts = WordCounts::default();
-    unindexed(&mut |_, original| counts.add_payload(text, original));
-    Ranker::new(text, &Vec::from_iter(indexes.iter().map(|(_, index)| *index)), counts)
+    unindexed(&mut |_, original| {
+        counts
+            .add_payload(text, original, || filter.is_none_or(|it| it.matches(&original.payload)));
+    });
+    Ranker::filtered(text, &Vec::from_iter(indexes.iter().map(|(_, index)| *index)), filter, counts)
 }
 
 impl Plan<'_> {
@@ -45,10 +52,12 @@ impl Plan<'_> {
         ranker: &Ranker<'_>,
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
-        let select = |(_, index): &(_, &Snapshot)| Some(round.filter(self)?.select(&index.records));
+        let select =
+            |(_, index): &(_, &Snapshot)| Some(round.narrowed.as_ref()?.select(&index.records));
         let selections = Vec::from_iter(indexes.iter().map(select));
         let wanted = if self.point.is_some() { round.k.max(LEAST_MATCHES) } else { round.k };
-        let parts = || selections.iter().map(Option::as_ref).enumerate();
+        let parts =
+            || (0..indexes.len()).map(|at| (at, selections[at].as_ref().or(ranker.passing(at))));
         let rows =
             Vec::from_iter(parts().map(|(part, selection)| ranker.best(part, selection, wanted)));
         // Each record that hasn't been ranked has no better words than these, and is no nearer than `reach`.
@@ -148,8 +157,7 @@ impl Plan<'_> {
     pub(super) fn learn_scale(&self, nearest: &[Candidate]) {
         let others = nearest.iter().filter(|it| !self.is_liked(&it.region, &it.id));
         let distances = Vec::from_iter(others.map(|candidate| candidate.rank.distance));
-        let itself = || self.point.as_ref().map_or(0.0, |point| self.space.distance(point, point));
-        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances, itself()));
+        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances, self.own_distance));
     }
 
     /// Ranks each index's best `rows`. It reads their codes, and none of their payloads.
@@ -209,7 +217,7 @@ impl Plan<'_> {
     }
 
     fn rank_by_words(&self, ranker: &Ranker<'_>, words: WordScore, distance: f32) -> Rank {
-        let nearness = self.cursor.scale.get().map(|scale| scale.nearness(distance));
-        Rank { relevance: ranker.relevance(words, nearness), distance }
+        let placed = self.cursor.scale.get().map(|scale| scale.place(distance, self.own_distance));
+        Rank { relevance: ranker.relevance(words, placed), distance }
     }
 }

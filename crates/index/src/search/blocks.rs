@@ -28,14 +28,28 @@ pub(super) struct OpenList<'a> {
     terms: CodeTerms,
     /// Its centroid, if that is tight and so needs a lookup table of its own.
     tight: Option<&'a Centroid>,
+    /// Whether the query lies within the leaf's radius, and so may be one of its records.
+    may_hold_query: bool,
 }
 
 impl<'a> OpenList<'a> {
     #[inline]
-    pub fn new(list: &PostingList<'a>, centroid: &'a Centroid, terms: CodeTerms) -> Self {
+    pub fn new(
+        list: &PostingList<'a>,
+        centroid: &'a Centroid,
+        terms: CodeTerms,
+        may_hold_query: bool,
+    ) -> Self {
         let (block_bytes, tight) =
             (list.block_bytes as u32, centroid.shape.is_tight().then_some(centroid));
-        OpenList { codes: list.blocks, rows: list.rows, block_bytes, terms, tight }
+        OpenList { codes: list.blocks, rows: list.rows, block_bytes, terms, tight, may_hold_query }
+    }
+
+    /// How far under its estimate a code's bound lies, for each unit of its scale. Only `rounding`
+    /// spoils the estimate of the query's own record, and no amount of that may hide it.
+    #[inline]
+    fn allowance(&self, margin: f32, rounding: f32) -> f32 {
+        (margin * self.terms.error).max(if self.may_hold_query { rounding } else { 0.0 })
     }
 
     /// Its spans that may have a hit, going by a word of `lanes` for each of its first blocks.
@@ -88,8 +102,11 @@ pub(super) fn scan<'a>(
     let block = Cell::new(0);
     let mut sink = WithinLimit { span: &current, block: &block, found: Vec::with_capacity(64) };
     let (margin, mut local, mut bytes) = (scope.part.rule.margin, LocalTable::default(), 0);
+    // A margin that is wider than reranking's counts as a greater error.
+    let caution = (margin / WIDEST_MARGIN).max(1.0);
     while let Some(&Span { list: OpenList { tight, terms, .. }, .. }) = spans.peek(0) {
         let table = scope.query.table(*tight, terms, &mut local);
+        let rounding = table.most_rounding();
         let runs = std::iter::from_fn(|| {
             let address = |tight: Option<&Centroid>| tight.map(std::ptr::from_ref);
             spans.peek(0).filter(|span| address(span.list.tight) == address(*tight))?;
@@ -99,28 +116,29 @@ pub(super) fn scan<'a>(
             block.set(0);
             bytes += span.codes.len();
             harvest.scanned += span.rows.len();
+            let margin = span.list.allowance(margin, rounding);
             Some(Run { blocks: span.codes, next, terms: span.list.terms.bounds(margin, limit) })
         });
         signs::scan(Isa::best(), table, runs, &mut sink);
+        harvest.candidates.extend(sink.found.drain(..).map(|(bound, scale, list, row)| {
+            let mut estimate = bound + scale * list.allowance(margin, rounding);
+            let mut error = caution * scale * list.terms.error;
+            if list.may_hold_query && (estimate - scope.own_distance).abs() <= scale * rounding {
+                (estimate, error) = (estimate.min(scope.own_distance), error.max(scale * rounding));
+            }
+            Candidate { estimate, error, part: scope.number, row: Row::from_le_bytes(*row) }
+        }));
     }
-    // A margin that is wider than reranking's counts as a greater error.
-    let caution = (margin / WIDEST_MARGIN).max(1.0);
-    harvest.candidates.extend(sink.found.iter().map(|&(bound, error, row)| Candidate {
-        estimate: bound + margin * error,
-        error: caution * error,
-        part: scope.number,
-        row: Row::from_le_bytes(*row),
-    }));
     scope.traffic.add(Stage::Scan, bytes);
 }
 
-/// Keeps the bound, the standard error and the row of each code that is within the limit. Few
+/// Keeps the bound, the scale, the list and the row of each code that is within the limit. Few
 /// blocks have one, so rows are not loaded until then, nor read until the scan has ended.
 struct WithinLimit<'a, 'b> {
     /// The span that is being scanned, and which of its blocks is.
     span: &'b Cell<Span<'a>>,
     block: &'b Cell<usize>,
-    found: Vec<(f32, f32, &'a [u8; 4])>,
+    found: Vec<(f32, f32, &'a OpenList<'a>, &'a [u8; 4])>,
 }
 
 impl Sink for WithinLimit<'_, '_> {
@@ -132,10 +150,10 @@ impl Sink for WithinLimit<'_, '_> {
         }
         let span = self.span.get();
         for lane in lanes(within & span.lanes[block]) {
-            let error = Factors::read(factors, lane).scale * span.list.terms.error;
+            let scale = Factors::read(factors, lane).scale;
             let row = &span.rows[block * LANES + lane];
             prefetch_start(row);
-            self.found.push((bounds[lane], error, row));
+            self.found.push((bounds[lane], scale, span.list, row));
         }
     }
 }

@@ -79,9 +79,17 @@ fn try_row(
     row: Row,
     point: &[f32],
 ) -> [usize; EFFORTS.len()] {
+    let own_distance = part.records.anchors().space().distance(point, point);
     let mut search = |rule| {
         let parts = &[Part { rule, ..part }];
-        searcher.scan(Task { parts, point, k: K, selections: None, hidden: Some(row) });
+        searcher.scan(Task {
+            parts,
+            point,
+            own_distance,
+            k: K,
+            selections: None,
+            hidden: Some(row),
+        });
         Vec::from_iter(searcher.best().iter().map(|hit| hit.distance))
     };
     let worst = search(StopRule::EXHAUSTIVE).pop().unwrap_or(f32::INFINITY);

@@ -116,13 +116,15 @@ pub(crate) fn search_among<'a>(
     selections: Option<Vec<Selection>>,
 ) -> Found<'a> {
     if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
-        return search_as_it_is(parts, query, selections, 0.0);
+        return search_as_it_is(parts, query, selections, 0.0, 0.0);
     }
     // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
     let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
     let unit = f32::from_bits(largest.to_bits() & f32::INFINITY.to_bits());
     let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
-    let mut found = search_as_it_is(parts, Query { point, ..query }, selections, LEAST_PRODUCT);
+    let own_distance = parts[0].anchors().space().distance(point, query.point);
+    let mut found =
+        search_as_it_is(parts, Query { point, ..query }, selections, own_distance, LEAST_PRODUCT);
     found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
     found
 }
@@ -132,6 +134,7 @@ fn search_as_it_is<'a>(
     parts: &[&'a Snapshot],
     query: Query<'_>,
     selections: Option<Vec<Selection>>,
+    own_distance: f32,
     least: f32,
 ) -> Found<'a> {
     let parts: Vec<Part<'a>> =
@@ -151,7 +154,14 @@ fn search_as_it_is<'a>(
     let selections = selections.as_deref();
     // The stop rule is made for ten hits. Fewer would lower the limit, and so end it too soon.
     let sought = k.max(calibrate::K).min(wanted);
-    let task = Task { parts: &parts, point: query.point, k: sought, selections, hidden: None };
+    let task = Task {
+        parts: &parts,
+        point: query.point,
+        own_distance,
+        k: sought,
+        selections,
+        hidden: None,
+    };
     let records = |part: u32| parts[part as usize].records;
     let passes = |record: &StoredRecord<'_>| filter.is_none_or(|it| it.accepts(record.as_record()));
     let workers = || {

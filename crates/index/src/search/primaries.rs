@@ -49,9 +49,14 @@ pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f3
 pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
     let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
     let matching = matching_lists(scope, leaves, &mut lanes);
+    let mut scratch = vec![0.0; query.width()];
     let lists = Vec::from_iter(matching.into_iter().map(|(leaf, which, blocks)| {
-        let terms = query.record_terms(&leaf.centroid.shape, query.distance(&leaf.centroid));
-        (OpenList::new(&leaf.list(which, query.width()), &leaf.centroid, terms), &lanes[blocks])
+        let (centroid, list) = (&leaf.centroid, leaf.list(which, query.width()));
+        let distance = query.exact_distance(centroid, &mut scratch);
+        let least = |radius| query.least_distance(&centroid.shape, distance, radius);
+        let may_hold_query = leaf.radius().is_none_or(|it| least(it) <= scope.own_distance);
+        let terms = query.record_terms(&centroid.shape, distance);
+        (OpenList::new(&list, centroid, terms, may_hold_query), &lanes[blocks])
     }));
     scope
         .traffic

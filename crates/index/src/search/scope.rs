@@ -18,6 +18,8 @@ pub(super) struct Scope<'a> {
     /// Its position among the parts.
     pub number: u32,
     pub query: &'a PreparedQuery,
+    /// The distance of a record that has the query's own vector.
+    pub own_distance: f32,
     pub selection: Option<&'a Selection>,
     /// Set once the search has met a damaged leaf or branch.
     pub has_met_damage: &'a AtomicBool,

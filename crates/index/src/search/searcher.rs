@@ -32,6 +32,8 @@ const MOST_IDLE_SEARCHERS: usize = 8;
 pub(super) struct Task<'a> {
     pub parts: &'a [Part<'a>],
     pub point: &'a [f32],
+    /// The distance of a record that has the query's own vector.
+    pub own_distance: f32,
     pub k: usize,
     /// Under a filter, each part's live matches.
     pub selections: Option<&'a [Selection]>,
@@ -81,6 +83,7 @@ impl Searcher {
             part,
             number,
             query,
+            own_distance: task.own_distance,
             selection: selections.map(|selections| &selections[number as usize]),
             has_met_damage: &has_met_damage,
             traffic: &traffic,

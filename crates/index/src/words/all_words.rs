@@ -4,7 +4,7 @@ use std::ops::{BitAnd, BitOr};
 
 use super::split::{Span, Split, Word, for_each_term, has_run, spaced_codes};
 use super::term::Term;
-use crate::records::field_index::{Bitmap, Matches};
+use crate::records::field_index::{Bitmap, Matches, no_rows};
 use crate::records::set_bits;
 use crate::records::word_index::Postings;
 
@@ -94,7 +94,7 @@ impl AllWords {
         };
         let Some(several_strings) = of(&self.field).next() else { return };
         let with_term = |term| {
-            let mut rows: Bitmap = [0; _];
+            let mut rows = no_rows();
             let in_field = of(term).filter(|one| one.field == several_strings.field);
             in_field.for_each(|one| one.rows.mark(&mut rows));
             rows
@@ -104,11 +104,11 @@ impl AllWords {
         for word in &self.words {
             let spelled = combine(word.sure.iter().map(with_all), u64::bitor);
             let with_pieces = word.run.iter().map(|run| with_all(&run.signs));
-            possible.push(combine(with_pieces.chain([spelled]), u64::bitor));
+            possible.push(combine(with_pieces.chain([spelled.clone()]), u64::bitor));
             sure.push(spelled);
         }
         let [sure, possible] = [sure, possible].map(|rows| combine(rows.into_iter(), u64::bitand));
-        let unsure = set_bits(possible.iter().zip(&sure).map(|(possible, sure)| possible & !sure));
+        let unsure = set_bits(possible.iter().zip(&*sure).map(|(possible, sure)| possible & !sure));
         matches.unsure.extend(unsure.map(|row| row as u16));
         matches.sure = sure;
         // The index doesn't say whether two terms are in the same one of a field's strings.
@@ -138,6 +138,13 @@ fn spellings(split: &Split) -> Vec<Spellings> {
     all
 }
 
-fn combine(bitmaps: impl Iterator<Item = Bitmap>, operator: impl Fn(u64, u64) -> u64) -> Bitmap {
-    bitmaps.reduce(|a, b| std::array::from_fn(|at| operator(a[at], b[at]))).unwrap_or([0; _])
+fn combine(
+    bitmaps: impl Iterator<Item = Box<Bitmap>>,
+    operator: impl Fn(u64, u64) -> u64,
+) -> Box<Bitmap> {
+    let all = bitmaps.reduce(|mut all, next| {
+        all.iter_mut().zip(&*next).for_each(|(all, &next)| *all = operator(*all, next));
+        all
+    });
+    all.unwrap_or_else(no_rows)
 }

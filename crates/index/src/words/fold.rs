@@ -10,7 +10,7 @@ use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, LineBreak, Sc
 const LETTER_APOSTROPHE: char = '\u{2bc}';
 /// It only stretches an Arabic word.
 const TATWEEL: char = '\u{640}';
-const ZERO_WIDTH_SPACE: char = '\u{200b}';
+pub(super) const ZERO_WIDTH_SPACE: char = '\u{200b}';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
@@ -25,7 +25,7 @@ pub(super) enum Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Gap {
     None,
-    /// It parts two words only if nothing else stands between them, and their script has spaces.
+    /// It may part two words, or only let a line break inside one.
     InvisibleSpace,
     /// The punctuation that is usual inside a code.
     Hyphen,
@@ -92,13 +92,15 @@ pub(super) fn without_accents(text: &str) -> Cow<'_, str> {
 }
 
 /// Puts punctuation between a word and a symbol such as `™` or `½`, which decomposes into letters or
-/// digits that would join the word.
+/// digits that would join the word. A radical, or a square form such as `㍿`, is part of its word.
 fn with_symbols_apart(text: &str) -> String {
+    let nfkd = DecomposingNormalizerBorrowed::new_nfkd();
     let is_symbol = |character| {
         let category = CodePointMapData::<GeneralCategory>::new().get(character);
         matches!(category, GeneralCategory::OtherSymbol | GeneralCategory::OtherNumber)
-            // A radical stands for its character, as in text that is copied from a PDF.
-            && CodePointMapData::<Script>::new().get(character) != Script::Han
+            && nfkd
+                .normalize_iter([character].into_iter())
+                .all(|it| Class::of(it) != Class::Unspaced)
     };
     let (mut parted, mut was_symbol) = (String::with_capacity(text.len()), false);
     for character in text.chars() {

@@ -15,9 +15,11 @@ mod split;
 mod strings;
 mod term;
 mod top;
+mod typos;
+mod weights;
 
 pub(crate) use all_words::AllWords;
-pub use nearness::DistanceScale;
+pub use nearness::{DistanceScale, Placed};
 pub use payload_terms::{PayloadTerms, TermCache};
 pub use query::{MAX_TEXT_BYTES, TextError, TextQuery, WordCounts};
 pub use rank::{Ranker, WordScore};

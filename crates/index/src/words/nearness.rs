@@ -5,6 +5,12 @@ use serde::{Deserialize, Serialize};
 /// The rank of the hit whose nearness is a quarter of the first's.
 const REFERENCE_RANK: usize = 10;
 
+/// Having all of a query's words takes a record this share of the way to the nearest one,
+const LIFT_TO_NEAREST: f32 = 7.0 / 8.0;
+/// or this share of the way to the query and so many spreads more, if that is less.
+const LIFT_TO_QUERY: f32 = 0.25;
+const LIFT_SPREADS: f32 = 3.0;
+
 /// What counts as near for one query. Distances have no scale of their own: it differs with the
 /// metric, the model and the query.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +26,7 @@ impl DistanceScale {
         let nearest = distances.first().copied().unwrap_or_default();
         let reference = distances.iter().take(REFERENCE_RANK).next_back().unwrap_or(&nearest);
         // Ten copies of one frame would otherwise make all else infinitely far.
-        let spread = (reference - nearest).max((nearest - itself).abs().min(nearest.abs()) / 64.0);
+        let spread = (reference - nearest).max(gap(nearest, itself) / 64.0);
         DistanceScale { nearest, spread: if spread > 0.0 { spread } else { 1.0 } }
     }
 
@@ -28,5 +34,37 @@ impl DistanceScale {
     pub fn nearness(self, distance: f32) -> f32 {
         let spreads = ((distance - self.nearest) / self.spread).max(0.0);
         1.0 / ((1.0 + spreads) * (1.0 + spreads))
+    }
+
+    /// Where a record at `distance` stands, for a query with this distance from `itself`.
+    pub fn place(self, distance: f32, itself: f32) -> Placed {
+        let behind = (distance - self.nearest).max(0.0);
+        let gap = gap(self.nearest, itself);
+        // A twin of the query stretches the spread over the whole space, but leaves no gap.
+        let most = LIFT_TO_QUERY * (behind + gap) + gap.min(LIFT_SPREADS * self.spread);
+        let lift = (LIFT_TO_NEAREST * behind).min(most);
+        Placed { scale: self, distance, lift }
+    }
+}
+
+/// How far the `nearest` record is from the query. Under dot a long query is far from all records,
+/// and their product with it is the better measure.
+fn gap(nearest: f32, itself: f32) -> f32 {
+    (nearest - itself).abs().min(nearest.abs())
+}
+
+/// A record's distance on a [`DistanceScale`].
+#[derive(Clone, Copy, Debug)]
+pub struct Placed {
+    scale: DistanceScale,
+    distance: f32,
+    /// How much nearer it counts if it has all the words.
+    lift: f32,
+}
+
+impl Placed {
+    /// Its nearness, if it has this `share` of the words' weight.
+    pub(super) fn nearness(self, share: f32) -> f32 {
+        self.scale.nearness(self.distance - share * self.lift)
     }
 }

@@ -11,7 +11,9 @@ use itertools::Itertools;
 use super::query::{CodeRun, TextQuery, WordCounts};
 use super::term::Term;
 use super::top::{Top, sums_above};
-use crate::records::field_index::{Bitmap, Shard};
+use crate::Filter;
+use crate::filter::Selection;
+use crate::records::field_index::{Bitmap, Shard, no_rows};
 use crate::records::word_index::{Lookup, Postings, Rows};
 use crate::records::{Records, Row, is_set, set_bits};
 use crate::search::Workers;
@@ -23,15 +25,18 @@ const SHARED_TERMS: usize = 180;
 pub(super) struct Part<'a> {
     pub records: &'a Records,
     pub lookup: Lookup<'a>,
+    /// The rows that pass the search's filter, if it has one.
+    pub passing: Option<Selection>,
     /// The live rows of sound shards that have a clue which the postings don't show.
     rows_with_runs: BTreeSet<Row>,
 }
 
 impl<'a> Part<'a> {
-    pub fn new(records: &'a Records) -> Part<'a> {
+    pub fn new(records: &'a Records, filter: Option<&Filter>) -> Part<'a> {
         Part {
             records,
             lookup: Lookup::new(records, records.shards()),
+            passing: filter.map(|filter| filter.select(records)),
             rows_with_runs: BTreeSet::new(),
         }
     }
@@ -57,12 +62,17 @@ impl<'a> Part<'a> {
     }
 
     /// Finds and counts the live rows that have a run, once its pieces have been looked up.
-    pub fn count_run(&mut self, query: &TextQuery, run: &CodeRun) -> usize {
+    pub fn count_run(
+        &mut self,
+        query: &TextQuery,
+        (clue, run): (usize, &CodeRun),
+        counts: &mut WordCounts,
+    ) {
         let pieces = BTreeSet::from_iter(run.pieces.iter().map(|piece| query.clue_of(piece)));
-        let (mut count, Part { records, lookup, rows_with_runs }) = (0, self);
+        let Part { records, lookup, passing, rows_with_runs } = self;
         for (shard, postings) in lookup.sound_shards() {
             let Some(mut rows) = with_all_in_one_field(postings, &pieces) else { continue };
-            let known = &mut [0; _];
+            let known = &mut *no_rows();
             let forms = postings.iter().filter(|one| run.forms.contains(&one.term));
             forms.for_each(|one| one.rows.mark(known));
             rows.iter_mut().zip(known).for_each(|(rows, known)| *rows &= !*known);
@@ -70,11 +80,13 @@ impl<'a> Part<'a> {
             records.visit(set_bits(live).map(|row| shard.rows().start + row), |row, record| {
                 if records.terms_of(row, record.payload).has_run(&run.pieces) {
                     rows_with_runs.insert(row);
-                    count += 1;
+                    counts.add(clue, 1);
+                    counts
+                        .found
+                        .extend(passing.as_ref().is_none_or(|it| it.contains(row)).then_some(clue));
                 }
             });
         }
-        count
     }
 
     /// The live rows whose payloads must be read.
@@ -88,7 +100,8 @@ impl<'a> Part<'a> {
         let records = counts.records + self.records.count();
         let rows = self.unindexed_rows();
         self.records.visit(rows, |row, record| {
-            counts.add_payload(query, self.records.terms_of(row, record.payload))
+            let passes = || self.passing.as_ref().is_none_or(|it| it.contains(row));
+            counts.add_payload(query, self.records.terms_of(row, record.payload), passes);
         });
         counts.records = records;
     }
@@ -107,11 +120,21 @@ impl<'a> Part<'a> {
             _ => {}
         }
         let count = |found: &Lookup<'_>| {
-            let (mut counts, scratch) = (WordCounts::default(), &mut [0; _]);
+            let (mut counts, scratch) = (WordCounts::default(), &mut *no_rows());
             for (shard, postings) in found.sound_shards() {
                 let live = shard.bits_in(self.records.live_words());
                 for (clue, postings) in by_clue(postings) {
-                    counts.add(clue, count_live(postings, live, scratch));
+                    let holders = count_live(postings, live, scratch);
+                    let has_one = |passing: &Selection| {
+                        count_live(postings, shard.bits_in(passing.bits()), scratch) > 0
+                    };
+                    counts.add(clue, holders);
+                    if holders > 0
+                        && !counts.found.contains(&clue)
+                        && self.passing.as_ref().is_none_or(has_one)
+                    {
+                        counts.found.insert(clue);
+                    }
                 }
             }
             counts
@@ -159,7 +182,7 @@ fn with_all_in_one_field(postings: &[Postings<'_>], clues: &BTreeSet<usize>) -> 
     let wanted = Vec::from_iter(wanted.sorted_by_key(|one| one.field));
     let fields = wanted.chunk_by(|a, b| a.field == b.field).filter(|it| it.len() == clues.len());
     let bits = |one: &&Postings<'_>| {
-        let mut rows: Bitmap = [0; _];
+        let mut rows = no_rows();
         one.rows.mark(&mut rows);
         rows.to_vec()
     };

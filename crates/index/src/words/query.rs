@@ -2,19 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use itertools::Itertools;
 
 use super::payload_terms::PayloadTerms;
 use super::split::{Span, Split, Word, spaced_codes};
 use super::term::{TERM_BYTES, Term, brevity};
+use super::typos::{Suspect, corrected_by};
 
 /// The most text in a search. A payload holds no more.
 pub const MAX_TEXT_BYTES: usize = cellsync_codec::MAX_PAYLOAD_BYTES;
-
-/// How many of a query's codes may have a typo. Each has hundreds of corrections to look up.
-const MOST_CORRECTED_CODES: usize = 4;
 
 /// Why some text can't be searched for.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,15 +32,9 @@ pub(super) enum Role {
     PartOf(Term),
 }
 
-/// A code that may have been mistyped.
-#[derive(Clone, Debug)]
-pub(super) struct Suspect {
-    text: String,
-    /// The code's term, and those of the longer codes that it may be part of. If a record has any of
-    /// them, there is no typo.
-    pub exact: Vec<Term>,
-    corrections: OnceLock<Vec<Term>>,
-}
+/// Which of the text's words a clue comes from, as the limits count them. The second number tells apart
+/// the characters of text with no spaces. A code that is typed with spaces counts as its last number.
+pub(super) type Source = (usize, usize);
 
 /// A code of several pieces. The index has terms for only the usual ways in which a longer word may
 /// contain it, so the payloads that have all its pieces must be read.
@@ -65,7 +56,8 @@ pub struct TextQuery {
     /// Rising.
     pub(super) terms: Vec<Term>,
     pub(super) roles: Vec<Role>,
-    pub(super) suspects: Vec<Suspect>,
+    sources: Vec<Source>,
+    suspects: Vec<Suspect>,
     runs: Vec<CodeRun>,
     pub(super) is_beside_vector: bool,
 }
@@ -84,23 +76,27 @@ impl TextQuery {
         let spaced = Vec::from_iter(spaced_codes(&words).filter(|(_, code)| is_code(*code)));
         let wholes = (0..words.len()).filter_map(|at| Some((at..at + 1, words[at].whole()?)));
         let wholes = Vec::from_iter(wholes.chain(spaced));
-        let mut add = |span: Span<'_>, role| {
+        let source_of = |run: &Range<usize>| {
+            (run.clone().rfind(|&at| words[at].has_digit()).unwrap_or(run.start), 0)
+        };
+        let mut add = |span: Span<'_>, role, source: Source| {
             let embedded_role = if role == Role::Code { Role::InnerCode } else { role };
             for (term, role) in span.forms().zip([role, embedded_role]) {
-                let held = roles.entry(term).or_insert(role);
+                let (held, _) = roles.entry(term).or_insert((role, source));
                 if matches!(held, Role::PartOf(_)) && *held != role {
                     *held = Role::Word;
                 }
             }
         };
         let if_code = |span, role| if is_code(span) { role } else { Role::Word };
-        wholes.iter().for_each(|&(_, whole)| add(whole, if_code(whole, Role::Code)));
-        for word in &words {
-            word.for_each_inner_code(|code| add(code, if_code(code, Role::InnerCode)));
-            word.pairs().for_each(|pair| add(pair, Role::Word));
+        wholes.iter().for_each(|(run, it)| add(*it, if_code(*it, Role::Code), source_of(run)));
+        for (at, word) in words.iter().enumerate() {
+            word.for_each_inner_code(|code| add(code, if_code(code, Role::InnerCode), (at, 0)));
+            word.pairs().enumerate().for_each(|(nth, pair)| add(pair, Role::Word, (at, nth)));
             let whole = word.whole().filter(|_| !word.falls_apart_if_spaced());
             let role = whole.map_or(Role::Word, |whole| Role::PartOf(whole.term()));
-            word.parts().for_each(|part| add(part, role));
+            let source = |nth| (at, if word.whole().is_some() { 0 } else { nth });
+            word.parts().enumerate().for_each(|(nth, part)| add(part, role, source(nth)));
         }
         let is_suspect = |(run, code): &&(Range<usize>, Span<'_>)| {
             let is_one_code = match &words[run.clone()] {
@@ -109,20 +105,17 @@ impl TextQuery {
             };
             is_one_code && code_length(*code) > LEAST_CODE_LENGTH && code.text().len() < TERM_BYTES
         };
+        let (terms, (roles, sources)) = roles.into_iter().unzip();
+        let (suspects, runs) = Default::default();
+        let mut query =
+            TextQuery { terms, roles, sources, suspects, runs, is_beside_vector: false };
         let suspect = |(run, code): &(Range<usize>, Span<'_>)| {
             let around = wholes.iter().filter(|(it, _)| it.start <= run.start && run.end <= it.end);
-            let exact = around.flat_map(|(_, code)| code.forms()).collect();
-            Suspect { text: code.text().to_owned(), exact, corrections: OnceLock::new() }
+            let exact = around.flat_map(|(_, code)| code.forms()).map(|term| query.clue_of(&term));
+            Suspect::new(code.text(), source_of(run), exact.collect())
         };
-        let suspects = wholes.iter().filter(is_suspect).take(MOST_CORRECTED_CODES).map(suspect);
-        let (terms, roles) = roles.into_iter().unzip();
-        let mut query = TextQuery {
-            terms,
-            roles,
-            suspects: suspects.collect(),
-            runs: Vec::new(),
-            is_beside_vector: false,
-        };
+        let suspects = wholes.iter().filter(is_suspect).unique_by(|(_, code)| code.term());
+        query.suspects = suspects.map(suspect).sorted_by_key(|it| it.source).collect();
         let runs = words.iter().filter_map(|&word| query.run_of(word));
         query.runs = runs.unique_by(|run| run.forms[0]).collect();
         query
@@ -154,6 +147,17 @@ impl TextQuery {
         self.runs.get(clue.checked_sub(self.terms.len() + self.suspects.len())?)
     }
 
+    /// Each suspect, with its clue, in the order of the text.
+    pub(super) fn suspects(&self) -> impl Iterator<Item = (usize, &Suspect)> {
+        (self.terms.len()..).zip(&self.suspects)
+    }
+
+    pub(super) fn source(&self, clue: usize) -> Source {
+        let clue = self.run(clue).map_or(clue, |run| run.forms[0]);
+        let suspect = clue.checked_sub(self.terms.len());
+        suspect.map_or_else(|| self.sources[clue], |at| self.suspects[at].source)
+    }
+
     /// Whether the text has any letter or digit. If not, no record matches it.
     pub fn has_words(&self) -> bool {
         !self.terms.is_empty()
@@ -180,9 +184,7 @@ impl TextQuery {
         payload.for_each(|term| {
             terms += 1;
             clues.extend(self.terms.binary_search(&term));
-            for (clue, suspect) in (self.terms.len()..).zip(&self.suspects) {
-                clues.extend(suspect.is_corrected_by(term).then_some(clue));
-            }
+            clues.extend(corrected_by(&self.suspects, term).map(|at| self.terms.len() + at));
         });
         for (clue, CodeRun { pieces, forms, .. }) in self.runs() {
             if !forms.iter().any(|form| clues.contains(form))
@@ -211,75 +213,46 @@ fn code_length(span: Span<'_>) -> usize {
     if text.contains(char::is_numeric) { length } else { 0 }
 }
 
-impl Suspect {
-    /// The terms that are one typo away, rising: a character is wrong, missing or extra, or two
-    /// neighbours are swapped.
-    pub fn corrections(&self) -> &[Term] {
-        self.corrections.get_or_init(|| {
-            let (text, mut terms, mut edited) = (&self.text, Vec::new(), String::new());
-            let alphabet = alphabet_of(text);
-            for at in (0..=text.len()).filter(|&at| text.is_char_boundary(at)) {
-                let (before, after) = (&text[..at], text[at..].chars());
-                let mut add = |inserted: &[char], removed: usize| {
-                    before.clone_into(&mut edited);
-                    edited.extend(inserted.iter().copied().chain(after.clone().skip(removed)));
-                    terms.push(Term::of(edited.as_bytes()));
-                };
-                add(&[], 1);
-                for &character in &alphabet {
-                    add(&[character], 0);
-                    add(&[character], 1);
-                }
-                if let [first, second] = Vec::from_iter(after.clone().take(2))[..] {
-                    add(&[second, first], 2);
-                }
-            }
-            // An ordinary word is no correction: `pole7` is not a typo for `poles`.
-            terms.retain(|term| !term.is_plain_word());
-            terms.sort_unstable();
-            terms.dedup();
-            terms.into_iter().flat_map(|term| [term, term.embedded()]).dedup().collect()
-        })
-    }
-
-    fn is_corrected_by(&self, term: Term) -> bool {
-        !term.is_plain_word() && self.corrections().binary_search(&term).is_ok()
-    }
-}
-
-/// What may have been meant in a code: ASCII's letters and digits, and those that lie around the
-/// code's others in Unicode, as the rest of their alphabet does.
-fn alphabet_of(code: &str) -> BTreeSet<char> {
-    let others = code.chars().filter(|character| !character.is_ascii()).map(u32::from);
-    let around = others.flat_map(|other| other - 32..=other + 32).filter_map(char::from_u32);
-    let around = around.filter(|it| it.is_alphanumeric() && !it.is_uppercase());
-    ('0'..='9').chain('a'..='z').chain(around).collect()
-}
-
 /// How many records have each word of a query, among some that are in no index.
 #[derive(Clone, Debug, Default)]
 pub struct WordCounts {
     pub(super) records: usize,
     /// By clue. A clue past the end is in no record.
     holders: Vec<usize>,
+    /// The clues of the records that pass the search's filter.
+    pub(super) found: BTreeSet<usize>,
 }
 
 impl WordCounts {
-    /// Counts one record, whether or not it passes the search's filter.
-    pub fn add_payload<'p>(&mut self, query: &TextQuery, payload: impl Into<PayloadTerms<'p>>) {
+    /// Counts one record, whether or not it `passes` the search's filter.
+    pub fn add_payload<'p>(
+        &mut self,
+        query: &TextQuery,
+        payload: impl Into<PayloadTerms<'p>>,
+        passes: impl FnOnce() -> bool,
+    ) {
+        let (clues, _) = query.read(payload.into());
         self.records += 1;
-        query.read(payload.into()).0.into_iter().for_each(|clue| self.add(clue, 1));
+        clues.iter().for_each(|&clue| self.add(clue, 1));
+        if !clues.is_subset(&self.found) && passes() {
+            self.found.extend(clues);
+        }
     }
 
     /// Adds the counts of other records, for the same query.
     pub fn merge(&mut self, other: WordCounts) {
         self.records += other.records;
+        self.found.extend(other.found);
         other.holders.into_iter().enumerate().for_each(|(clue, count)| self.add(clue, count));
     }
 
     pub(super) fn add(&mut self, clue: usize, holders: usize) {
         self.holders.resize(self.holders.len().max(clue + 1), 0);
         self.holders[clue] += holders;
+    }
+
+    pub(super) fn forget(&mut self, clue: usize) {
+        self.holders.get_mut(clue).map(std::mem::take);
     }
 
     pub(super) fn holders(&self, clue: usize) -> usize {

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use super::decimals::{is_decimal_point, second_reading};
-use super::fold::{Class, Gap, ascii_digit, push_folded, without_accents};
+use super::fold::{Class, Gap, ZERO_WIDTH_SPACE, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
 /// A hash is one piece, or else its digits would pass for asset codes. It has at least so many bytes,
@@ -16,7 +16,7 @@ const MOST_TURNS: usize = 4;
 /// The longest label, such as `ARR` or `P/N`, that is joined to a number across a space.
 const LABEL_BYTES: usize = 6;
 /// Words that prose puts before numbers. Joined to one, each would rank as a rare code does.
-const STOP_WORDS: [&str; 24] = [
+pub(super) const STOP_WORDS: [&str; 24] = [
     "about", "after", "and", "are", "as", "at", "by", "for", "from", "had", "has", "in", "is",
     "of", "on", "or", "over", "since", "than", "the", "to", "until", "was", "with",
 ];
@@ -45,11 +45,19 @@ impl Split {
         Split::with_plain(&without_accents(text), read)
     }
 
-    /// Splits each reading of a payload's string. Few have a [`second_reading`].
+    /// Splits each reading of a payload's string. A zero-width space is read as a space and as
+    /// nothing, and a few numbers have a [`second_reading`].
     fn for_each_reading(text: &str, mut read: impl FnMut(&Split)) {
+        let mut read_numbers = |plain: &str| {
+            Split::with_plain(plain, &mut read);
+            second_reading(plain).inspect(|second| Split::with_plain(second, &mut read));
+        };
         let plain = without_accents(text);
-        Split::with_plain(&plain, &mut read);
-        second_reading(&plain).inspect(|second| Split::with_plain(second, read));
+        if plain.contains(ZERO_WIDTH_SPACE) {
+            [" ", ""].iter().for_each(|it| read_numbers(&plain.replace(ZERO_WIDTH_SPACE, it)));
+        } else {
+            read_numbers(&plain);
+        }
     }
 
     fn with_plain<T>(text: &str, read: impl FnOnce(&Split) -> T) -> T {
@@ -149,7 +157,7 @@ fn is_one_word(first: &Piece, next: &Piece) -> bool {
             matches!(next.gap_before, Gap::None | Gap::InvisibleSpace)
         }
         (Class::Unspaced, _) | (_, Class::Unspaced) => false,
-        _ => !matches!(next.gap_before, Gap::InvisibleSpace | Gap::Space),
+        _ => next.gap_before != Gap::Space,
     }
 }
 
@@ -286,8 +294,15 @@ pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
                 word.parts().chain(word.pairs()).for_each(|span| visit(span.term()));
                 word.for_each_inner_code(|code| visit(code.term().embedded()));
             }
-            if let Some(label) = before.replace(word).filter(|label| label.is_code_with(word)) {
-                visit(label.through(word).term());
+            let Some(before) = before.replace(word) else { continue };
+            if before.is_code_with(word) {
+                visit(before.through(word).term());
+            }
+            // As in `photos/ARR 7613.jpg`.
+            let label = Word { pieces: &before.pieces[before.pieces.len() - 1..], ..word };
+            let number = Word { pieces: &word.pieces[..1], ..word };
+            if before.pieces.len() + word.pieces.len() > 2 && label.is_code_with(number) {
+                visit(label.through(number).term().embedded());
             }
         }
     });

@@ -34,6 +34,7 @@ fn new_topics_that_arrive_in_small_batches_are_found() {
     }
 }
 
+/// Only topics that lie apart can be passed over: see journal/stopping-by-proof.md.
 #[test]
 fn new_topics_do_not_widen_the_leaves_of_old_ones() {
     for (metric, batch) in [(Metric::Cosine, 1), (Metric::L2, 70), (Metric::Dot, 500)] {
@@ -41,6 +42,7 @@ fn new_topics_do_not_widen_the_leaves_of_old_ones() {
         let mut model = settled(&mut source, metric, DIM, 0.4);
         let topics = source.blob(15, DIM);
         source.around(&topics, 900, 0.4).chunks(batch).for_each(|rows| model.add(rows));
+        model.reopen();
         let old = Source::new().blob(100, DIM);
         assert!(model.assert_recall(&source.around(&old, 100, 0.4)) < 6000, "{metric}");
     }

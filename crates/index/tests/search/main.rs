@@ -3,6 +3,7 @@
 mod damage;
 mod drift;
 mod mixtures;
+mod near_copies;
 mod scattered;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -80,6 +80,7 @@ fn a_first_load_is_searched_quickly_and_rightly_before_during_and_after_its_rebu
         assert!(scanned < ROWS / 2 && right * 100 >= truth.len() * 97, "{scanned}, {right}");
     };
 
+    assert!(!index.snapshot().is_settled());
     while !index.snapshot().is_settled() {
         assert_quick_and_right(index.snapshot());
         (0..20).for_each(|_| index.maintain().unwrap());

@@ -14,4 +14,7 @@ mod outages;
 mod passing_errors;
 mod space;
 mod upgrade;
+mod varied_fields;
+mod word_model;
+mod word_ranking;
 mod words;

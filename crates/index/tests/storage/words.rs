@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::model::{POOL, faults, open, rng, settle, space};
 
 /// Adds records whose ids are their numbers.
-fn insert(index: &mut Index, payloads: impl IntoIterator<Item = (usize, impl ToString)>) {
+pub fn insert(index: &mut Index, payloads: impl IntoIterator<Item = (usize, impl ToString)>) {
     let mut change = index.begin();
     POOL.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
     for (number, payload) in payloads {
@@ -25,30 +25,30 @@ fn insert(index: &mut Index, payloads: impl IntoIterator<Item = (usize, impl ToS
     change.commit(b"").unwrap();
 }
 
-fn remove(index: &mut Index, numbers: impl IntoIterator<Item = usize>) {
+pub fn remove(index: &mut Index, numbers: impl IntoIterator<Item = usize>) {
     let mut change = index.begin();
     change.remove_all(numbers.into_iter().map(|it| (0, Key::of(&it.to_string())))).unwrap();
     change.commit(b"").unwrap();
 }
 
 /// An index of `payloads`, and of enough other records that they are all in a shard.
-fn index_of(payloads: impl IntoIterator<Item = impl ToString>) -> Index {
+pub fn index_of(payloads: impl IntoIterator<Item = impl ToString>) -> Index {
     let mut index = open(&MemoryDisk::new(0));
     let others = vec![json!({"note": "nothing to report"}).to_string(); 64];
     insert(&mut index, payloads.into_iter().map(|it| it.to_string()).chain(others).enumerate());
     index
 }
 
-fn notes(notes: &[&str]) -> Index {
+pub fn notes(notes: &[&str]) -> Index {
     index_of(notes.iter().map(|note| json!({"note": note})))
 }
 
 /// The hits' numbers and scores.
-fn search(parts: &[&Snapshot], text: &str, filter: Value, k: usize) -> Vec<(usize, f32)> {
+pub fn search(parts: &[&Snapshot], text: &str, filter: Value, k: usize) -> Vec<(usize, f32)> {
     run(parts, json!({"text": text, "filter": filter, "k": k}))
 }
 
-fn run(parts: &[&Snapshot], request: Value) -> Vec<(usize, f32)> {
+pub fn run(parts: &[&Snapshot], request: Value) -> Vec<(usize, f32)> {
     let plan = Plan::new(serde_json::from_value(request).unwrap(), &space(), None).unwrap();
     let regions = Vec::from_iter((0..parts.len()).map(|part| Arc::from(part.to_string())));
     let page = plan.search(&Vec::from_iter(regions.iter().zip(parts.iter().copied())), |_| {});
@@ -59,7 +59,7 @@ fn found(index: &Index, text: &str) -> Vec<usize> {
     search(&[&index.snapshot()], text, json!({}), 10).iter().map(|hit| hit.0).collect()
 }
 
-fn matching(index: &Index, field: &str, text: &str) -> BTreeSet<usize> {
+pub fn matching(index: &Index, field: &str, text: &str) -> BTreeSet<usize> {
     let (snapshot, filter) =
         (index.snapshot(), json!({field: {"match": text}}).try_into().unwrap());
     let listed = snapshot.list(&filter, None, usize::MAX);
@@ -264,8 +264,11 @@ fn check(indexes: &[&Index], model: &[(usize, Value)], queries: usize, rng: &mut
     for _ in 0..queries {
         let text = random_text(*[2, 5, 60].choose(rng).unwrap(), rng);
         let (query, mut counts) = (TextQuery::parse(&text).unwrap(), WordCounts::default());
-        payloads.iter().for_each(|payload| counts.add_payload(&query, payload));
-        let (ranker, crews) = (Ranker::new(&query, &[], counts), rng.random_range(1..=3));
+        let crews = rng.random_range(1..=3);
+        for ((_, json), payload) in model.iter().zip(&payloads) {
+            counts.add_payload(&query, payload, || json["crew"].as_u64() < Some(crews));
+        }
+        let ranker = Ranker::new(&query, &[], counts);
         let mut expected = Vec::new();
         for ((number, json), payload) in model.iter().zip(&payloads) {
             let score = ranker.score(payload);
@@ -436,6 +439,9 @@ fn a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways() {
     {
         assert_matches(note, &["7613"], &[]);
     }
+    assert_matches("poles 98,101 and 12,13", &["98", "101", "98101", "12", "13", "12.13"], &[]);
+    assert_matches("TX12,11kV", &["TX12", "11kV"], &[]);
+    assert_matches("13,800 V on 3x25,40mm", &["13800V", "25.40mm"], &["800", "13", "40mm", "3x25"]);
     assert_matches("TX-12.1 17424-580.2", &["TX-12", "17424-580"], &["TX-121"]);
     assert_matches("bays 1,2,3 at 1.5,2.5", &["2", "3", "2.5"], &["1.2", "5"]);
 }
@@ -459,6 +465,14 @@ fn marks_that_spell_nothing_hide_no_word() {
     assert_matches("مح\u{640}\u{640}ول", &["محول"], &[]);
     assert_matches("з\u{2bc}єднання", &["з'єднання", "з’єднання"], &[]);
     assert_matches("电\u{2f12} 17424-\u{200b}580", &["电力", "17424580"], &[]);
+    assert_matches("\u{337f}東芝 5\u{3314}級", &["株式会社東芝", "キロ級"], &[]);
+    for note in ["oil-trans\u{200b}former 1.\u{200b}5", "oil-transformer 1.5"] {
+        assert_matches(
+            note,
+            &["transformer", "trans\u{200b}former", "tra\u{200b}nsformer", "1.5"],
+            &[],
+        );
+    }
     assert_matches("時々OFFになる", &["off", "時々"], &[]);
     assert_matches("oil\u{200b}leak", &["leak", "oil"], &[]);
     assert_matches("น้ำ\u{200b}มัน", &["น้ำมัน"], &[]);

@@ -48,6 +48,12 @@ impl Table {
         dispatch!(isa, fill(table: &mut Table, query: &[f32]));
     }
 
+    /// The most that a product can be off by, through the rounding of the entries and of a code's two factors.
+    pub fn most_rounding(&self) -> f32 {
+        // No product is larger than the bias, and a bfloat16 is within one part in 256.
+        -self.bias * (1.0 / TOP + 2.0 / 256.0)
+    }
+
     pub(super) fn width(&self) -> usize {
         64 * self.stripes.len()
     }

@@ -9,6 +9,7 @@ mod dictionary;
 mod payload;
 mod places;
 mod postings;
+mod rare_paths;
 mod shard;
 mod value;
 
@@ -25,7 +26,7 @@ use crate::words::{PayloadTerms, TermCache};
 pub(crate) use dictionary::{Dictionary, push_varint, take_varint};
 pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
-pub(crate) use postings::{Bitmap, Matches, set};
+pub(crate) use postings::{Bitmap, Matches, no_rows, set};
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
 pub(crate) use value::{Kind, Place, Value, json_of_key, with_value};

@@ -22,9 +22,14 @@ const BITMAP_POSTINGS_PER_WORD: usize = 4;
 /// A small shard's thresholds are as if it had this many words, or it would be all chunks.
 const LEAST_WORDS: usize = 32;
 
+/// An empty bitmap, on the heap. A search runs on its caller's stack, which a few of them would fill.
+pub(crate) fn no_rows() -> Box<Bitmap> {
+    vec![0; SHARD_ROWS / 64].try_into().expect("it has that length")
+}
+
 /// The rows of a shard that pass a test.
 pub(crate) struct Matches {
-    pub sure: Bitmap,
+    pub sure: Box<Bitmap>,
     /// The index is too coarse to decide these few, so their payloads must.
     pub unsure: Vec<u16>,
 }
@@ -32,7 +37,7 @@ pub(crate) struct Matches {
 impl Matches {
     /// Leaves a row to its payload, if it was sure.
     pub fn doubt(&mut self, row: u16) {
-        if crate::records::is_set(&self.sure, row.into()) {
+        if crate::records::is_set(&*self.sure, row.into()) {
             self.sure[usize::from(row / 64)] ^= 1 << (row % 64);
             self.unsure.push(row);
         }
@@ -41,7 +46,7 @@ impl Matches {
 
 impl Default for Matches {
     fn default() -> Matches {
-        Matches { sure: [0; _], unsure: Vec::new() }
+        Matches { sure: no_rows(), unsure: Vec::new() }
     }
 }
 
@@ -149,12 +154,12 @@ impl<'a> Postings<'a> {
         if words > 0 && unwanted == 0 {
             bits.iter_mut().zip(bitmap).for_each(|(word, more)| *word |= more);
         } else if words > 0 && chunk.is_distinct == 1 && unwanted + words < wanted {
-            let (mut left_out, mut next): (Bitmap, _) = ([0; _], whole.start);
+            let (mut left_out, mut next) = (no_rows(), whole.start);
             for range in ranges.chain(std::iter::once(whole.end..whole.end)) {
                 self.rows(next..range.start).for_each(|row| set(&mut left_out, row));
                 next = range.end;
             }
-            let rest = bitmap.zip(&left_out).map(|(word, left_out)| word & !left_out);
+            let rest = bitmap.zip(&*left_out).map(|(word, left_out)| word & !left_out);
             bits.iter_mut().zip(rest).for_each(|(word, more)| *word |= more);
         } else {
             ranges.for_each(|range| self.rows(range).for_each(|row| set(bits, row)));

@@ -18,13 +18,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::payload::Payload;
 use super::places::{Places, PlacesWriter};
+use super::postings::Matches;
+use super::rare_paths::{FREE_PATHS, RarePaths, hash_of};
 use super::value::{Kind, Value, with_value};
-use crate::records::Row;
 use crate::records::word_index::WordWriter;
+use crate::records::{Row, set_bits};
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
 /// their form changes, or the values or terms that a payload gives.
-const LAYOUT: u64 = 9;
+const LAYOUT: u64 = 10;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
@@ -117,6 +119,15 @@ impl Shard {
         self.column(Kind::Place, field).map(Places::new)
     }
 
+    /// The few rows that may have values at `field` which its columns and its words lack, rising.
+    pub fn rows_outside_columns(&self, field: &str) -> Vec<u16> {
+        let Some(paths) = self.dictionary(Kind::RarePath, "") else { return Vec::new() };
+        let mut rows = Matches::default();
+        paths.mark_keys(&[hash_of(field).into()], &mut rows);
+        debug_assert!(rows.unsure.is_empty(), "a hash is too short to be truncated");
+        set_bits(rows.sure.iter().copied()).map(|row| row as u16).collect()
+    }
+
     fn column(&self, kind: Kind, field: &str) -> Option<Sections<&[u8]>> {
         let offsets = self.bytes.get(size_of::<Header>()..)?.as_chunks().0;
         let offsets = offsets.get(..self.header.columns as usize)?;
@@ -139,6 +150,7 @@ impl Shard {
 #[derive(Default)]
 pub(super) struct ShardWriter {
     fields: FxHashMap<String, FieldWriter>,
+    rare_paths: RarePaths,
     words: WordWriter,
     records: u32,
     heap_bytes: usize,
@@ -162,14 +174,32 @@ impl FieldWriter {
 impl ShardWriter {
     pub fn push(&mut self, row: u16, record: Record<'_>) {
         Payload::for_each_item(record.payload, |path, item| {
-            path.and_then(|path| with_value(item, |value| self.push_value(row, path, value)));
-            self.words.push_item(row, path, item);
+            let Some(path) = path else { return self.words.push_item(row, None, item) };
+            with_value(item, |value| {
+                let has_columns = self.push_field(row, path, value);
+                if let Value::Key(Kind::Text, _) = value {
+                    self.words.push_item(row, has_columns.then_some(path), item);
+                }
+            });
         });
         self.words.end_record(row);
         if let Some((owner, _)) = record.id.split_once('/') {
             self.push_value(row, "", Value::Key(Kind::Owner, owner.as_bytes()));
         }
         self.records += 1;
+    }
+
+    /// Returns false if it has noted only that the row has this path.
+    fn push_field(&mut self, row: u16, path: &str, value: Value<'_>) -> bool {
+        let is_rare = self.fields.len() >= FREE_PATHS
+            && !self.fields.contains_key(path)
+            && self.rare_paths.stays_rare(hash_of(path), row);
+        if is_rare {
+            self.push_value(row, "", Value::Key(Kind::RarePath, &hash_of(path)));
+        } else {
+            self.push_value(row, path, value);
+        }
+        !is_rare
     }
 
     fn push_value(&mut self, row: u16, name: &str, value: Value<'_>) {
@@ -183,7 +213,7 @@ impl ShardWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.heap_bytes + self.words.heap_bytes() >= MOST_HEAP_BYTES
+        self.heap_bytes + self.rare_paths.heap_bytes() + self.words.heap_bytes() >= MOST_HEAP_BYTES
     }
 
     /// The shard's blob, and that of its word index.

@@ -14,6 +14,8 @@ pub(crate) enum Kind {
     Place,
     /// What comes before an id's first slash, which for a capture is its device.
     Owner,
+    /// The hash of a [rare path](super::rare_paths).
+    RarePath,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,15 @@
+# Some ambiguous strings had only one reading
+
+**How it showed.** An independent test of the first fixes: `101` missed `poles 98,101`, `TX12` missed `TX12,11kV`, a zero-width space hid `transformer`, and `㍿` was parted from its word.
+The model of the manual then found that a typo was not forgiven for `photos/ARR 7613.jpg`.
+
+**Cause.** Each earlier fix had chosen one reading. A code with a space inside a longer word had no term, so only its exact form could be found, by reading payloads.
+
+**Fix.** A zero-width space in a payload is read as a space and as nothing, and in a query as a hyphen, which finds both. A comma is also a list after a code, or between numbers of two digits or more that no unit follows.
+A symbol stays in its word if it stands for characters of a script with no spaces. The spaced code has a term.
+
+Reading every comma and point both ways was not done: `4kV` would again find `0,4kV`.
+
+**Test.** `a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways`, `marks_that_spell_nothing_hide_no_word` and `text_and_match_answer_as_a_plain_model_of_the_manual_does`.
+
+**Cost.** `50` finds a bare `12,50`, and `5kV` finds `AC10,5kV`. Tablets make their word index again, with no download.

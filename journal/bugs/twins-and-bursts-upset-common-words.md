@@ -1,0 +1,12 @@
+# A twin of the query, or a burst of frames, upset common words
+
+**How it showed.** An independent test of the first fixes: beside a stored vector, a common word replaced nine of the ten nearest by unrelated records. Beside a burst of twelve frames it lifted nothing.
+
+**Cause.** A word reached six times as far past the nearest record as the tenth lay. One twin makes that the whole space, and ten frames make it nothing. Any other rank fails for some size of burst.
+
+**Fix.** Words shorten a record's distance: by seven eighths of its way to the nearest, but by no more than a quarter of its way to the query. That needs no count of neighbours.
+The quarter alone lifted too few records in 16 dimensions for an older test. So three spreads are added, up to the nearest's own distance. That is nothing for a twin and for a burst.
+
+**Test.** `twins_and_bursts_of_any_size_neither_bring_far_records_in_nor_turn_common_words_off`.
+
+**Cost.** Beside a twin, a record with all the words can still pass one whose squared distance is a quarter less.

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, process};
 
@@ -10,10 +10,12 @@ use cellsync::{
     Capture, CountRequest, Filter, Like, List, MAX_K, MAX_LIST, Options, Scope, SearchRequest,
     SyncOptions,
 };
+use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-use crate::answers::{Counted, Exported, Found, Page, Progress, Record, Status};
+use crate::answers::{Counted, Exported, Found, Page, Record, Status};
+use crate::callback::report;
 use crate::convert::{self, Matrix, column, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
@@ -87,6 +89,7 @@ impl Device {
     ) -> PyResult<Device> {
         let urls = cloud.as_ref().map(strings).transpose()?.unwrap_or_default();
         let metric = metric.map(|name| serde_json::from_value(name.into())).transpose();
+        let interrupt = Arc::new(OnceLock::new());
         let options = Options {
             cloud: urls
                 .iter()
@@ -101,10 +104,15 @@ impl Device {
             ca_certificate: ca.map(read_ca).transpose()?,
             allow_http: plain_http,
             more_seeds: seed.as_ref().map(paths).transpose()?.unwrap_or_default(),
-            seed_watcher: seed_progress.map(watcher),
+            seed_watcher: seed_progress.map(|callback| watcher(callback, interrupt.clone())),
             ..Options::default()
         };
-        let device = py.detach(|| cellsync::Device::open(folder, options)).map_err(raise)?;
+        let opened = py.detach(|| cellsync::Device::open(folder, options));
+        if let Some(interrupt) = interrupt.get() {
+            py.detach(|| drop(opened));
+            return Err(interrupt.clone_ref(py));
+        }
+        let device = opened.map_err(raise)?;
         Ok(Device { device: Some(device), process: process::id() })
     }
 
@@ -280,13 +288,16 @@ impl Device {
     }
 }
 
-/// An exception can't stop an open, so it is reported as one in a destructor would be.
-fn watcher(callback: Py<PyAny>) -> cellsync::Watcher {
+/// An exception can't stop an open, so it is reported as one in a destructor would be. But one that
+/// asks the program to end, as Ctrl-C does, is kept in `interrupt`.
+fn watcher(callback: Py<PyAny>, interrupt: Arc<OnceLock<PyErr>>) -> cellsync::Watcher {
     Arc::new(move |progress| {
-        Python::attach(|py| {
-            if let Err(error) = callback.call1(py, (Progress::from(progress),)) {
+        Python::attach(|py| match report(callback.bind(py), progress) {
+            Ok(()) => {}
+            Err(error) if error.is_instance_of::<PyException>(py) => {
                 error.write_unraisable(py, Some(callback.bind(py)));
             }
+            Err(error) => _ = interrupt.set(error),
         });
     })
 }

@@ -1,6 +1,7 @@
 //! `cellsync._native`: a device for Python. `cellsync/_native.pyi` documents it.
 
 mod answers;
+mod callback;
 mod convert;
 mod device;
 mod error;

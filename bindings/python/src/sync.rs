@@ -2,14 +2,16 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
 
+use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use cellsync::{Device, Progress, Status, SyncOptions};
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
-use crate::answers;
+use crate::callback;
 use crate::error::raise;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -28,33 +30,36 @@ pub fn sync(
     progress: Option<Bound<'_, PyAny>>,
     cancel: Option<Bound<'_, PyAny>>,
 ) -> PyResult<Status> {
-    let (sender, mut events) = mpsc::channel();
+    // With no queue here, the device keeps only its newest report for a slow `progress`.
+    let (sender, mut events) = mpsc::sync_channel(0);
     if progress.is_some() {
         let sender = sender.clone();
         options.watcher = Some(Arc::new(move |now| _ = sender.send(Event::Progress(now))));
     }
     let stop = options.cancel.clone();
     thread::scope(|scope| {
-        let _stop_on_exception = stop.clone().drop_guard();
         let worker =
             scope.spawn(move || _ = sender.send(Event::Done(device.sync_with(options).into())));
-        loop {
+        let mut follow = || loop {
             py.check_signals()?;
             if let Some(event) = &cancel
-                && event.call_method0("is_set")?.is_truthy()?
+                && callback::call(&event.getattr("is_set")?, &PyTuple::empty(py))?.is_truthy()?
             {
                 stop.cancel();
             }
             let (ended, events) = (worker.is_finished(), &mut events);
             match (py.detach(move || events.recv_timeout(LOOK_EVERY)), &progress) {
                 (Ok(Event::Done(outcome)), _) => return outcome.map_err(raise),
-                (Ok(Event::Progress(now)), Some(watch)) => {
-                    watch.call1((answers::Progress::from(now),))?;
-                }
-                // It panicked, and the scope passes that on.
+                (Ok(Event::Progress(now)), Some(watch)) => callback::report(watch, now)?,
+                // It panicked.
                 (Err(_), _) if ended => return Err(raise(cellsync::Error::Closed)),
                 _ => {}
             }
-        }
+        };
+        let outcome = follow();
+        stop.cancel();
+        drop(events);
+        py.detach(move || worker.join()).unwrap_or_else(|panic| resume_unwind(panic));
+        outcome
     })
 }

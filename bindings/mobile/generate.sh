@@ -12,14 +12,18 @@ for language in kotlin swift; do
 done
 
 # UniFFI frees an object only after its calls have returned, and has no hook for closing one. So
-# `close` and `use` would leave a sync running, and the folder in use.
+# `close` and `use` would leave a sync running, and the folder in use. And a call after that would throw
+# an exception that is not cellsync's.
 kotlin=$(find "$target/bindings/kotlin" -name '*.kt')
 awk '/^open class / { is_device = /^open class Device:/ }
+    is_device && sub(/IllegalStateException.*already been destroyed"\)/, "CellsyncException.Closed(\"the device is closed\")") {
+        patched++
+    }
     { print }
     is_device && /wasDestroyed.compareAndSet/ {
         print "            if (this.handle != 0L) this.shutDown()"
         patched++
     }
-    END { if (patched != 1) { print "Device.destroy was not found" > "/dev/stderr"; exit 1 } }
+    END { if (patched != 2) { print "the class Device has changed" > "/dev/stderr"; exit 1 } }
 ' "$kotlin" > "$target/bindings/patched"
 mv "$target/bindings/patched" "$kotlin"

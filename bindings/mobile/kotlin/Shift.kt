@@ -58,6 +58,7 @@ fun main(args: Array<String>) {
             Device.open(folder, options).close()
             sync.get()
         }
+        refused<CellsyncException.Closed> { device.status() }
     }
     check(exportCaptures(folder, "$folder.jsonl").captures == 1uL)
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use cellsync::{Capture, Metric, Options, Result};
+use cellsync_protocol::json_text::compact;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -55,7 +56,15 @@ pub struct AddRequest {
 #[serde(deny_unknown_fields)]
 struct KeyAndPayload {
     key: Option<String>,
-    payload: Option<Box<RawValue>>,
+    #[serde(default, deserialize_with = "compact_payload")]
+    payload: Option<String>,
+}
+
+/// The limit on its size counts what it says, and not how the app's JSON writer has spelt that.
+fn compact_payload<'de, D: serde::Deserializer<'de>>(
+    json: D,
+) -> std::result::Result<Option<String>, D::Error> {
+    Ok(Option::<Box<RawValue>>::deserialize(json)?.map(|raw| compact(raw.get())))
 }
 
 impl AddRequest {
@@ -73,7 +82,7 @@ impl AddRequest {
         let captures = vectors.zip(records).map(|(vector, record)| Capture {
             vector,
             key: record.key.as_deref(),
-            payload: record.payload.as_deref().map(RawValue::get),
+            payload: record.payload.as_deref(),
         });
         Ok(captures.collect())
     }

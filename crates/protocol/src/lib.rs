@@ -12,6 +12,7 @@ mod envelope;
 mod export;
 mod fetch;
 mod floats;
+pub mod json_text;
 mod manifest;
 mod moves;
 mod pack;

@@ -5,6 +5,7 @@ use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cellsync_index::RawJson;
+use cellsync_protocol::json_text::{outside_strings, split_at_string};
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_path_to_error::{Path, Segment};
@@ -161,33 +162,4 @@ fn field<'a>(object: &'a str, name: &str) -> Option<RawJson<'a>> {
         }
     }
     serde_json::Deserializer::from_str(object).deserialize_map(Named(name)).ok()?
-}
-
-/// Copies JSON text, with each stretch between string literals written by `rewrite`. Needless
-/// `\u` escapes, which many clients write and which double a text's size, become characters.
-pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String)) -> String {
-    let mut out = String::with_capacity(text.len());
-    while let Some((before, literal, after)) = split_at_string(text) {
-        rewrite(before, &mut out);
-        match literal.contains("\\u").then(|| serde_json::from_str::<String>(literal)) {
-            Some(Ok(string)) => out.push_str(&serde_json::Value::String(string).to_string()),
-            _ => out.push_str(literal),
-        }
-        text = after;
-    }
-    rewrite(text, &mut out);
-    out
-}
-
-/// JSON text before its first string literal, that literal, and the rest.
-fn split_at_string(text: &str) -> Option<(&str, &str, &str)> {
-    let (before, rest) = text.split_at(text.find('"')?);
-    let mut escaped = false;
-    let length = rest[1..].bytes().position(|byte| {
-        let closes = byte == b'"' && !escaped;
-        escaped = byte == b'\\' && !escaped;
-        closes
-    });
-    let (literal, after) = rest.split_at(length.map_or(rest.len(), |length| length + 2));
-    Some((before, literal, after))
 }

@@ -1,14 +1,13 @@
 //! A record's vector and payload as they travel in JSON.
 
 use cellsync_index::RawJson;
+use cellsync_protocol::json_text::compact;
 use lexical_parse_float::FromLexicalWithOptions;
 use lexical_parse_float::format::JSON;
 use lexical_parse_float::options::JSON as NUMBERS;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::json::outside_strings;
 
 /// Far above any collection's dimension. It stops a long list of zeros from filling memory.
 const MAX_VALUES: usize = 1 << 16;
@@ -99,6 +98,6 @@ impl<'de> Deserialize<'de> for Payload {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Payload, D::Error> {
         let raw = Option::<RawJson<'de>>::deserialize(deserializer)?;
         let text = raw.as_ref().map_or("", |raw| &raw.0);
-        Ok(Payload(outside_strings(text, |bare, out| out.extend(bare.split_ascii_whitespace()))))
+        Ok(Payload(compact(text)))
     }
 }

@@ -15,11 +15,6 @@ use flate2::write::GzEncoder;
 use super::parquet::{Columns, ParquetFile};
 use crate::input::{Format, extension};
 
-/// The endings of formats that are neither written nor read.
-const FOREIGN: &str = "7z arrow avro br bz2 db duckdb feather h5 hdf5 ipc lz4 mat \
-                       ods orc pickle pkl pt pth rar safetensors sqlite tar tgz xls xlsx \
-                       xml xz zip zst zstd";
-
 #[derive(Clone, Copy)]
 pub enum OutputFormat {
     JsonLines,
@@ -34,7 +29,7 @@ impl OutputFormat {
         let extension = extension(path);
         // JSON Lines are text, so `.txt` promises nothing else.
         let named = Format::from_str(&extension, true).ok().filter(|_| extension != "txt");
-        let is_foreign = FOREIGN.split(' ').any(|foreign| foreign == extension);
+        let is_foreign = cellsync_protocol::json_text::names_other_format(&extension);
         match (named.or((!is_foreign).then_some(Format::Jsonl)), is_gzipped) {
             (Some(Format::Jsonl), false) => Ok(OutputFormat::JsonLines),
             (Some(Format::Jsonl), true) => Ok(OutputFormat::GzippedJsonLines),

@@ -1,6 +1,6 @@
 //! Enrolling, reassigning and revoking devices, and noting who shows their tokens.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
@@ -49,7 +49,7 @@ pub(super) async fn enroll(
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
         control.secret_to_issue(&device.name, derived)
     };
-    let enroll = async |attempt| {
+    let enroll = async |attempt: Attempt| {
         if devices.iter().any(|device| device.first.is_some()) {
             check_switched(&cloud).await?;
         }
@@ -59,6 +59,13 @@ pub(super) async fn enroll(
             .proposed_collection(cloud.collection_seed(access.control()).await?, None);
         let draft = draft.ok_or_else(|| Error::Conflict(no_dim.into()))?;
         let edits = |control: &Control| {
+            // One slot has enrolled them all. A repeat must give the tokens that still work.
+            let has_its_token = |asked: &Enrolment| {
+                matches!(control.enroll(asked, &secret(control, asked), request), Ok(None))
+            };
+            if devices.iter().any(has_its_token) {
+                return Ok(Vec::new());
+            }
             let enrolled = devices
                 .iter()
                 .map(|device| control.enroll(device, &secret(control, device), request));
@@ -74,15 +81,23 @@ pub(super) async fn enroll(
         let unmoved = devices.iter().filter(|device| device.regions.is_empty());
         let unmoved = BTreeSet::from_iter(unmoved.map(|device| device.name.clone()));
         let subject = (!unmoved.is_empty()).then_some(Subject::Tokens(unmoved));
+        let earlier = attempt.earlier.filter(|_| subject.is_some());
         let control = assign(&cloud, access.control(), attempt, subject, with_filters).await?;
-        // A repeat is refused if its tokens have been replaced since.
+        // A token names its device's regions, which may have changed since the first answer.
+        let mut first_regions = BTreeMap::new();
+        if let Some(done) = earlier {
+            let slot = cloud.control.read(done.slot, done.slot).await?.remove(0);
+            let enrolled = slot.entry.edits.iter().filter_map(device_in);
+            first_regions.extend(enrolled.map(|(name, it)| (name.clone(), it.regions.clone())));
+        }
+        // A repeat is refused if all its tokens have been replaced since.
         match edits(&control)?.is_empty() {
-            true => Ok(control),
+            true => Ok((control, first_regions)),
             false => Err(secret_lost()),
         }
     };
     let once = repeats.of(Action::Enroll, Scope::Control, &body);
-    let control = cloud.once_unkept(once, enroll).await?;
+    let (control, first_regions) = cloud.once_unkept(once, enroll).await?;
     let replaced = devices.iter().filter(|device| device.replace).map(|device| &*device.name);
     let replaced = Vec::from_iter(replaced.filter(|name| control.last_secret(name).is_some()));
     if !replaced.is_empty() {
@@ -90,7 +105,8 @@ pub(super) async fn enroll(
     }
     let collection = control.collection().expect("an enrolment fixes it");
     let token = |device: &Enrolment| {
-        let kept = &control.devices[&device.name].regions;
+        let kept =
+            first_regions.get(&device.name).unwrap_or(&control.devices[&device.name].regions);
         let regions = if device.regions.is_empty() { kept } else { &device.regions };
         let (collection, regions) = (collection.clone(), regions.clone());
         let secret = secret(&control, device);

@@ -37,6 +37,8 @@ def column(folder: Path, delimiter: str, cells: list[str], *options: str) -> lis
         (";", ["110.000", "1.100.000", "2.000.000"]),
         ("\t", ["110.000", "400"]),
         (",", ["1.1", "1.2", "1.10"]),
+        (",", ["2.0", "2.00", "2.1"]),
+        (",", ["12E3", "1E3", "1000"]),
         (",", ["[rust, leak]", "[big dent]"]),
         (",", ["[rust]", "[dent]"]),
         (",", ["{rust,leak}", "{dent}"]),
@@ -57,8 +59,10 @@ def test_a_column_with_two_readings_needs_a_choice(
 def test_other_cells_may_settle_a_columns_reading(tmp_path: Path) -> None:
     assert column(tmp_path, ";", ["110.000", "0.125"]) == [110, 0.125]
     assert column(tmp_path, "\t", ["110.000", "52.520"]) == [110, 52.52]
-    assert column(tmp_path, ",", ["1.10", "1.2", "2.0", "2.00"]) == [1.1, 1.2, 2, 2]
-    for texts in (["{3F2504E0-4F89}", "{7C9E6679-7425}"], ["[a, b]", "plain", "words"]):
+    assert column(tmp_path, ",", ["1.10", "1.2", "2.0", "2"]) == [1.1, 1.2, 2, 2]
+    assert column(tmp_path, ",", ["1e21", "0.5"]) == [1e21, 0.5]
+    notes = ["[URGENT] leak, north side [JS]", "[LOW] rust [AB]"]
+    for texts in (notes, ["{3F2504E0-4F89}", "{7C9E6679-7425}"], ["[a, b]", "plain", "words"]):
         assert column(tmp_path, ",", texts) == texts
 
 
@@ -90,6 +94,23 @@ def test_nothing_goes_by_the_order_of_parts_that_have_two(tmp_path: Path) -> Non
         with pytest.raises(ValueError, match=r"part-10.*part-2"):
             payloads(path, *([flag, str(lines)] if flag else []))
     assert len(payloads(named)) == len(payloads(folder("padded", 2), "--ids", lines)) == 11
+
+
+def test_an_id_whose_point_may_mark_thousands_is_refused(tmp_path: Path) -> None:
+    (path := tmp_path / "a.csv").write_text("id;vector\n999;[1, 2]\n110.000;[2, 1]\n")
+    with pytest.raises(ValueError, match="may mark thousands"):
+        payloads(path)
+    path.write_text("id;vector\n0.000;[1, 2]\n110.000;[2, 1]\n")
+    assert sorted(payloads(path)) == ["0", "110"]
+
+
+def test_no_lines_are_matched_with_partitioned_rows(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"vector": [[1, 2], [2, 1]], "kind": ["b", "a"]})
+    frame.to_parquet(parts := tmp_path / "parts", partition_cols=["kind"], index=False)
+    (lines := tmp_path / "lines.txt").write_text("1\n2\n")
+    for flag in ("--ids", "--payloads"):
+        with pytest.raises(ValueError, match="partitioning"):
+            payloads(parts, flag, lines)
 
 
 def test_folders_that_spell_one_number_in_two_ways_are_text(tmp_path: Path) -> None:

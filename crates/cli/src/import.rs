@@ -104,7 +104,8 @@ async fn preview(
     let Row { id, vector, payload, .. } = input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
         Err(error) if error.status().is_some_and(|status| status == 404) => false,
-        outcome => outcome?.count > 0,
+        // Held captures aren't counted. They take a device, and enrolling that has fixed the `dim`.
+        outcome => outcome?.count > 0 || !ask(cloud.status()).await?.devices.is_empty(),
     };
     // With nothing to compare them to, no part is sent: the first would fix the collection's `dim`.
     let ImportPreview { added, changed, unchanged } = if has_records {

@@ -255,6 +255,8 @@ pub struct IdTally {
     has_numbers: bool,
     /// With one such as `2.5`, `2.0` is a name too.
     has_fractions: bool,
+    /// Whether one such as `0.000` or `7.0` shows that points don't mark thousands.
+    has_plain_floats: bool,
     has_text: bool,
 }
 
@@ -269,7 +271,10 @@ impl IdTally {
         let cell = cell.trim();
         match CellType::of(cell) {
             CellType::Missing => {}
-            _ if is_whole_float(cell) => self.has_numbers = true,
+            _ if is_whole_float(cell) => {
+                self.has_numbers = true;
+                self.has_plain_floats |= !is_grouped_by_points(cell);
+            }
             CellType::Number => {
                 self.has_numbers = true;
                 self.has_fractions |= cell.contains('.');
@@ -291,6 +296,10 @@ impl IdTally {
             && (cell.contains('+') || cell.contains('.') && cell.contains('-'))
             && cell.replace(',', ".").parse::<f64>().is_ok();
         if are_numbers && !self.has_fractions && is_whole_float(cell) || is_scientific {
+            ensure!(
+                self.has_plain_floats || !is_grouped_by_points(cell),
+                "the point in the id {cell} may mark thousands: save the ids as integers"
+            );
             return whole_number(cell).with_context(|| {
                 format!(
                     "the id {cell:.40} was saved as a float, and is not whole or may have lost \

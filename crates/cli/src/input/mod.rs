@@ -146,7 +146,8 @@ trait Source: Send + Sync {
     }
 
     /// Fails if its rows have more than one order, so that nothing may go by their positions.
-    fn check_order(&self) -> Result<()> {
+    /// If the order `is_matched` with another file's lines, it must be their writer's too.
+    fn check_order(&self, _is_matched: bool) -> Result<()> {
         Ok(())
     }
 
@@ -235,7 +236,7 @@ impl Reading<'_> {
             id.as_ref().is_some_and(|(id, _)| self.input.fields.drop_feed_time(id, &mut fields));
         let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
         if id.is_none() && self.input.fields.needs_ids() || self.payloads.is_some() {
-            self.input.source.check_order()?;
+            self.input.source.check_order(self.ids.is_some() || self.payloads.is_some())?;
         }
         if let Some(ids) = &mut self.ids {
             ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");

@@ -17,6 +17,8 @@ pub struct Points {
     /// Whether one has a point that can't.
     has_fraction: bool,
     has_whole: bool,
+    /// The first such as `12E3`, which may be a code.
+    first_lettered: Option<(Origin, String)>,
     /// Whether one has decimals that end in a zero.
     has_padded: bool,
     last_decimals: Option<usize>,
@@ -27,6 +29,9 @@ impl Points {
     pub(super) fn add(&mut self, number: &str, origin: &Origin) {
         let Some((_, decimals)) = number.split_once('.') else {
             self.has_whole = true;
+            if number.contains(['e', 'E']) && !number.contains(['+', '-']) {
+                self.first_lettered.get_or_insert_with(|| (origin.clone(), number.into()));
+            }
             return;
         };
         match is_grouped_by_points(number) {
@@ -41,6 +46,12 @@ impl Points {
     /// Refuses points that may all mark thousands. Spreadsheets write semicolons in the countries
     /// where they do, and no program that writes a fraction as `110.000` writes a bare `400`.
     pub fn check(&self, delimiter: u8) -> Result<()> {
+        if let (Some((origin, cell)), None) = (&self.first_lettered, self.last_decimals) {
+            bail!(
+                "{origin} has {cell}, which may be a number or a code: write the number in full, or \
+                 {KEEP_AS_TEXT}"
+            );
+        }
         let is_likely = delimiter == b';' || self.has_padded && self.has_whole;
         match &self.first_grouped {
             Some((origin, cell)) if is_likely && !self.has_fraction => bail!(
@@ -77,7 +88,7 @@ impl Spellings {
     /// Refuses `1.10` beside `1.1`, which are one number but two versions.
     pub fn add(&mut self, cell: &str) -> Result<()> {
         let bare = cell.trim_end_matches('0');
-        if !bare.contains('.') || bare.ends_with('.') || bare.contains(['e', 'E']) {
+        if !bare.contains('.') || bare.contains(['e', 'E']) {
             return Ok(());
         }
         let zeros = cell.len() - bare.len();
@@ -101,10 +112,20 @@ pub struct Brackets {
     first_list: Option<(Origin, String)>,
 }
 
+/// Whether it is like `[URGENT] leak [JS]`, which no list is.
+fn has_text_after_brackets(cell: &str) -> bool {
+    let (first, rest) = cell.split_once(']').unwrap_or_default();
+    !rest.is_empty() && !first[1..].contains(['[', '\'', '"'])
+}
+
 impl Brackets {
     pub(super) fn add(&mut self, cell: &str, is_json: bool, origin: &Origin) {
         let has_items = || cell.contains([',', '\'', '"', '=']);
         let is_list = match cell.as_bytes() {
+            [b'[', ..] if has_text_after_brackets(cell) => {
+                self.outside += 1;
+                return;
+            }
             // A phrase such as `[see above]` is a remark, and one word in braces is often a GUID.
             [b'[', .., b']'] => has_items() || !cell.contains(' '),
             [b'{', .., b'}'] | [b'(', b'\'', .., b')'] => has_items(),

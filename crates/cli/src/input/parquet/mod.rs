@@ -139,7 +139,17 @@ impl Source for Parquet {
         !self.is_export
     }
 
-    fn check_order(&self) -> Result<()> {
+    fn check_order(&self, is_matched: bool) -> Result<()> {
+        let partition = |part: &'_ Part| match part {
+            Part::Alone(_) => None,
+            Part::InFolder(part) => Some(part.partition.clone()),
+        };
+        if is_matched && self.parts.windows(2).any(|it| partition(&it[0]) != partition(&it[1])) {
+            bail!(
+                "the lines of --ids or --payloads go by the rows' order, which partitioning has \
+                 lost: save the ids and payloads as columns"
+            );
+        }
         let Some([one, other]) = &self.misordered else { return Ok(()) };
         bail!(
             "ids or payloads go by the rows' order, but the part {one} is before {other} by name \
@@ -219,6 +229,9 @@ impl Table {
         }
         partition.retain(|name, _| wants(name));
         let levels = levels.into_iter().flatten().enumerate();
+        // Beside a column of payloads, a level that only counts the rows has no place.
+        let has_payloads = columns.iter().any(|column| column.name() == "payload");
+        let levels = levels.filter(|(_, level)| !(has_payloads && level.is_row_numbers(0)));
         let ranges = levels.filter_map(|(at, level)| level.into_level_field(at, rows));
         let ranges = Vec::from_iter(ranges.chain(range.flatten()).filter(|(name, _)| wants(name)));
         let index = index.filter(|_| takes_index);

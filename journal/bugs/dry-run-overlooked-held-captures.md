@@ -1,0 +1,11 @@
+# A dry run overlooked held captures
+
+**How it showed.** An independent test of clients and files found it in the first fixes: `import --dry-run` said "change 0" for an import that overwrote three held captures.
+
+**Cause.** The command skipped the cloud's preview for a region whose count was 0, and held captures aren't counted.
+
+**Fix.** It skips that only if the cloud has no device either.
+
+**Test.** `tests/faults/clients/dry_run_overlooks_held_captures.py`.
+
+**Cost.** None.

@@ -15,6 +15,9 @@ use crate::{HEADER_BYTES, Kind};
 /// Marks the request.
 pub const CONTENT_TYPE: &str = "application/x-cellsync-uploads";
 
+/// A node reads no further while it has this many of a stream's uploads, whole or in part.
+pub const MAX_UNANSWERED: usize = 3;
+
 /// The length of the upload that follows. Its own length is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]

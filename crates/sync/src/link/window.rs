@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
-use cellsync_protocol::v2::upload_stream::Heartbeat;
+use cellsync_protocol::v2::upload_stream::{Heartbeat, MAX_UNANSWERED};
 use tokio::time::Instant;
 
 use crate::UploadPiece;
@@ -74,7 +74,9 @@ impl Window {
 
     /// The next bytes that may be sent now.
     pub fn pop(&mut self) -> Option<UploadPiece> {
-        let room = (self.allowed.min(self.pushed).saturating_sub(self.given)) as usize;
+        // nginx sends no more of a request once the node has begun its reply and stopped reading.
+        let readable = self.unanswered.get(MAX_UNANSWERED - 1).copied().unwrap_or(self.pushed);
+        let room = (self.allowed.min(readable).saturating_sub(self.given)) as usize;
         let rest = self.waiting.front_mut().filter(|_| room > 0)?;
         let range = rest.range.start..rest.range.end.min(rest.range.start + room);
         rest.range.start = range.end;

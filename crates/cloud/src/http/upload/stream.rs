@@ -11,7 +11,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cellsync_protocol::v2::upload_stream::{self, Heartbeat, UploadLength};
+use cellsync_protocol::v2::upload_stream::{self, Heartbeat, MAX_UNANSWERED, UploadLength};
 use cellsync_protocol::v2::{open, seal};
 use cellsync_server::{ApiError, discard};
 use futures::stream::BoxStream;
@@ -26,9 +26,6 @@ use crate::http::auth::check_rate;
 use crate::http::defer::{BodyEnd, UNBUFFERED, seal_response};
 use crate::http::sync::reply;
 use crate::http::{Answer, STORE_STALL, shed};
-
-/// The node reads no further while it has this many of a stream's uploads, whole or in part.
-const MAX_UNANSWERED: usize = 3;
 
 /// The metric of requests counts each upload of a stream under this route.
 const ROUTE: &str = "streamed upload";

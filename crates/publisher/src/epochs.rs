@@ -60,6 +60,13 @@ impl State for NewestEpoch {
     fn apply(&mut self, _: u64, entry: &Epoch) {
         self.0 = Some(entry.clone());
     }
+
+    /// An epoch with no centroids, which is long due to be replaced.
+    fn stand_in_for(&mut self, slot: u64) {
+        let (number, centres) = (slot as u32, Body::default().push([]));
+        let (trained_unix_ms, canary, records) = Default::default();
+        self.0 = Some(Epoch { number, trained_unix_ms, canary, records, centres });
+    }
 }
 
 /// How a retrain ended.

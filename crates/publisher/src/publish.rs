@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Manifest};
@@ -10,7 +11,7 @@ use cellsync_region::history::{Change, Commit, History, LoggedChange, PackedReco
 use cellsync_store::log::{Body, Tip};
 use cellsync_store::{Error, Result};
 use tokio::sync::SemaphorePermit;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Publication;
 use super::draft::Draft;
@@ -28,6 +29,9 @@ pub(super) const SWOLLEN: u64 = 32;
 const MOST_READS: usize = 16;
 /// The most times that one snapshot is drafted again after meeting damage.
 const MOST_REPAIRS: usize = 64;
+/// A publish of so few changes holds little memory. If it takes this long, other regions go past it.
+const FEW_CHANGES: usize = 500;
+const SLOW_PUBLISH: Duration = Duration::from_secs(2);
 
 /// What a region has published.
 #[derive(Clone, Debug)]
@@ -214,7 +218,7 @@ impl Publication {
     ) -> Result<Option<Latest>> {
         let (jobs, progress, mut snapshot) =
             (&self.shared.context.jobs, &self.progress, snapshot.clone());
-        let reading =
+        let mut reading =
             progress.after_turn(jobs.unpublished_reads.acquire(), Stage::ReadingLog).await;
         let mut commits = Vec::<Commit>::new();
         // Held captures make no version, and may come faster than this reads.
@@ -251,8 +255,23 @@ impl Publication {
                     None => self.refresh().await.map(Some),
                 };
             }
-            let _turn = progress.after_turn(jobs.small_publishes.acquire(), Stage::Drafting).await;
-            match self.publish_once(history, &snapshot, next).await? {
+            let turn = progress.after_turn(jobs.small_publishes.acquire(), Stage::Drafting).await;
+            // The store may be throttling this region alone.
+            let mut turn = Some(turn);
+            let make_way = async {
+                sleep(SLOW_PUBLISH).await;
+                if commits.iter().map(|commit| commit.changes.len()).sum::<usize>() <= FEW_CHANGES {
+                    reading = jobs.slow_publishes.acquire().await;
+                    turn.take();
+                }
+                std::future::pending().await
+            };
+            let published = tokio::select! {
+                biased;
+                published = self.publish_once(history, &snapshot, next) => published,
+                never = make_way => never,
+            };
+            match published? {
                 Some(next) => snapshot = next,
                 None => return self.refresh().await.map(Some),
             }

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use cellsync_host::File;
 use cellsync_store::context::Context;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::BlobId;
 use super::spill::nameless_file;
@@ -32,6 +32,8 @@ pub const CACHED_LOADS: usize = 4;
 /// A region's copies are dropped and begun again at this size, as most are superseded by then. A full
 /// region's live blobs take half as much.
 const MOST_BYTES: u64 = 8 << 30;
+/// The store is quicker than a disk that takes longer.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// One region's copies. It keeps none outside a bulk load.
 pub struct DiskCache {
@@ -40,6 +42,8 @@ pub struct DiskCache {
     /// The node's [`CACHED_LOADS`].
     turns: Arc<Semaphore>,
     load: Mutex<Option<BulkLoad>>,
+    /// Alive for as long as a call of the disk that was given up has not returned.
+    hanging: Mutex<Weak<()>>,
 }
 
 struct BulkLoad {
@@ -57,7 +61,7 @@ struct Copies {
 
 impl DiskCache {
     pub fn new(context: Arc<Context>, dir: PathBuf, turns: Arc<Semaphore>) -> DiskCache {
-        DiskCache { context, dir, turns, load: Mutex::default() }
+        DiskCache { context, dir, turns, load: Mutex::default(), hanging: Mutex::default() }
     }
 
     /// A publish of many `changes` begins a bulk load, or puts off its end.
@@ -91,7 +95,7 @@ impl DiskCache {
         }
         let cache = self.clone();
         let write = move || cache.write(blob, start, &bytes);
-        if let Err(error) = self.context.host.offload(write).await {
+        if let Some(Err(error)) = self.unless_hanging(write).await {
             tracing::debug!(%error, "couldn't keep a copy of a blob");
         }
     }
@@ -142,6 +146,20 @@ impl DiskCache {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             copies.file.read_at(offset, &mut bytes).ok().map(|_| bytes.into())
         };
-        self.context.host.offload(read).await
+        self.unless_hanging(read).await?
+    }
+
+    /// The outcome of a `call` of the disk, unless that or an earlier one takes too long.
+    async fn unless_hanging<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        if self.hanging.lock().strong_count() > 0 {
+            return None;
+        }
+        let under_way = Arc::new(());
+        let watch = Arc::downgrade(&under_way);
+        let outcome = timeout(PATIENCE, self.context.host.offload(|| (call(), under_way))).await;
+        outcome.map(|(value, _)| value).inspect_err(|_| *self.hanging.lock() = watch).ok()
     }
 }

@@ -32,6 +32,8 @@ pub struct JobLimits {
     pub unpublished_reads: Semaphore,
     /// Publishing anything less.
     pub small_publishes: Semaphore,
+    /// Publishing a few changes while the store is slow to take them, in place of those two permits.
+    pub slow_publishes: Semaphore,
     /// Making small merged packs. One of a full step counts as eight.
     pub merges: Semaphore,
     /// Putting together a download of cells.
@@ -66,6 +68,7 @@ impl Default for JobLimits {
             rollouts: Semaphore::new(1),
             unpublished_reads: Semaphore::new(8),
             small_publishes: Semaphore::new(4),
+            slow_publishes: Semaphore::new(32),
             merges: Semaphore::new(64),
             downloads: Semaphore::new(16),
             unassigned_sketches: Semaphore::new(1),

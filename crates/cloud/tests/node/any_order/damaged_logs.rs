@@ -112,7 +112,9 @@ async fn a_new_region_is_published_and_retrained_though_the_newest_epoch_is_dama
         let node = cluster.start().await;
         node.upsert("south", &["a"]).await;
         assert_eq!(node.region("south").await.1, 1, "{kind:?}");
-        assert_eq!(node.ok("POST /v1/retrain", Value::Null).await["epoch"], 2, "{kind:?}");
+        let epoch = node.ok("POST /v1/retrain", Value::Null).await["epoch"].take();
+        assert!(epoch.as_u64() > Some(1), "{kind:?}");
+        assert_eq!(node.get("/v1/regions/south").await["epoch"], epoch);
     }
 }
 
@@ -155,4 +157,23 @@ async fn a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture
         assert_eq!(cluster.has_stored("erased-in-north").await, mode == "hold");
         assert_eq!(cluster.stored("").await.contains_key(&damaged), mode == "hold");
     }
+}
+
+/// A known bug: a node that follows a region's log looks for a gap only every quarter of an hour.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a deleted record was read")]
+async fn a_running_node_that_is_just_behind_a_lost_slot_gives_no_stale_read() {
+    let cluster = Cluster::new(Tuning::default());
+    let (behind, ahead) = (cluster.start_idle().await, cluster.start_idle().await);
+    cluster.set_reachable(&behind, false);
+    cluster.set_reachable(&ahead, false);
+    ahead.upsert("north", &["a"]).await;
+    behind.region("north").await;
+    ahead.ok(CHANGE, json!({"delete": ["a"]})).await;
+    let deletion = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
+    ahead.upsert("north", &["b"]).await;
+    cluster.kill(&ahead);
+    harm(&cluster, &deletion, Harm::Loss).await;
+    let (status, _) = behind.ask("GET /v1/regions/north/records/a", Value::Null).await;
+    assert_ne!(status, 200, "a deleted record was read");
 }

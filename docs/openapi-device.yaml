@@ -5,7 +5,7 @@ info:
   description: |
     The local API that `cellsync device` serves. Only a sync waits for the network. After a 4xx
     nothing has changed; after a 5xx the outcome is unknown. Unknown fields are refused, and so is
-    any query parameter.
+    a query parameter that its route doesn't list.
 
     Vectors are float32, and come back bit for bit. A payload comes back as it was written, less the
     white space between its tokens and with `\u` escapes written out. Its limit applies to that form.
@@ -360,8 +360,8 @@ components:
     Bound: {type: [number, string]}
     Filter:
       description: |
-        Top-level payload fields, all of which must match. A field that holds a list matches if one
-        of its items does. It applies before the top k. docs/filters.md has the limits.
+        Payload fields, or paths such as `site.depot`, all of which must match. A field that holds a
+        list matches if one of its items does. It applies before the top k. docs/filters.md has the limits.
       type: object
       properties:
         $or: {type: array, items: {$ref: "#/components/schemas/Filter"}}
@@ -383,6 +383,11 @@ components:
             additionalProperties: false
             required: [prefix]
             properties: {prefix: {type: string}}
+          - type: object
+            description: Has these words, as docs/words.md reads them.
+            additionalProperties: false
+            required: [match]
+            properties: {match: {type: string}}
           - type: object
             description: Within `km` of a place, for a field that holds `lat` and `lon`.
             additionalProperties: false

@@ -145,3 +145,22 @@ fn what_an_app_prints_after_closing_its_streams_reaches_no_file() {
     // SAFETY: it ends the process.
     unsafe { libc::_exit(0) }
 }
+
+#[test]
+fn more_scattered_bad_pages_than_a_process_may_have_mappings_do_not_end_it() {
+    let Some(dir) = folder_of_child() else {
+        let (test, dir) = (std::thread::current(), tempfile::tempdir().unwrap());
+        let ended = child(test.name().unwrap(), dir.path()).output().unwrap().status;
+        return assert!(ended.success(), "{ended}");
+    };
+    // Linux allows 65,530 by default, and each page that is replaced alone makes two more.
+    let (pages, stride) = (40_000, 2 * rustix::param::page_size());
+    let (path, len) = (dir.join("file"), (pages * stride) as u64);
+    let file = RealDisk.create(&path).unwrap();
+    file.set_size(len).unwrap();
+    let bytes = file.map(0..len).unwrap();
+    RealDisk.open(&path).unwrap().set_size(0).unwrap();
+    assert!(bytes.iter().step_by(stride).all(|&byte| byte == 0) && file.has_bad_sectors());
+    let mappings = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    assert!(mappings.lines().count() < 30_000);
+}

@@ -25,7 +25,7 @@ use windows_sys::Win32::Security::{DACL_SECURITY_INFORMATION as ACCESS_LIST, Get
 use windows_sys::Win32::System::Diagnostics::Debug::{
     RaiseException, SEM_NOGPFAULTERRORBOX, SetErrorMode,
 };
-use windows_sys::Win32::System::Memory::{MEMORY_BASIC_INFORMATION, VirtualQuery};
+use windows_sys::Win32::System::Memory::{MEM_RESERVE, MEMORY_BASIC_INFORMATION, PAGE_NOACCESS, VirtualAlloc, VirtualQuery};
 
 const FOLDER: &str = "FOLDER_OF_CHILD";
 
@@ -96,9 +96,7 @@ fn other_threads_read_the_right_bytes_while_a_failed_page_is_replaced() {
         file.write_at(0, &content).unwrap();
         let bytes = file.map(0..content.len() as u64).unwrap();
         let (started, is_done) = (Barrier::new(4), AtomicBool::new(false));
-        // Wine makes a view in two steps, and between them it has zeros. Windows takes one.
-        let is_wine = std::env::var_os("WINEHOMEDIR").is_some();
-        let is_right = |(&found, &written): (&u8, &u8)| found == written || (is_wine && found == 0);
+        let is_right = |(found, written): (&u8, &u8)| found == written;
         thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| {
@@ -117,6 +115,30 @@ fn other_threads_read_the_right_bytes_while_a_failed_page_is_replaced() {
         assert!(bytes == content && file.has_bad_sectors());
         drop(bytes);
         file.set_size(0).expect("every part of the mapping is gone");
+    });
+}
+
+#[test]
+fn no_other_thread_is_given_a_mappings_addresses_while_a_failed_page_is_replaced() {
+    alone(0, |dir| {
+        let (file, content) = (RealDisk.create(&dir.join("file")).unwrap(), numbered_pages());
+        file.write_at(0, &content).unwrap();
+        let bytes = file.map(0..content.len() as u64).unwrap();
+        let (started, is_done) = (Barrier::new(3), AtomicBool::new(false));
+        let ask_for_them = || {
+            started.wait();
+            while !is_done.load(SeqCst) {
+                // SAFETY: the call fails if anything lies at the addresses.
+                unsafe { VirtualAlloc(bytes.as_ptr().cast(), 1, MEM_RESERVE, PAGE_NOACCESS) };
+            }
+        };
+        thread::scope(|scope| {
+            let _askers = [(); 2].map(|()| scope.spawn(ask_for_them));
+            started.wait();
+            bytes.iter().step_by(64 << 10).rev().for_each(|byte| raise_refused_read(byte));
+            is_done.store(true, SeqCst);
+        });
+        assert!(bytes == content);
     });
 }
 

@@ -70,6 +70,29 @@ fn damage_to_both_files_in_different_records_loses_no_delete() {
 }
 
 #[test]
+fn a_record_that_each_copy_has_lost_in_another_place_is_put_together() {
+    let (original, [a, b]) = (with_deletes(), halves());
+    // A copy with no shift is gone with its file.
+    for shifts in [&[0, 1, 2, 3][..], &[0, 0, 3, 3], &[0, 3]] {
+        for byte in (0..end_of(&original, &a) - 3).step_by(5) {
+            let disk = original.copy(1);
+            let places = [&a, &b].map(|half| copies(&disk, half).map(|copy| (half, copy)));
+            for ((half, copy), shift) in places.as_flattened().iter().zip(shifts) {
+                disk.flip_bit(half, 8 * (copy + byte + shift)).unwrap();
+            }
+            if shifts.len() == 2 {
+                disk.remove_file(&b).unwrap();
+            }
+            assert_eq!(verify(&disk), ["a copy of the journal is damaged"], "{byte} {shifts:?}");
+            let engine = reopen(&disk);
+            assert_eq!((found(&engine), engine.status().damage), (set(3..10), Vec::new()));
+            drop(engine);
+            assert_eq!(verify(&disk), [""; 0], "the open has not mended them");
+        }
+    }
+}
+
+#[test]
 fn a_batch_that_is_cut_at_any_byte_of_the_first_file_is_no_fault_and_counts_whole_or_not_at_all() {
     let (after, [a, _]) = (with_deletes(), halves());
     let engine = reopen(&after);

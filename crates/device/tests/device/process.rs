@@ -94,3 +94,59 @@ fn every_kind_of_call_from_a_pool_of_one_thread_ends() {
     });
     assert_eq!(count.recv_timeout(Duration::from_secs(120)), Ok(2400), "they are stuck");
 }
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+mod c {
+    pub const RLIMIT_NPROC: i32 = 6;
+    pub const NOBODY: u32 = 65_534;
+
+    // SAFETY: these are glibc's signatures.
+    unsafe extern "C" {
+        pub safe fn feenableexcept(traps: i32) -> i32;
+        pub safe fn fedisableexcept(traps: i32) -> i32;
+        pub safe fn fegetexcept() -> i32;
+        pub safe fn setuid(user: u32) -> i32;
+        pub safe fn setrlimit64(resource: i32, limits: &[u64; 2]) -> i32;
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn the_apps_floating_point_traps_strike_neither_calls_nor_upkeep() {
+    if is_alone("process::the_apps_floating_point_traps_strike_neither_calls_nor_upkeep") {
+        let (folder, vectors) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..900).map(vector)));
+        c::feenableexcept(-1);
+        let traps = c::fegetexcept();
+        let device = Device::open(&folder, plain(Tuning::default())).unwrap();
+        for some in vectors.chunks(100) {
+            device.add(&Vec::from_iter(some.iter().map(|values| Capture::new(values)))).unwrap();
+            assert_eq!(device.search(&some[0], 10).unwrap().hits.len(), 10);
+            while device.status().unwrap().busy {
+                thread::yield_now();
+            }
+        }
+        drop(device);
+        assert!(Device::verify(&folder).unwrap().is_empty());
+        assert_eq!(c::fedisableexcept(-1), traps, "the app has lost its traps");
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn every_call_ends_well_when_the_system_has_no_thread_to_give() {
+    if is_alone("process::every_call_ends_well_when_the_system_has_no_thread_to_give") {
+        // The limit doesn't bind root.
+        c::setuid(c::NOBODY);
+        let folder = tempfile::tempdir_in("/tmp").unwrap();
+        let device = Device::open(&folder, plain(Tuning::default())).unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        assert_eq!(c::setrlimit64(c::RLIMIT_NPROC, &[1, 1]), 0);
+        assert_eq!(runtime.block_on(cellsync::Host::real().offload(|| 7)), 7);
+        add_many(&device, 1000);
+        pool.install(|| add_many(&device, 1000));
+        assert_eq!(device.search(&vector(1), 10).unwrap().hits.len(), 10);
+        assert_eq!(device.status().unwrap().count, 2000);
+    }
+}

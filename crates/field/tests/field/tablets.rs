@@ -16,6 +16,7 @@ mod reused;
 mod room;
 mod stuck;
 mod unreadable;
+mod unwritable;
 mod upkeep_room;
 
 use std::collections::BTreeMap;

@@ -60,6 +60,7 @@ struct State {
     failing_reads: u32,
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
+    is_read_only: bool,
     names_need_room: bool,
     most_names: usize,
     /// The fault, and the value of `counters.changes` from which it strikes.
@@ -99,6 +100,9 @@ impl State {
         partly: impl FnOnce(&mut State),
         wholly: impl FnOnce(&mut State) -> io::Result<T>,
     ) -> io::Result<T> {
+        if self.is_read_only {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         let now = self.counters.changes;
         self.counters.changes += 1;
         self.counters.syncs += u64::from(is_sync);
@@ -151,6 +155,7 @@ impl MemoryDisk {
             failing_reads: 0,
             locks: BTreeSet::new(),
             capacity: None,
+            is_read_only: false,
             names_need_room: false,
             most_names: usize::MAX,
             injected: None,
@@ -194,6 +199,11 @@ impl MemoryDisk {
     /// Limits the total size of the files, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Refuses every change and every sync, as ext4 does once it has met an error, or stops that.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.0.lock().is_read_only = is_read_only;
     }
 
     /// Has a full disk refuse new folders and empty files too, as XFS and btrfs do.

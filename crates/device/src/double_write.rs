@@ -107,10 +107,10 @@ impl DoubleWriteFile {
     pub fn make_durable(&self) -> Result<()> {
         for path in &self.paths {
             if let Some(Some(file)) = files::if_readable(files::if_found(self.disk.open(path)))? {
-                file.sync()?;
+                files::unless_read_only(file.sync())?;
             }
         }
-        Ok(self.disk.sync_dir(&self.dir)?)
+        Ok(files::unless_read_only(self.disk.sync_dir(&self.dir))?)
     }
 
     /// Makes `value` durable.

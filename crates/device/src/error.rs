@@ -133,6 +133,14 @@ pub enum ErrorKind {
 }
 
 impl Error {
+    /// Whether the disk is full or read-only. Neither may keep a device from opening.
+    pub(crate) fn is_unwritable(&self) -> bool {
+        match self {
+            Error::Io(error) => cellsync_host::files::is_read_only(error),
+            error => matches!(error, Error::DiskFull),
+        }
+    }
+
     /// What to do about it.
     pub fn kind(&self) -> ErrorKind {
         match self {

@@ -4,12 +4,19 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use cellsync_host::files::{if_found, insist, is_no_folder, open_or_create};
+pub use cellsync_host::files::{
+    if_found, insist, is_no_folder, is_read_only, open_or_create, unless_read_only,
+};
 use cellsync_host::{Disk, File, is_unreadable};
 
 /// Whether a write failed for want of room.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// For work that can wait until the disk is neither full nor read-only.
+pub fn if_writable(outcome: crate::Result<()>) -> crate::Result<()> {
+    outcome.or_else(|error| if error.is_unwritable() { Ok(()) } else { Err(error) })
 }
 
 /// Turns the disk's refusal into `None`.

@@ -10,6 +10,7 @@ use cellsync_index::ReserveHandle;
 use parking_lot::RwLock;
 
 use crate::disk::spare_names;
+use crate::files::is_full;
 use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.
@@ -66,6 +67,11 @@ impl DiskReserve {
         matches!(self.admit(self.margin), Err(Error::DiskFull))
     }
 
+    /// Whether the disk is out of inodes. It first takes back those that it can.
+    pub fn lacks_names(&self) -> bool {
+        !self.is_short() && spare_names::hold(&*self.disk, &self.dir).is_err_and(|it| is_full(&it))
+    }
+
     /// Runs `work`, and again with the reserve's space if the disk is full.
     pub fn retry_if_full<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         let mut outcome = work();
@@ -101,10 +107,10 @@ impl DiskReserve {
         outcome
     }
 
-    /// Whether `bytes` would fit in half of the space that there is with this reserve and the
-    /// `lender`'s given up. The rest is for the device's own deletes, and for compaction.
-    pub fn could_hold(&self, bytes: u64, lender: &ReserveHandle) -> Result<bool> {
-        Ok(bytes <= self.free_bytes()?.saturating_add(self.file.size() + lender.size()) / 2)
+    /// Half of the space that there is with this reserve and the `lender`'s given up. The rest is for
+    /// the device's own deletes, and for compaction.
+    pub fn most_to_spend(&self, lender: &ReserveHandle) -> Result<u64> {
+        Ok(self.free_bytes()?.saturating_add(self.file.size() + lender.size()) / 2)
     }
 
     /// Runs `work` with `bytes` free, as far as the reserve goes.

@@ -8,9 +8,10 @@ use cellsync_host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use crate::Result;
 use crate::double_write::DoubleWriteFile;
+use crate::files::if_writable;
 use crate::reserve::DiskReserve;
-use crate::{Error, Result};
 
 /// How far the saved time of the last sync may lag. Saving it after each would wear the disk.
 const MAX_SYNC_LAG_MS: u64 = 60_000;
@@ -93,10 +94,7 @@ impl StateFile {
             return Ok(());
         }
         self.lock().access = Access::Granted;
-        match self.save(reserve) {
-            Err(Error::DiskFull) => Ok(()),
-            outcome => outcome,
-        }
+        if_writable(self.save(reserve))
     }
 
     /// Makes the state durable, if it has changed.

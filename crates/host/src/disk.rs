@@ -41,7 +41,7 @@ pub type Lock = Box<dyn Any + Send + Sync>;
 
 /// A file system. A full one fails with [`io::ErrorKind::StorageFull`].
 pub trait Disk: Debug + Send + Sync {
-    /// Opens an existing file to read and write.
+    /// Opens an existing file to read and write. On a read-only disk, it is the writes that fail.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file that won't be written, and may be on a read-only medium.
     fn open_to_read(&self, path: &Path) -> io::Result<Arc<dyn File>> {

@@ -15,6 +15,26 @@ pub fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Whether the disk takes no changes at all. Linux does that to one that is failing.
+pub fn is_read_only(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::ReadOnlyFilesystem
+}
+
+/// Excuses a read-only disk from a change or a sync that reading doesn't depend on.
+pub fn unless_read_only(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if is_read_only(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Syncs a folder that may not be ours. A sandbox may hide it, and it may lie on another file
+/// system, which has no syncs. Neither is an error, but a sync that the disk fails is.
+pub fn sync_outer_dir(disk: &dyn Disk, dir: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    disk.sync_dir(dir).or_else(|error| match error.kind() {
+        PermissionDenied | NotFound | InvalidInput | Unsupported | ReadOnlyFilesystem => Ok(()),
+        _ => Err(error),
+    })
+}
+
 /// Opens a file, creating it if need be.
 pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>> {
     if_found(disk.open(path))?.map_or_else(|| disk.create(path), Ok)

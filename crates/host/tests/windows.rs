@@ -25,7 +25,9 @@ use windows_sys::Win32::Security::{DACL_SECURITY_INFORMATION as ACCESS_LIST, Get
 use windows_sys::Win32::System::Diagnostics::Debug::{
     RaiseException, SEM_NOGPFAULTERRORBOX, SetErrorMode,
 };
-use windows_sys::Win32::System::Memory::{MEM_RESERVE, MEMORY_BASIC_INFORMATION, PAGE_NOACCESS, VirtualAlloc, VirtualQuery};
+use windows_sys::Win32::System::Memory::{
+    MEM_RESERVE, MEMORY_BASIC_INFORMATION, PAGE_NOACCESS, VirtualAlloc, VirtualQuery,
+};
 
 const FOLDER: &str = "FOLDER_OF_CHILD";
 

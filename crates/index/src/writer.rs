@@ -221,6 +221,18 @@ impl Index {
         outcome
     }
 
+    /// Drops the damage without a write, for when [`Index::maintain`] can't. A restart may then lose
+    /// sound records with it, so it is for an index whose owner can add them all again.
+    pub fn repair_in_memory(&mut self) -> Result<()> {
+        retry_failed_reads(|| {
+            self.read_again();
+            let mut change = Transaction::new(&mut self.store, &mut self.last);
+            change.store.set_purpose(Purpose::Unsaved);
+            change.repair()?;
+            change.commit_upkeep()
+        })
+    }
+
     fn run_task(&mut self, task: Task) -> Result<()> {
         self.read_again();
         let task = match (task, self.last.is_damaged()) {

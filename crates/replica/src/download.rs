@@ -1,6 +1,7 @@
 //! Getting one step's data onto the disk.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -32,6 +33,8 @@ pub struct Download {
     pub(crate) progress: Progress,
     pub(crate) arrived: Arc<AtomicU64>,
     pub(crate) first: First,
+    /// The most that the records which a comparison fetches may take.
+    pub(crate) most_bytes: u64,
 }
 
 /// What a download has done about its first records.
@@ -311,10 +314,13 @@ impl Download {
                 source,
             );
             let plan = Arc::new(plan.await?);
-            let bytes = self.step.target.count.saturating_mul(plan.table.mean_record_bytes.into());
+            let bytes_of = |count: u64| count.saturating_mul(plan.table.mean_record_bytes.into());
+            if bytes_of(batches::count(&plan.wanted) as u64) > self.most_bytes {
+                return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+            }
             // With nothing to fetch, it has been restarted while it waited, and doesn't wait twice.
             let awaits_leaves = self.from.is_none()
-                && bytes >= LARGE_REGION_BYTES
+                && bytes_of(self.step.target.count) >= LARGE_REGION_BYTES
                 && batches::count(&plan.wanted) > 0
                 && !source.is_urgent();
             let (done, done_records, fetched, envelopes) = Default::default();

@@ -181,9 +181,10 @@ impl Replica {
     }
 
     /// Starts a short step that takes no room on the disk until it is installed. A restart begins it anew.
-    pub fn begin_in_memory(&mut self, step: Step) -> Result<Download> {
+    /// A comparison fails as on a full disk if the records that it lacks take over `most_bytes`.
+    pub fn begin_in_memory(&mut self, step: Step, most_bytes: u64) -> Result<Download> {
         self.check_direction(&step)?;
-        self.stage_on(MemoryDisk::new(0), step)
+        Ok(Download { most_bytes, ..self.stage_on(MemoryDisk::new(0), step)? })
     }
 
     fn check_direction(&self, step: &Step) -> Result<()> {
@@ -206,7 +207,15 @@ impl Replica {
         }
         let cell_versions = self.note.cell_versions.clone();
         let progress = Progress::Begun { base: Box::new(base), cell_versions, epochs_differ };
-        Ok(Download { step, staging, from, progress, arrived: Arc::default(), first })
+        Ok(Download {
+            step,
+            staging,
+            from,
+            progress,
+            arrived: Arc::default(),
+            first,
+            most_bytes: u64::MAX,
+        })
     }
 
     /// Has a download bring its first records up to a `later` step's version, and then go on as before.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 pub use unusable::remove_discarded;
 
 use self::unusable::DISCARDED;
-use crate::files::is_full;
+use crate::files::{is_full, is_read_only};
 
 #[derive(Debug)]
 pub struct DeviceDisk {
@@ -83,7 +83,7 @@ impl Disk for DeviceDisk {
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         match self.make_folder(dir) {
-            Err(error) if is_full(&error) => {
+            Err(error) if is_full(&error) || is_read_only(&error) => {
                 self.postponed.lock().insert(dir.to_owned());
                 Ok(())
             }

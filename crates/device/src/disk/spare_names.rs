@@ -1,12 +1,13 @@
-//! Empty folders that hold inodes back, since a disk can run out of those with blocks to spare.
+//! Empty files that hold inodes back, since a disk can run out of those with blocks to spare.
+//! Earlier releases made folders, which serve as well.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use cellsync_host::Disk;
+use cellsync_host::{Disk, files};
 
-/// Enough to stage a version, and to start a file of each kind in its index.
-const SPARE_NAMES: usize = 16;
+/// Enough for the files that 85 KB of small steps start, even if no inode ever comes back.
+const SPARE_NAMES: usize = 48;
 /// A disk that refuses a new name with so much free lacks inodes.
 const AMPLE_BYTES: u64 = 8 << 10;
 
@@ -17,9 +18,10 @@ fn folder(device: &Path) -> PathBuf {
 /// Takes as many as are missing, if the disk has them.
 pub fn hold(disk: &dyn Disk, device: &Path) -> io::Result<()> {
     // A device's folder that is away must not be made again, or it couldn't be moved back.
-    let held = disk.list(&folder(device)).or_else(|_| disk.list(device).map(|_| Vec::new()))?;
+    let make = |_| disk.list(device).and_then(|_| disk.create_dir_all(&folder(device)));
+    let held = disk.list(&folder(device)).or_else(|error| make(error).map(|()| Vec::new()))?;
     let mut missing = (0..SPARE_NAMES).map(|it| it.to_string()).filter(|it| !held.contains(it));
-    missing.try_for_each(|name| disk.create_dir_all(&folder(device).join(name)))
+    missing.try_for_each(|name| disk.create(&folder(device).join(name)).map(drop))
 }
 
 /// Runs `create`, and gives up one at a time for as long as it lacks inodes.
@@ -30,7 +32,7 @@ pub fn spend_on<T>(
 ) -> io::Result<T> {
     let give_up_one = || {
         let name = disk.list(&folder(device)).ok()?.pop()?;
-        disk.remove_dir_all(&folder(device).join(name)).ok()
+        files::remove(disk, &folder(device).join(name)).ok()
     };
     for _ in 0..SPARE_NAMES {
         match create() {

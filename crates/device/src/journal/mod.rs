@@ -9,6 +9,7 @@
 
 mod read;
 mod record;
+mod vote;
 
 use std::io;
 use std::path::{Path, PathBuf};

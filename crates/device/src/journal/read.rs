@@ -8,6 +8,7 @@ use cellsync_host::files::lone_difference;
 use cellsync_host::{File, Host, fetch};
 
 use super::record::{Generation, Record};
+use super::vote::vote;
 use super::{Journal, NAMES, PAGE_BYTES};
 use crate::files::{if_found, if_readable, insist};
 use crate::sealed::ALIGN;
@@ -60,15 +61,6 @@ impl Half {
         self.bytes().split_at(self.bytes().len() / 2).into()
     }
 
-    /// The generation of its first intact record.
-    fn generation(&self) -> Result<Option<Generation>> {
-        let copies = self.presumed_copies();
-        let mut places =
-            copies.into_iter().flat_map(|it| (0..it.len()).step_by(ALIGN).map(move |at| (it, at)));
-        let first = places.find_map(|(copy, start)| Record::at(copy, start).transpose());
-        Ok(first.transpose()?.map(|record| record.header.generation))
-    }
-
     /// What it has of its two copies, each without the zeros at its end.
     fn copies(&self, generation: Generation) -> [&[u8]; 2] {
         let mut copies = self.bytes().chunks(generation.capacity.max(PAGE_BYTES) as usize);
@@ -80,6 +72,14 @@ impl Half {
         let reads = |offset| self.file.iter().any(|it| it.read_at(offset, &mut [0; ALIGN]).is_ok());
         start == generation.capacity || reads(start) || reads(generation.capacity + start)
     }
+}
+
+/// The generation of the first intact record in `copies`.
+fn generation_in(copies: &[&[u8]]) -> Result<Option<Generation>> {
+    let mut places =
+        copies.iter().flat_map(|it| (0..it.len()).step_by(ALIGN).map(move |at| (it, at)));
+    let first = places.find_map(|(copy, start)| Record::at(copy, start).transpose());
+    Ok(first.transpose()?.map(|record| record.header.generation))
 }
 
 fn trim_zeros(mut bytes: &[u8]) -> &[u8] {
@@ -95,6 +95,8 @@ struct Merged<'a> {
     generation: Generation,
     /// By file.
     copies: [[&'a [u8]; 2]; 2],
+    /// The files that have no record of another generation.
+    current: Vec<usize>,
     /// The intact records, each from the first copy that has it.
     records: Vec<Record<'a>>,
     /// How many copies it took to find them.
@@ -106,12 +108,21 @@ struct Merged<'a> {
 }
 
 impl<'a> Merged<'a> {
-    fn read(halves: &'a [Half; 2], generation: Generation) -> Result<Merged<'a>> {
+    /// The `halves` are of these `generations`. A record that all their copies lack may be in `voted`.
+    fn read(
+        halves: &'a [Half; 2],
+        generations: [Option<Generation>; 2],
+        generation: Generation,
+        voted: &'a [u8],
+    ) -> Result<Merged<'a>> {
         let copies = halves.each_ref().map(|half| half.copies(generation));
-        let mut merged = Merged { generation, copies, ..Merged::default() };
+        let current = (0..2).filter(|&at| generations[at].is_none_or(|it| it == generation));
+        let mut merged =
+            Merged { generation, copies, current: current.collect(), ..Merged::default() };
+        let sources = [copies.as_flattened(), &[voted]].concat();
         let (mut start, mut expected, mut first_gap, mut last_gap) = (0, 0, None, None);
         while copies.as_flattened().iter().any(|copy| start < copy.len()) {
-            let Some((copy, record)) = merged.find(copies.as_flattened(), start)? else {
+            let Some((copy, record)) = merged.find(&sources, start)? else {
                 start += ALIGN;
                 continue;
             };
@@ -140,6 +151,22 @@ impl<'a> Merged<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether it lacks records, in a way that no crash explains.
+    fn has_lost_entries(&self) -> bool {
+        // More than a flipped bit or two is some of a batch.
+        let has_tail =
+            |copy: &&[u8]| copy.iter().skip(self.end).filter(|&&it| it != 0).count() > ALIGN;
+        // One file is synced before the other is written, so a crash can't have torn both.
+        let tails = self.current.iter().filter(|&&at| self.copies[at].iter().any(has_tail));
+        tails.count() == 2 || (!self.is_whole && !self.records.is_empty())
+    }
+
+    /// Whether its files have nothing beside these records.
+    fn leaves_nothing(&self) -> bool {
+        let mut copies = self.current.iter().flat_map(|&at| self.copies[at]);
+        self.is_whole && copies.all(|copy| copy.len() <= self.end)
     }
 
     /// Whether a copy has each of these records.
@@ -188,19 +215,29 @@ impl Journal {
             .flat_map(Half::presumed_copies)
             .flat_map(|it| it.get(start..))
             .for_each(fetch);
-        let generations = [halves[0].generation()?, halves[1].generation()?];
+        let [a, b] = halves.each_ref().map(|half| generation_in(&half.presumed_copies()));
+        let generations = [a?, b?];
         let mut distinct = Vec::from_iter(generations.into_iter().flatten());
         distinct.dedup();
-        let candidates = distinct.iter().map(|&generation| Merged::read(&halves, generation));
+        let candidates = distinct.iter().map(|&it| Merged::read(&halves, generations, it, &[]));
         // A crash may have torn the newer generation's snapshot.
         let best = (candidates.collect::<Result<Vec<_>>>()?.into_iter())
             .max_by_key(|merged| (merged.is_whole, merged.end > 0, merged.generation));
-        let mut merged = best.unwrap_or_default();
+        let mut merged = best.unwrap_or(Merged { current: vec![0, 1], ..Merged::default() });
+        let voters = merged.current.iter().filter(|_| !merged.leaves_nothing());
+        let voters = voters.flat_map(|&at| halves[at].presumed_copies().map(trim_zeros));
+        let (voted, mut is_mended) = (vote(&Vec::from_iter(voters)), false);
+        if let Some(generation) = generation_in(&[&voted])?
+            && (distinct.is_empty() || generation == merged.generation)
+        {
+            let mended = Merged::read(&halves, generations, generation, &voted)?;
+            is_mended = mended.records.len() > merged.records.len();
+            merged = mended;
+        }
         let Merged { generation, copies, end, is_whole, .. } = merged;
 
-        let current = || (0..2).filter(|&at| generations[at].is_none_or(|it| it == generation));
         let is_in_doubt =
-            !is_whole || !current().any(|at| halves[at].shows(end as u64, generation));
+            !is_whole || !merged.current.iter().any(|&at| halves[at].shows(end as u64, generation));
         let is_of_no_help = |at: usize| halves[at].is_refused() || generations[at].is_none();
         // The entries may well be intact, and a new journal would lose the deletes among them.
         if is_in_doubt && halves.iter().any(Half::is_refused) && (0..2).all(is_of_no_help) {
@@ -209,11 +246,7 @@ impl Journal {
                 "the disk refuses to read {a} and {b}: try again, or remove them"
             )));
         }
-        // More than a flipped bit or two is some of a batch.
-        let has_tail = |copy: &&[u8]| copy.iter().skip(end).filter(|&&it| it != 0).count() > ALIGN;
-        // One file is synced before the other is written, so a crash can't have torn both.
-        let tails = current().filter(|&at| copies[at].iter().any(has_tail)).count();
-        let has_lost_entries = tails == 2 || (!is_whole && !merged.records.is_empty());
+        let has_lost_entries = merged.has_lost_entries();
         merged.records.retain(|record| has_lost_entries || record.end <= end);
         let mut table = Table::default();
         for entry in merged.records.iter().flat_map(Record::entries) {
@@ -221,9 +254,10 @@ impl Journal {
         }
         table.finish_replay();
 
-        let mut written =
-            current().filter(|&at| !halves[at].bytes().is_empty()).flat_map(|at| copies[at]);
-        let has_damaged_copy = thorough && written.any(|copy| merged.is_damaged(copy));
+        let written = merged.current.iter().filter(|&&at| !halves[at].bytes().is_empty());
+        let has_rotted = |copy| is_mended && lone_difference(copy, &voted).is_some();
+        let has_damaged_copy = thorough
+            && written.flat_map(|&at| copies[at]).any(|it| merged.is_damaged(it) || has_rotted(it));
         let agree = merged.copies_agree() && !halves.iter().any(Half::is_refused);
         if !agree && (1..=2).contains(&merged.copies_used) {
             // The first file has every record.
@@ -234,7 +268,7 @@ impl Journal {
             host: host.clone(),
             dir: dir.to_owned(),
             paths,
-            generation: distinct.into_iter().max().unwrap_or_default(),
+            generation: distinct.into_iter().fold(generation, Generation::max),
             files: files.map(Into::into),
             end: end as u64,
             most_writes: table.write_count(),

@@ -26,24 +26,53 @@ const WEEK_OF_CAPTURES: u64 = 35_000;
 /// About what a capture takes beside its vector: its payload twice, its code and its journal entry.
 const CAPTURE_OVERHEAD_BYTES: u64 = 1 << 10;
 
+/// The most that is downloaded into memory. It is above the lists of 2M records.
+const MOST_BYTES_IN_MEMORY: u64 = 64 << 20;
+
+/// Where a step is downloaded to, and what pays for installing it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Way {
+    #[default]
+    Disk,
+    /// Into memory, which takes no inodes.
+    Memory,
+    /// Into memory, and from there into the reserve's space.
+    Reserve,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Admission {
     /// The cloud's newest version, as far as is known.
     pub head: u64,
-    /// Whether the step under way is one for the reserve.
-    uses_reserve: bool,
-    /// Whether the last such step needed more of the reserve than it was given.
+    /// That of the step under way.
+    way: Way,
+    /// The version that it leads to, if it is a comparison. Only trying one tells how large it is.
+    compared: Option<u64>,
+    /// Whether it is a comparison for which the free space has proved too little.
+    outgrew_disk: bool,
+    /// The last comparison for which the reserve has. It isn't downloaded again.
+    outgrew_reserve: Option<u64>,
+    /// Whether the last step for the reserve needed more of it than it was given.
     was_short: bool,
     /// The head for which such a step was last turned down. It isn't downloaded again.
     refused_head: Option<u64>,
     /// During a first download, the free space that it must leave.
     room_for_captures: Option<u64>,
-    /// The bytes of a first download that are yet to be installed.
+    /// The downloaded bytes that are yet to be installed.
     staged_bytes: u64,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
     /// How many of those have arrived.
     pub arrived_records: Arc<AtomicU64>,
+}
+
+impl Admission {
+    pub fn note_no_room(&mut self) {
+        match self.way {
+            Way::Disk => self.outgrew_disk = self.compared.is_some(),
+            Way::Memory | Way::Reserve => self.outgrew_reserve = self.compared,
+        }
+    }
 }
 
 fn pack_bytes(step: &Step) -> u64 {
@@ -96,15 +125,33 @@ impl Region {
         } else {
             0
         }));
-        let fits_reserve = matches!(admitted, Err(Error::DiskFull))
-            && step.route != Route::Compare
-            && reserve.could_hold(bytes, &lender)?;
+        let (most_bytes, lacks_names) = (reserve.most_to_spend(&lender)?, reserve.lacks_names());
+        let compared = (step.route == Route::Compare).then_some(step.target.version);
+        let has_version = replica.view().manifest.is_some();
 
         let mut admission = self.admission.lock();
-        let uses_reserve = fits_reserve && admission.refused_head != Some(admission.head);
+        let may_fit = match compared {
+            Some(_) => has_version && admission.outgrew_reserve != compared,
+            None => bytes <= most_bytes,
+        };
+        let is_full = matches!(admitted, Err(Error::DiskFull))
+            || (compared.is_some() && admission.outgrew_disk);
+        let way = match may_fit {
+            true if is_full && admission.refused_head != Some(admission.head) => Way::Reserve,
+            true if !is_full
+                && lacks_names
+                && compared.is_none()
+                && bytes <= MOST_BYTES_IN_MEMORY =>
+            {
+                Way::Memory
+            }
+            _ => Way::Disk,
+        };
         let target_count = Some(step.target.count);
         *admission = Admission {
-            uses_reserve,
+            way,
+            compared,
+            outgrew_disk: false,
             room_for_captures,
             staged_bytes: 0,
             target_count,
@@ -112,8 +159,8 @@ impl Region {
             ..*admission
         };
         drop(admission);
-        if uses_reserve {
-            Ok(replica.begin_in_memory(step))
+        if way != Way::Disk {
+            Ok(replica.begin_in_memory(step, most_bytes / DISK_BYTES_PER_DOWNLOADED_BYTE))
         } else {
             let was_damaged = replica.view().snapshot.is_damaged();
             let download = admitted.map(|()| replica.begin(step));
@@ -139,7 +186,11 @@ impl Region {
         let room = view.manifest.is_none().then(|| self.captures_room().share(free, taken));
         // The coarsest codes and the leaves take five bits a value.
         let least_bytes = new_records.saturating_mul(dim * 5 / 8);
-        if least_bytes.saturating_add(room.unwrap_or(0)) > free && new_records > 0 {
+        let most_bytes = match room {
+            Some(room) => free.saturating_sub(room),
+            None => free.max(context.reserve.most_to_spend(view.snapshot.reserve())?),
+        };
+        if least_bytes > most_bytes {
             return Err(Error::RegionTooLarge(self.name.to_string()));
         }
         Ok(room)
@@ -148,10 +199,15 @@ impl Region {
     /// Refuses the next `bytes` of a download if there is no room for them.
     pub(super) fn admit_download(&self, bytes: u64) -> Result<()> {
         let mut admission = self.admission.lock();
-        if admission.uses_reserve {
+        if admission.way != Way::Disk {
+            admission.staged_bytes += bytes;
+            if admission.compared.is_some() && admission.staged_bytes > MOST_BYTES_IN_MEMORY {
+                admission.note_no_room();
+                return Err(Error::DiskFull);
+            }
             return Ok(());
         }
-        self.context.reserve.admit(bytes)?;
+        self.context.reserve.admit(bytes).inspect_err(|_| admission.note_no_room())?;
         if let Some(room) = admission.room_for_captures {
             // The staged copy is freed once its records and their leaves are written.
             let to_install = (admission.staged_bytes + bytes) / 2;
@@ -170,11 +226,16 @@ impl Region {
         mut part: Part,
     ) -> Result<cellsync_replica::Result<()>> {
         let mut admission = self.admission.lock();
+        let Admission { head, way, was_short, compared, staged_bytes, .. } = *admission;
         admission.staged_bytes = 0;
-        let Admission { head, uses_reserve, was_short, .. } = *admission;
         drop(admission);
-        if !uses_reserve {
-            return self.install(step, part, true);
+        if way != Way::Reserve {
+            let outcome = self.install(step, part, true);
+            if matches!(&outcome, Ok(Err(cellsync_replica::Error::Index(it))) if it.is_disk_full())
+            {
+                self.admission.lock().note_no_room();
+            }
+            return outcome;
         }
         let held = opened(&mut self.replica.lock())?.view().manifest.map_or(0, |it| it.count);
         // The reserve is for a step that removes records, or that a later one waits behind.
@@ -187,9 +248,10 @@ impl Region {
         part.allow_reserve();
         let (reserve, replicas) = (&self.context.reserve, self.replica_reserve());
         let held_back = replicas.size();
+        let bytes = if compared.is_some() { staged_bytes } else { pack_bytes(step) };
         let wanted = match was_short || held_back == 0 {
             true => u64::MAX,
-            false => pack_bytes(step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE),
+            false => bytes.saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE),
         };
         let outcome = reserve.lend(wanted, || self.install(step, part, true));
         self.admission.lock().was_short = !matches!(outcome, Ok(Ok(())));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellsync_codec::{CellSum, Key};
-use cellsync_host::is_unreadable;
+use cellsync_host::{MemoryDisk, is_unreadable};
 use cellsync_index::{Index, Original, Snapshot};
 use cellsync_protocol::{StreamId, split_capture_id};
 use rayon::prelude::*;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
 use crate::context::Context;
+use crate::files::is_read_only;
 use crate::table::Home;
 use crate::{Error, Result, sealed};
 
@@ -81,8 +82,16 @@ pub fn open_index(context: &Context, region: &str) -> Result<(Index, u64)> {
         Err(Error::Io(error)) if is_unreadable(&error) => {}
         Err(error) => return Err(error),
     }
-    disk.remove_dir_all(&dir)?;
-    Ok((open()?, 0))
+    match disk.remove_dir_all(&dir) {
+        // An empty one stands in for it, so searches read the log.
+        Err(error) if is_read_only(&error) => {
+            let nowhere = MemoryDisk::new(0);
+            let index = Index::open(nowhere.clone(), &dir, context.space.clone())?;
+            nowhere.set_read_only(true);
+            Ok((index, 0))
+        }
+        removed => removed.map_err(Error::from).and_then(|()| Ok((open()?, 0))),
+    }
 }
 
 impl State<'_> {
@@ -289,6 +298,10 @@ impl Region {
     ) -> Result<T> {
         let outcome =
             self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(index))?));
+        if outcome.is_err() && index.snapshot().is_damaged() {
+            // Searches then read the captures that it has lost from the log.
+            _ = self.context.compute(|| index.repair_in_memory());
+        }
         let state = &mut self.state();
         state.show_index(index);
         self.publish(state);

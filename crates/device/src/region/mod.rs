@@ -33,6 +33,7 @@ pub use write::NewAdd;
 
 use self::records::Records;
 use crate::context::Context;
+use crate::files::if_writable;
 use crate::log::{Log, Original, Segment};
 use crate::table::{Home, News, Reread, Table, Writes};
 use crate::view::{RegionView, Unindexed};
@@ -201,12 +202,9 @@ impl Region {
         self.context.save_journal(&self.replica_reserve())
     }
 
-    /// For work that a full disk must not stop. Upkeep tries again.
+    /// For work that a full or read-only disk must not stop. Upkeep tries again.
     pub fn save_journal_if_room(&self) -> Result<()> {
-        match self.save_journal() {
-            Err(Error::DiskFull) => Ok(()),
-            outcome => outcome,
-        }
+        if_writable(self.save_journal())
     }
 
     /// Reads adds by rising number. One that has expired comes back as `None`. So does one that can't

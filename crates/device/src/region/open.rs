@@ -13,7 +13,7 @@ use super::trim::LogUpkeep;
 use super::write::LogEnd;
 use super::{Captures, Region, flush};
 use crate::context::{Context, Folder};
-use crate::files::{if_found, is_no_folder};
+use crate::files::{if_found, if_writable, is_no_folder, is_read_only, unless_read_only};
 use crate::log::{Appender, Log, Stream};
 use crate::table::{Reread, Table};
 use crate::{Error, Result};
@@ -53,16 +53,20 @@ pub(super) fn recover_receipts(table: &mut Table, region: &str, held: Option<Man
 
 /// Tidies a log that has been loaded, and finds where to go on appending.
 fn resume(context: &Context, log: &Log, findings: Findings, last: u64) -> Result<LogEnd> {
-    log.remove_temporaries()?;
-    let Findings { mut unproven, open_end, .. } = findings;
+    if_writable(log.remove_temporaries())?;
+    let Findings { mut unproven, mut open_end, .. } = findings;
     if open_end.is_some() || !unproven.is_empty() {
         // A kill may have come between making a segment and syncing its name.
-        context.reserve.retry_if_full(|| log.sync_folder())?;
+        match context.reserve.retry_if_full(|| log.sync_folder()) {
+            // Any later add starts a segment, and that syncs the folder.
+            Err(Error::Io(error)) if is_read_only(&error) => open_end = None,
+            outcome => outcome?,
+        }
     }
     let prove = || unproven.iter().try_for_each(|(segment, bytes)| log.prove(*segment, bytes));
     match context.reserve.retry_if_full(prove) {
         // A file system that copies on write needs room for that.
-        Err(Error::DiskFull) => {}
+        Err(error) if error.is_unwritable() => {}
         outcome => outcome.map(|()| unproven.clear())?,
     }
     let stream = Stream { id: StreamId(context.host.random()), base: last };
@@ -101,18 +105,19 @@ impl Region {
         };
         if last == 0 && is_assigned {
             // A kill may have come between making the folder and syncing its name.
-            host.disk.sync_dir(&folder.logs())?;
+            unless_read_only(host.disk.sync_dir(&folder.logs()))?;
         }
         let end = resume(&context, &log, findings, last)?;
 
         if has_left {
-            remove_replica(&context, name)?;
+            if_writable(remove_replica(&context, name))?;
         }
         let has_replica =
             !context.is_plain && if_found(host.disk.list(&folder.replica(name))).ok() != Some(None);
+        let needs_replica = is_assigned && !context.is_plain;
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
-        let replica = (has_replica || (is_assigned && !context.is_plain))
+        let replica = (if has_replica { !has_left } else { needs_replica })
             .then(|| context.reserve.retry_if_full(|| context.compute(open_replica)))
             .transpose()?;
         let held = replica.as_ref().and_then(|replica| replica.view().manifest);
@@ -146,7 +151,10 @@ impl Region {
             provisional_steps: Default::default(),
             context,
         };
-        region.replica.lock().iter().for_each(|replica| region.show_replica(replica));
+        match &*region.replica.lock() {
+            Some(replica) => region.show_replica(replica),
+            None => region.records.lock().are_needed = needs_replica,
+        }
         region.recover_captures()?;
         Ok(region)
     }

@@ -72,7 +72,11 @@ impl cellsync_sync::Region for Region {
         source: &dyn Source,
     ) -> cellsync_replica::Result<Part> {
         self.admission.lock().arrived_records = download.arrived_records();
-        download.next(source).await
+        let outcome = download.next(source).await;
+        if matches!(&outcome, Err(cellsync_replica::Error::Index(error)) if error.is_disk_full()) {
+            self.admission.lock().note_no_room();
+        }
+        outcome
     }
 
     fn first_records(download: &Download) -> FirstRecords {

@@ -115,7 +115,8 @@ mod c {
 #[test]
 fn the_apps_floating_point_traps_strike_neither_calls_nor_upkeep() {
     if is_alone("process::the_apps_floating_point_traps_strike_neither_calls_nor_upkeep") {
-        let (folder, vectors) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..900).map(vector)));
+        let (folder, vectors) =
+            (tempfile::tempdir().unwrap(), Vec::from_iter((0..900).map(vector)));
         c::feenableexcept(-1);
         let traps = c::fegetexcept();
         let device = Device::open(&folder, plain(Tuning::default())).unwrap();

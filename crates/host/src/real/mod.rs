@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use crate::files::if_found;
+use crate::files::{if_found, sync_outer_dir};
 use crate::litter;
 use crate::{Clock, Disk, Entropy, File, Lock};
 use file::RealFile;
@@ -99,7 +99,13 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(RealFile::shared(path, system::open(path, true)?))
+        match system::open(path, true) {
+            // Each write opens it again, and so fails for as long as the disk stays that way.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                self.open_to_read(path).inspect(|file| file.close_descriptor())
+            }
+            opened => Ok(RealFile::shared(path, opened?)),
+        }
     }
 
     fn open_to_read(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -113,9 +119,9 @@ impl Disk for RealDisk {
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         let dir = std::path::absolute(dir)?;
         let missing: Vec<_> = dir.ancestors().take_while(|folder| !folder.exists()).collect();
-        // The deepest folder that exists may never have been synced. Its parent may be closed to us.
+        // The deepest folder that exists may never have been synced.
         if let Some(above) = dir.ancestors().nth(missing.len() + 1) {
-            let _ = self.sync_dir(above);
+            sync_outer_dir(self, above)?;
         }
         // One at a time, so that a kill leaves only the deepest in that state.
         for folder in missing.into_iter().rev() {

@@ -23,6 +23,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_host::files::{is_read_only, unless_read_only};
 use cellsync_host::{Disk, ReserveFile, fetch, fetch_all, is_unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -142,6 +143,8 @@ pub(crate) enum Purpose {
     Growing,
     /// Repair at open: all of it for records, and none for leaves. The rest waits on the heap.
     Opening,
+    /// Repair that the disk has refused: none. All of it waits on the heap.
+    Unsaved,
 }
 
 /// The writer's view: the last commit, plus what was put and removed since.
@@ -210,7 +213,7 @@ impl BlobStore {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<BlobStore> {
         disk.create_dir_all(dir)?;
         let mut store = BlobStore::read(disk, dir)?;
-        store.journal.sync()?;
+        unless_read_only(store.journal.sync())?;
         store.purpose = Purpose::Opening;
         store.spare_unopened_files();
         let is_uneven = !matches!(store.condition_at_open, Condition::Absent | Condition::Sound);
@@ -304,15 +307,17 @@ impl BlobStore {
         self.note_passing(bytes.len());
         self.written_bytes += bytes.len();
         let floor = match self.purpose {
-            Purpose::Growing => None,
+            Purpose::Growing | Purpose::Unsaved => None,
             Purpose::Opening if id.is_of_leaves() => None,
             Purpose::Shrinking => Some(self.segments.compaction_bytes()),
             Purpose::Essential | Purpose::Opening => Some(0),
         };
         let room = floor.map_or(Ok(()), |floor| self.reserve.make_room(bytes.len() as u64, floor));
-        let location = match room.and_then(|()| self.segments.append(stream, bytes, checksum)) {
-            Err(error) if self.is_tolerated(&error) => self.segments.keep_on_heap(bytes, checksum),
-            outcome => outcome?,
+        let append = || room.and_then(|()| self.segments.append(stream, bytes, checksum));
+        let location = match (self.purpose != Purpose::Unsaved).then(append) {
+            Some(Ok(location)) => location,
+            Some(Err(error)) if !self.is_tolerated(&error) => return Err(error.into()),
+            _ => self.segments.keep_on_heap(bytes, checksum),
         };
         let bytes = self.segments.map(&location)?;
         self.change(id, Some(location));
@@ -359,14 +364,9 @@ impl BlobStore {
             self.segments.remove_unused();
             return Ok(());
         }
-        self.confirm_loss()?;
-        self.segments.sync()?;
-        if self.purpose == Purpose::Growing {
-            self.reserve.hold(self.reserve_target())?;
-        }
-        if !self.is_provisional() {
-            let outcome = self.log(&label);
-            self.tolerate(outcome)?;
+        match self.purpose {
+            Purpose::Unsaved => self.journal.fall_behind(),
+            _ => self.save(&label)?,
         }
         self.label = label;
         for old in std::mem::take(&mut self.replaced).values().flatten() {
@@ -377,9 +377,24 @@ impl BlobStore {
         Ok(())
     }
 
-    /// Opening must succeed on a full disk. What it changes can be worked out again after a crash.
+    fn save(&mut self, label: &Label) -> io::Result<()> {
+        self.confirm_loss()?;
+        let synced = self.segments.sync();
+        if synced.as_ref().is_err_and(|error| self.is_tolerated(error) && is_read_only(error)) {
+            self.journal.fall_behind();
+            return Ok(());
+        }
+        synced?;
+        if self.purpose == Purpose::Growing {
+            self.reserve.hold(self.reserve_target())?;
+        }
+        let outcome = if self.is_provisional() { Ok(()) } else { self.log(label) };
+        self.tolerate(outcome)
+    }
+
+    /// Opening must succeed on a full or read-only disk. What it changes can be worked out again.
     fn is_tolerated(&self, error: &io::Error) -> bool {
-        self.purpose == Purpose::Opening && is_lack_of_room(error)
+        self.purpose == Purpose::Opening && (is_lack_of_room(error) || is_read_only(error))
     }
 
     fn tolerate(&self, outcome: io::Result<()>) -> io::Result<()> {

@@ -155,7 +155,7 @@ impl BlobStore {
 
     /// Fails if an outage may be all that the change's loss is due to. An open must succeed anyway.
     pub(super) fn confirm_loss(&self) -> io::Result<()> {
-        if !self.has_loss || self.purpose == Purpose::Opening {
+        if !self.has_loss || matches!(self.purpose, Purpose::Opening | Purpose::Unsaved) {
             return Ok(());
         }
         let failed = Vec::from_iter(self.segments.failed().filter(|(file, _)| !file.is_removed()));

@@ -136,7 +136,8 @@ async fn captures_are_searched_though_the_repair_of_their_index_cannot_be_writte
         tablet.add(100..200);
         tablet.finish_upkeep();
         let disk = &tablet.disk;
-        for (path, size) in disk.files().iter().filter(|it| it.0.starts_with("/tablet/index/r/own")) {
+        for (path, size) in disk.files().iter().filter(|it| it.0.starts_with("/tablet/index/r/own"))
+        {
             for offset in (64..*size).step_by(500).filter(|_| path.extension().is_some()) {
                 match is_bad_sector {
                     true => disk.break_sector(path, offset).unwrap(),

@@ -11,13 +11,12 @@ Unix lets a signal handler put one page of zeros into a mapping. Windows replace
 | --- | --- |
 | Let the process end | It would end again at each search that reads the sector. |
 | Map each file into a placeholder, which keeps the addresses while a view is split | It has no race. But `MapViewOfFile3` wants a size of whole pages, which our files lack, and every mapping would have rested on behaviour that couldn't be checked on Windows. Not built. |
-| **Unmap the view, and map its two parts and a copy of 64 KB at the same addresses** | Chosen. A healthy file takes only the oldest mapping calls. For an instant the addresses are free, and if another thread is given them the process aborts. |
+| **Unmap the view, and map its two parts and a copy of 64 KB at the same addresses** | Chosen. A healthy file takes only the oldest mapping calls. For an instant the addresses are free, so [the other threads are suspended](bugs/repair-on-windows-raced.md) meanwhile. |
 
-A thread that reads during the split faults too, and its fault looks like any other. So the handler doesn't assume that the faulting page is bad.
-It reads the 64 KB again by pages, and a needless copy does no harm. Whoever has real Windows should try placeholders.
+The handler reads the 64 KB again by pages, and a needless copy does no harm. Whoever has real Windows should try placeholders.
 
-Under Wine such a thread may also read zeros for an instant: `strace` shows that Wine maps anonymous memory first, and the file over it.
-The test of concurrent readers failed for that reason, and now allows zeros under Wine alone.
+At first the other threads ran on. One that was given the addresses ended the process, and under Wine a reader saw zeros for an instant:
+`strace` shows that Wine maps anonymous memory first, and the file over it.
 
 ## Files that grow
 

@@ -3,7 +3,7 @@
 use std::ffi::{CString, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use cellsync::{ErrorKind, Result};
+use cellsync::{ErrorKind, Result, with_default_floats};
 use serde::Serialize;
 
 /// What to do about a call. After codes 1 to 5 nothing has changed.
@@ -60,7 +60,8 @@ pub unsafe fn respond<T: Serialize>(
     answer: *mut *mut c_char,
     call: impl FnOnce() -> Result<T>,
 ) -> CellsyncCode {
-    let outcome = catch_unwind(AssertUnwindSafe(|| call().map(|ok| serde_json::to_string(&ok))));
+    let call = || with_default_floats(|| call().map(|ok| serde_json::to_string(&ok)));
+    let outcome = catch_unwind(AssertUnwindSafe(call));
     let (code, text) = match outcome {
         Ok(Ok(Ok(json))) => (CellsyncCode::Ok, json),
         Ok(Ok(Err(error))) => (CellsyncCode::Internal, format!("the answer is not JSON: {error}")),

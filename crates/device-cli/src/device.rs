@@ -90,7 +90,8 @@ impl Args {
         // A device whose stdout is closed still serves.
         let _ = print(format_args!("http://{}", listener.local_addr()?));
         serve(listener, device_router(device.clone(), key), shutdown).await?;
-        Ok(spawn_blocking(move || device.close()).await?)
+        device.close();
+        Ok(())
     }
 }
 

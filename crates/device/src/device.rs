@@ -13,7 +13,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Host, RealDisk, WholeFile, block_sigpipe, lower_priority};
+use cellsync_host::{
+    Host, RealDisk, WholeFile, block_sigpipe, lower_priority, with_default_floats,
+};
 use cellsync_protocol::Collection;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -52,6 +54,10 @@ impl Device {
     /// After it has changed an index, it has glibc hand the whole process's freed memory back to the
     /// system. With a token it also lowers glibc's thresholds. That halves the heap.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
+        with_default_floats(|| Device::start(dir.as_ref(), options))
+    }
+
+    fn start(dir: &Path, options: Options) -> Result<Device> {
         let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
         let is_https = |url: &String| url.trim().to_lowercase().starts_with("https:");
         if cfg!(target_os = "android")
@@ -70,7 +76,7 @@ impl Device {
         // No search can run before this returns, so seeding and recovery get every core, at the
         // caller's own priority.
         let urgent = Some(pool(cores, || {})?);
-        let engine = Engine::open_with(Host::real(), transport, dir.as_ref(), &options, urgent)?;
+        let engine = Engine::open_with(Host::real(), transport, dir, &options, urgent)?;
         for path in options.seed.iter().chain(&options.more_seeds) {
             engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
@@ -109,7 +115,7 @@ impl Device {
     }
 
     fn with<T>(&self, call: impl FnOnce(&Engine) -> Result<T>) -> Result<T> {
-        call(self.engine.load().as_deref().ok_or(Error::Closed)?)
+        with_default_floats(|| call(self.engine.load().as_deref().ok_or(Error::Closed)?))
     }
 
     /// The settings of the vectors that it holds.
@@ -214,14 +220,14 @@ impl Device {
         while Arc::strong_count(&core) > 1 {
             thread::sleep(Duration::from_millis(1));
         }
-        if let Err(error) = core.flush() {
+        if let Err(error) = with_default_floats(|| core.flush()) {
             tracing::warn!(%error, "the next open will have more to work out");
         }
     }
 
     /// Reads all of a closed device's folder without changing it, and describes each fault.
     pub fn verify(dir: impl AsRef<Path>) -> Result<Vec<String>> {
-        Engine::verify(&Host::real(), dir.as_ref())
+        with_default_floats(|| Engine::verify(&Host::real(), dir.as_ref()))
     }
 
     /// Writes a closed device's captures to `out` as JSON Lines, which `cellsync import` reads. It
@@ -232,7 +238,8 @@ impl Device {
         let out = out.as_ref();
         let unwritable = |cause| Error::Invalid(format!("cannot write {}: {cause}", out.display()));
         let mut file = WholeFile::create(out).map_err(unwritable)?;
-        let exported = Engine::export(&Host::real(), dir.as_ref(), &mut file)?;
+        let exported =
+            with_default_floats(|| Engine::export(&Host::real(), dir.as_ref(), &mut file))?;
         file.finish()?;
         Ok(exported)
     }

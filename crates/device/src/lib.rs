@@ -47,6 +47,8 @@ mod view;
 pub use answers::{Counted, Exported, Found, GroupCount, Hit, Page, Record, Refused, Status};
 pub use cellsync_codec::Metric;
 pub use cellsync_host::Host;
+#[doc(hidden)]
+pub use cellsync_host::with_default_floats;
 pub use cellsync_index::{
     CountRequest, Filter, Like, MAX_COUNT_GROUPS, MAX_K, MAX_PAGED_HITS, SearchRequest,
 };

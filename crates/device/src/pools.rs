@@ -31,6 +31,10 @@ pub fn run_on<T: Send>(pool: &ThreadPool, work: impl FnOnce() -> T + Send) -> T 
         return pool.install(work);
     }
     // A thread of another pool would run that pool's next task while it waits, with our locks held.
-    let outcome = thread::scope(|scope| scope.spawn(|| pool.install(work)).join());
-    outcome.unwrap_or_else(|panic| panic::resume_unwind(panic))
+    let mut work = Some(work);
+    let mut install = || pool.install(work.take().expect("it is called once"));
+    let joined = thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, &mut install).map(|thread| thread.join())
+    });
+    joined.unwrap_or_else(|_| Ok(install())).unwrap_or_else(|panic| panic::resume_unwind(panic))
 }

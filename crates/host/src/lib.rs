@@ -5,6 +5,7 @@
 
 mod disk;
 pub mod files;
+mod floats;
 pub mod litter;
 mod lost_pages;
 mod memory;
@@ -19,12 +20,15 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
+pub use floats::with_default_floats;
 pub use lost_pages::LostPages;
 pub use memory::{Counters, Fault, MemoryDisk, unix_path};
 pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
-pub use real::{RealDisk, WholeFile, lower_priority, release, return_freed_memory, trim_heap};
+pub use real::{
+    RealDisk, WholeFile, lower_priority, offload, release, return_freed_memory, trim_heap,
+};
 pub use reserve::ReserveFile;
 pub use team::{Standby, Team};
 
@@ -96,16 +100,7 @@ impl Host {
     }
 
     /// Runs slow or blocking `work` without holding up the async runtime.
-    #[allow(clippy::disallowed_methods, reason = "it starts a thread only if the host has them")]
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if !self.threads {
-            return work();
-        }
-        match tokio::task::spawn_blocking(work).await {
-            Ok(value) => value,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down and is about to drop this task too.
-            Err(_) => std::future::pending().await,
-        }
+        if self.threads { offload(work).await } else { work() }
     }
 }

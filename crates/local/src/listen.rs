@@ -3,9 +3,10 @@
 //! A search runs on the thread that read it. In one runtime with several workers, that thread is
 //! also the only one that watches the sockets, so a slow search would hold up every connection.
 
-use std::io;
 use std::pin::pin;
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{io, thread};
 
 use axum::Router;
 use axum::serve::Listener;
@@ -17,7 +18,8 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
 use crate::connections::{Activity, Connections};
 
@@ -35,7 +37,7 @@ pub async fn serve(
     router: Router,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (mut runtimes, graceful) = (Runtimes(vec![new_runtime()?]), GracefulShutdown::new());
+    let (mut runtimes, graceful) = (Runtimes(vec![Runtime::start()?]), GracefulShutdown::new());
     let (mut connections, mut sweeps) =
         (Connections::default(), tokio::time::interval(SWEEP_EVERY));
     let mut shutdown = pin!(shutdown);
@@ -94,22 +96,36 @@ async fn serve_connection(
 /// Runtimes of one thread each, started as they are needed. There is always one.
 struct Runtimes(Vec<Runtime>);
 
-fn new_runtime() -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).thread_name("cellsync-http").enable_all().build()
+struct Runtime {
+    handle: Handle,
+    /// Its thread ends when this is dropped.
+    _alive: oneshot::Sender<()>,
 }
 
-impl Runtimes {
-    fn least_busy(&mut self) -> &Runtime {
-        let connections = |runtime: &&Runtime| runtime.metrics().num_alive_tasks();
-        if self.0.len() < MAX_THREADS && self.0.iter().all(|runtime| connections(&runtime) > 0) {
-            self.0.extend(new_runtime().ok());
-        }
-        self.0.iter().min_by_key(connections).expect("there is always one")
+impl Runtime {
+    /// The thread comes first, since tokio panics if the system refuses it one.
+    fn start() -> io::Result<Runtime> {
+        let ((give, given), (_alive, dropped)) = (mpsc::channel(), oneshot::channel());
+        thread::Builder::new().name("cellsync-http".into()).spawn(move || {
+            given.recv().map(|runtime: tokio::runtime::Runtime| {
+                _ = runtime.block_on(dropped);
+                runtime.shutdown_background();
+            })
+        })?;
+        let runtime =
+            Builder::new_current_thread().thread_name("cellsync-http").enable_all().build()?;
+        let handle = runtime.handle().clone();
+        _ = give.send(runtime);
+        Ok(Runtime { handle, _alive })
     }
 }
 
-impl Drop for Runtimes {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+impl Runtimes {
+    fn least_busy(&mut self) -> &Handle {
+        let connections = |runtime: &&Runtime| runtime.handle.metrics().num_alive_tasks();
+        if self.0.len() < MAX_THREADS && self.0.iter().all(|runtime| connections(&runtime) > 0) {
+            self.0.extend(Runtime::start().ok());
+        }
+        &self.0.iter().min_by_key(connections).expect("there is always one").handle
     }
 }

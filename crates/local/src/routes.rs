@@ -180,8 +180,11 @@ async fn off_thread<T: Send + 'static>(
     work: impl FnOnce(&Device) -> Result<T, ApiError> + Send + 'static,
 ) -> Answer<T> {
     let device = local.device.clone();
-    #[allow(clippy::disallowed_methods, reason = "it serves a real device, never a simulated one")]
-    tokio::task::spawn_blocking(move || work(&device)).await.map_err(ApiError::internal)?.map(Json)
+    // A task of its own turns a panic into an answer.
+    tokio::spawn(cellsync_host::offload(move || work(&device)))
+        .await
+        .map_err(ApiError::internal)?
+        .map(Json)
 }
 
 async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {

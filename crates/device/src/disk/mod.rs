@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_host::files::is_unusable;
 use cellsync_host::{Disk, File, Lock, is_unreadable};
@@ -27,16 +28,34 @@ pub struct DeviceDisk {
     root: PathBuf,
     replacing: Mutex<()>,
     postponed: Mutex<BTreeSet<PathBuf>>,
+    /// Whether a spare name has been spent, and not taken back.
+    owes_names: AtomicBool,
 }
 
 impl DeviceDisk {
     pub fn new(disk: Arc<dyn Disk>, root: PathBuf) -> DeviceDisk {
-        DeviceDisk { disk, root, replacing: Mutex::default(), postponed: Mutex::default() }
+        DeviceDisk {
+            disk,
+            root,
+            replacing: Mutex::default(),
+            postponed: Mutex::default(),
+            owes_names: false.into(),
+        }
     }
 
     /// Runs `make`, which takes a new name in `dir`.
     fn make_in<T>(&self, dir: &Path, make: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        self.retry_in(dir, || spare_names::spend_on(&*self.disk, folder_of(&self.root), &make))
+        let spend =
+            || spare_names::spend_on(&*self.disk, folder_of(&self.root), &self.owes_names, &make);
+        self.retry_in(dir, spend)
+    }
+
+    /// Takes back an inode that has just come free, before another app does.
+    fn take_back_names(&self) {
+        if self.owes_names.swap(false, Relaxed) {
+            let held = spare_names::hold(&*self.disk, folder_of(&self.root));
+            self.owes_names.fetch_or(held.is_err(), Relaxed);
+        }
     }
 
     /// Whether `error` says only that `dir`, or a folder in it, is yet to be made.
@@ -100,11 +119,12 @@ impl Disk for DeviceDisk {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.make_if_postponed(folder_of(to))?;
-        self.disk.rename(from, to)
+        self.disk.rename(from, to).inspect(|()| self.take_back_names())
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.retry_in(folder_of(path), || self.disk.remove_file(path))
+            .inspect(|()| self.take_back_names())
     }
 
     fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {

@@ -3,10 +3,11 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_host::{Disk, files};
 
-/// Enough for the files that 85 KB of small steps start, even if no inode ever comes back.
+/// Enough to start a file of each kind in an index, after another app has won many races for them.
 const SPARE_NAMES: usize = 48;
 /// A disk that refuses a new name with so much free lacks inodes.
 const AMPLE_BYTES: u64 = 8 << 10;
@@ -28,6 +29,7 @@ pub fn hold(disk: &dyn Disk, device: &Path) -> io::Result<()> {
 pub fn spend_on<T>(
     disk: &dyn Disk,
     device: &Path,
+    has_spent: &AtomicBool,
     create: impl Fn() -> io::Result<T>,
 ) -> io::Result<T> {
     let give_up_one = || {
@@ -39,7 +41,10 @@ pub fn spend_on<T>(
             Err(error)
                 if error.kind() == ErrorKind::StorageFull
                     && disk.free_bytes(device).is_ok_and(|free| free >= AMPLE_BYTES)
-                    && give_up_one().is_some() => {}
+                    && give_up_one().is_some() =>
+            {
+                has_spent.store(true, Relaxed)
+            }
             outcome => return outcome,
         }
     }

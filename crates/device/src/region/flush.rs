@@ -249,7 +249,8 @@ impl Region {
             }
         };
         // A plain index that is being filled has no searches to spare, so it gets every core.
-        let flushed = if self.context.is_plain {
+        let Context { is_plain, host, wide_pool, .. } = &*self.context;
+        let flushed = if *is_plain && host.threads && wide_pool.get().is_some() {
             let index = &mut *index;
             self.context.compute_widely(|| self.flush_here(index))
         } else {

@@ -13,9 +13,14 @@ mod whole_file;
 
 use std::fs;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use crate::files::{if_found, sync_outer_dir};
 use crate::litter;
@@ -84,6 +89,34 @@ pub fn release(bytes: &[u8]) {
 /// Lets the process's other threads go before this one, where the system has priorities for threads.
 pub fn lower_priority() {
     hints::lower_priority();
+}
+
+/// Runs blocking `work` on another of the async runtime's threads, or on this one if the system has
+/// none to give.
+pub fn offload<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Pin<Box<dyn Future<Output = T> + Send>> {
+    Box::pin(run_blocking(Box::new(work)))
+}
+
+async fn run_blocking<T: Send + 'static>(work: Box<dyn FnOnce() -> T + Send>) -> T {
+    let work = Arc::new(Mutex::new(Some(work)));
+    let run_once = move || {
+        let work = work.lock().take();
+        work.map(|work| work())
+    };
+    // tokio panics if it has no such thread and can't start one. The task stays in its queue.
+    let task = match catch_unwind(AssertUnwindSafe(|| spawn_blocking(run_once.clone()))) {
+        Ok(task) => task,
+        Err(panic) => return run_once().unwrap_or_else(|| resume_unwind(panic)),
+    };
+    drop(run_once);
+    match task.await {
+        Ok(value) => value.expect("only the task has run it"),
+        Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
 }
 
 /// The operating system's file system.

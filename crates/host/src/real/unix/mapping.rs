@@ -12,7 +12,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io, iter, mem};
 
@@ -21,6 +21,11 @@ use parking_lot::Mutex;
 use rustix::param::page_size;
 
 use crate::LostPages;
+
+/// A page of zeros splits a mapping in three, and Linux allows a process 65,530 mappings.
+const MOST_LONE_PAGES: usize = 8192;
+/// Past that, a mapping with this many is replaced whole.
+const LONE_PAGES_OF_ANY_MAPPING: usize = 4;
 
 /// A read-only mapping of part of a file.
 pub struct Mapping {
@@ -46,7 +51,7 @@ impl Mapping {
 
     /// Whether any page has been replaced by zeros.
     pub fn has_failed(&self) -> bool {
-        self.slot.has_failed.load(SeqCst)
+        self.slot.failures.load(SeqCst) > 0
     }
 }
 
@@ -59,6 +64,7 @@ impl AsRef<[u8]> for Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         self.slot.set(0, 0);
+        LONE_PAGES.fetch_sub(self.slot.failures.swap(0, SeqCst), SeqCst);
         FREE_SLOTS.lock().free.push(self.slot);
     }
 }
@@ -70,7 +76,7 @@ struct Slot {
     version: AtomicUsize,
     start: AtomicUsize,
     len: AtomicUsize,
-    has_failed: AtomicBool,
+    failures: AtomicUsize,
     lost_pages: AtomicPtr<AtomicUsize>,
     next: OnceLock<&'static Slot>,
 }
@@ -92,7 +98,6 @@ impl Slot {
             *end = &slot.next;
             slot
         });
-        slot.has_failed.store(false, SeqCst);
         slot.lost_pages.store(Arc::as_ptr(&lost.0).cast_mut(), SeqCst);
         slot.set(memory.as_ptr().addr(), memory.len());
         slot
@@ -113,6 +118,8 @@ impl Slot {
     }
 }
 
+/// The failures of the mappings that still exist.
+static LONE_PAGES: AtomicUsize = AtomicUsize::new(0);
 static UNREADABLE_PAGES: AtomicUsize = AtomicUsize::new(0);
 
 /// How many mapped pages of this process have been replaced by zeros.
@@ -186,15 +193,22 @@ extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, context: *
     if cause == libc::BUS_ADRERR
         && let Some(slot) = slot_of(address.addr())
     {
-        slot.has_failed.store(true, SeqCst);
+        let (own, all) = (slot.failures.fetch_add(1, SeqCst), LONE_PAGES.fetch_add(1, SeqCst));
+        let may_split = all < MOST_LONE_PAGES || own < LONE_PAGES_OF_ANY_MAPPING;
         // SAFETY: the mapping owns the count, and the faulting thread keeps the mapping alive.
         let lost_pages = unsafe { &*slot.lost_pages.load(SeqCst) };
         // Before, for a thread that reads the zeros at once. After, for one that has just checked the page.
         lost_pages.fetch_add(1, SeqCst);
-        let page = address.map_addr(|address| address / page_bytes * page_bytes);
+        let page = address.addr() / page_bytes * page_bytes;
         let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-        // SAFETY: the page is inside a mapping of ours, which the faulting thread keeps alive.
-        if unsafe { libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) } == page {
+        let blank = |start: usize, len| {
+            let start = address.with_addr(start);
+            // SAFETY: the pages are inside a mapping of ours, which the faulting thread keeps alive.
+            unsafe { libc::mmap(start, len, libc::PROT_READ, flags, -1, 0) == start }
+        };
+        if (may_split && blank(page, *page_bytes))
+            || blank(slot.start.load(SeqCst), slot.len.load(SeqCst))
+        {
             lost_pages.fetch_add(1, SeqCst);
             UNREADABLE_PAGES.fetch_add(1, SeqCst);
             return;

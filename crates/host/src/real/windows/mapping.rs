@@ -30,7 +30,7 @@ use windows_sys::Win32::System::Memory::{
     MapViewOfFileEx, PAGE_PROTECTION_FLAGS, PAGE_READONLY, PAGE_READWRITE, UnmapViewOfFile,
 };
 
-use super::{FileExt, page_size};
+use super::{FileExt, others, page_size};
 use crate::LostPages;
 
 /// Every view starts at a multiple of this, in memory and in its file.
@@ -166,22 +166,23 @@ impl Views {
         let Ok(copy) = self.salvage(in_file(&granule)) else {
             return false;
         };
-        // Nothing may be allocated while the addresses are free. A thread that reads them meanwhile
-        // comes to this handler too, where it waits, and then has its own granule copied.
+        // While the addresses are free, no thread may read them or allocate, not even this one.
         self.of_file.reserve(1);
         self.copies.reserve(1);
-        drop(self.of_file.swap_remove(at));
-        // If another thread has been given those addresses, readers would take its bytes for the
+        // If another process has put something there, readers would take its bytes for the
         // file's. Ending the process loses nothing that was saved.
         let map = |section: &Section, range, at| {
             section.map(range, FILE_MAP_READ, Some(at)).unwrap_or_else(|_| std::process::abort())
         };
-        for part in [whole.start..granule.start, granule.end..whole.end] {
-            if !part.is_empty() {
-                self.of_file.push(map(&self.section, in_file(&part), part.start));
+        others::alone(&mut || {
+            drop(self.of_file.swap_remove(at));
+            for part in [whole.start..granule.start, granule.end..whole.end] {
+                if !part.is_empty() {
+                    self.of_file.push(map(&self.section, in_file(&part), part.start));
+                }
             }
-        }
-        self.copies.push(map(&copy, 0..granule.len(), granule.start));
+            self.copies.push(map(&copy, 0..granule.len(), granule.start));
+        });
         true
     }
 

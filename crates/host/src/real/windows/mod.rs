@@ -8,6 +8,7 @@ mod files;
 mod lock;
 mod mapping;
 mod names;
+mod others;
 mod private;
 
 use std::os::windows::ffi::OsStrExt;

@@ -103,6 +103,11 @@ impl Snapshot {
         rest
     }
 
+    /// Whether [`Snapshot::without`] has hidden a record that it couldn't read, which may have any id.
+    pub fn hides_unread_records(&self) -> bool {
+        self.records.hides_unread
+    }
+
     /// Whether upkeep has rebuilt the leaves and calibrated the search, as far as they need it.
     pub fn is_settled(&self) -> bool {
         self.search_index.is_settled(&self.records)

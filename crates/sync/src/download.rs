@@ -1,6 +1,7 @@
 //! Polling a region, and taking the step that the cloud names.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -449,6 +450,18 @@ impl<T: Tablet> Syncer<T> {
         }
     }
 
+    /// Takes a region's error out of the status whenever its download has gained ground. A turn may
+    /// last for hours, and one that fails again says so.
+    async fn clear_errors_as_bytes_come(&self, region: &T::Region) -> Infallible {
+        loop {
+            let least = self.traffic().received + LEAST_TURN_BYTES;
+            while self.traffic().received < least {
+                self.link.moved.notified().await;
+            }
+            self.report(Activity::Download(region.name().clone()), None);
+        }
+    }
+
     /// Downloads and installs one part of a step, and says whether that was the last. A part may take
     /// hours, so it gives way to other regions.
     async fn take_step(
@@ -472,6 +485,7 @@ impl<T: Tablet> Syncer<T> {
         let downloaded = tokio::select! {
             biased;
             part = region.download(&mut download, &source) => part,
+            never = self.clear_errors_as_bytes_come(region) => match never {},
             order = Box::pin(self.until_order(region, first, budget)) => {
                 turn.lane().work.insert(region.name().clone(), (step, download));
                 return self.obey(turn, region, order).await.map(|()| false);

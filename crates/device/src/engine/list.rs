@@ -60,18 +60,7 @@ fn list_in(core: &Core, view: &View, list: List<'_>) -> Result<Page> {
             records.extend(list_pending(core, region, &filter, after, room)?);
         }
     }
-    // A short page would pass for the last. No pending capture comes from a replica.
-    let is_damaged = view.regions_in(scope)?.iter().any(|region| match pending {
-        true => region.captures.is_damaged(),
-        false => region.snapshots().any(|index| index.is_damaged()),
-    });
-    if is_damaged {
-        return Err(Error::Damaged("the disk doesn't give some records for now".into()));
-    }
-    let hides_records = view
-        .regions_in(scope)?
-        .iter()
-        .any(|region| if pending { region.lacks_captures } else { region.hides_records() });
+    let hides_records = view.regions_in(scope)?.iter().any(|region| region.lacks_captures);
     let cant_end = |why| Err(Error::Damaged(format!("the list can't end, as {why}")));
     let next = match records.last() {
         Some(last) => {
@@ -148,7 +137,7 @@ fn list_from_index(
     let own = filter.clone().owned_by(&core.context.device);
     let (mut records, mut after) = (Vec::new(), after.map(String::from));
     while after.as_deref().is_none_or(|id| Key::of(id) < last) {
-        let page = shown.list(&own, after.as_deref(), MAX_LIST)?;
+        let page = shown.list_with(None, &own, after.as_deref(), MAX_LIST)?;
         let Some(end) = page.last() else { break };
         after = Some(end.id.clone());
         records.extend(page.into_iter().filter(|record| keys.contains(&Key::of(&record.id))));

@@ -1,6 +1,9 @@
 //! A sync that a caller waits for, as far as it concerns the device's own writes.
 
+use std::time::Duration;
+
 use cellsync_sync::{SyncOptions, Syncer};
+use tokio::time::{Instant, timeout};
 
 use super::{Core, Engine};
 use crate::table::Retry;
@@ -15,15 +18,25 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, options: SyncOptions) 
         core.context.view.load_full().regions.iter().for_each(|region| region.retry_failed_reads());
         core.show_news();
     };
-    engine.offload(recover).await;
-    let outcome = syncer.sync(&options).await;
+    // Work on a slow disk goes on in the background once the caller's time is up.
+    let (began, allowed) = (Instant::now(), options.timeout);
+    let time_left = || allowed.map(|time| time.saturating_sub(began.elapsed()));
+    let in_time = |work: fn(&Core)| {
+        let (done, cancel) =
+            (timeout(time_left().unwrap_or(Duration::MAX), engine.offload(work)), &options.cancel);
+        async move {
+            tokio::select! { biased; _ = done => {}, () = cancel.cancelled() => {} }
+        }
+    };
+    in_time(recover).await;
+    let outcome = syncer.sync(&SyncOptions { timeout: time_left(), ..options.clone() }).await;
     // What these would say can be asked of the cloud again.
     let save = |core: &Core| {
         core.context.table.lock().heard.hurry();
-        core.save_journal().and_then(|()| core.saved.save_if_due())
+        _ = core.save_journal().and_then(|()| core.saved.save_if_due());
+        core.context.take_back_reserve();
     };
-    _ = engine.offload(save).await;
-    engine.offload(|core| core.context.take_back_reserve()).await;
+    in_time(save).await;
     outcome?;
 
     if let Some(refusal) = table.lock().refusals().next() {

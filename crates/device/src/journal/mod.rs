@@ -149,6 +149,9 @@ impl Journal {
             disk.create_dir_all(&self.dir)?;
         }
         if_found(disk.remove_file(&self.dir.join(TEMPORARY)))?;
+        // A disk with blocks to spare may be out of inodes.
+        let is_short =
+            is_short || disk.create(&self.dir.join(TEMPORARY)).is_err_and(|it| is_full(&it));
         if is_short {
             // The zeros erase the old batches.
             bytes.resize(capacity as usize, 0);

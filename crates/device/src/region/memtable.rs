@@ -76,7 +76,9 @@ impl Region {
                 || hidden.is_some_and(|it| it.contains(&slot.key))
         };
         let mut segments = BTreeMap::<_, Vec<_>>::new();
-        for slot in state.backlog().filter_map(|number| adds.slot(number)).filter(is_searched) {
+        // A flush sets these aside as lost, but a full disk holds that up.
+        let backlog = state.backlog().filter(|&it| adds.fault(it) != Some(log::Fault::Destroyed));
+        for slot in backlog.filter_map(|number| adds.slot(number)).filter(is_searched) {
             let Some(segment) = state.home().segment_of(slot.number) else { continue };
             segments.entry(segment).or_default().push((slot.key, (slot.number, slot.location)));
         }

@@ -107,7 +107,9 @@ impl RegionView {
             let take = |capture: &Original| found = Some(Held::Unindexed(capture.clone()));
             unloaded.visit_all(|other| other == key, take)?;
         }
-        let may_have_it = |index: &Snapshot| index.is_damaged() && index.contains(Key::of(id));
+        let may_have_it = |index: &Snapshot| {
+            index.hides_unread_records() || (index.is_damaged() && index.contains(Key::of(id)))
+        };
         if found.is_none() && self.snapshots().any(may_have_it) {
             return Err(Error::Damaged(format!(
                 "the disk doesn't give some records for now, and {id:?} may be one of them"
@@ -133,7 +135,22 @@ impl RegionView {
 
     /// The first `limit` matches after the id `after`, in the order of [`Snapshot::list`].
     pub fn list(&self, filter: &Filter, after: Option<&str>, limit: usize) -> Result<Vec<Record>> {
-        let indexed = self.snapshots().flat_map(|snapshot| snapshot.list(filter, after, limit));
+        self.list_with(self.records.as_ref(), filter, after, limit)
+    }
+
+    /// The same among its captures, and these `records`.
+    pub fn list_with(
+        &self,
+        records: Option<&Snapshot>,
+        filter: &Filter,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        let indexes = records.into_iter().chain([&self.captures]);
+        // A short page would pass for the last.
+        let pages: Option<Vec<_>> = indexes.map(|it| it.list_whole(filter, after, limit)).collect();
+        let unreadable = || Error::Damaged("the disk doesn't give some records for now".into());
+        let indexed = pages.ok_or_else(unreadable)?.into_iter().flatten();
         let after = after.map(|id| (Key::of(id), id));
         let unindexed = self.unindexed().filter(|Original { id, payload, .. }| {
             Some((Key::of(id), id.as_str())) > after && filter.matches(payload)

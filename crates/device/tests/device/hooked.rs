@@ -35,9 +35,15 @@ pub fn open_hooked(
     options: &Options,
     hook: impl Fn(Call, &str) -> io::Result<()> + Send + Sync + 'static,
 ) -> Result<Engine> {
+    Engine::open(hooked_host(disk, hook), Arc::new(Offline), Path::new(FOLDER), options)
+}
+
+pub fn hooked_host(
+    disk: &Arc<MemoryDisk>,
+    hook: impl Fn(Call, &str) -> io::Result<()> + Send + Sync + 'static,
+) -> Host {
     let hooked = Hooked { inner: disk.clone(), path: FOLDER.into(), hook: Arc::new(hook) };
-    let host = Host::simulated(Arc::new(hooked), disk.counters().changes);
-    Engine::open(host, Arc::new(Offline), Path::new(FOLDER), options)
+    Host::simulated(Arc::new(hooked), disk.counters().changes)
 }
 
 impl<T: ?Sized> fmt::Debug for Hooked<T> {

@@ -1,10 +1,11 @@
-//! What an add must not wait for.
+//! What an add or a sync must not wait for.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use cellsync_host::{Disk, MemoryDisk};
+use cellsync::{Engine, SyncOptions, Tuning};
+use cellsync_host::{Disk, Host, MemoryDisk};
 use parking_lot::Mutex;
 
 use crate::fixture::*;
@@ -64,4 +65,28 @@ fn an_add_leaves_the_repair_of_the_index_to_upkeep() {
     assert_eq!((files(&disk, "/own/"), found(&engine)), (index, set(0..511)));
     finish_upkeep(&engine).unwrap();
     assert!(found(&engine) == set(0..511) && !engine.status().busy);
+}
+
+#[test]
+fn a_sync_ends_at_its_timeout_or_cancellation_while_the_disk_hangs() {
+    let (disk, gate) = (MemoryDisk::new(1), Arc::new(parking_lot::RwLock::new(())));
+    let hook = {
+        let gate = gate.clone();
+        move |call, _: &str| {
+            drop((call == Call::Write).then(|| gate.read()));
+            Ok(())
+        }
+    };
+    let host = Host { threads: true, ..hooked_host(&disk, hook) };
+    let options = enrolled(Tuning::default());
+    let engine = Engine::open(host, Arc::new(Offline), FOLDER.as_ref(), &options).unwrap();
+    add(&engine, [1]).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let _hangs = gate.write();
+    let cancelled = SyncOptions::default();
+    cancelled.cancel.cancel();
+    for options in [SyncOptions::within(Duration::from_millis(200)), cancelled] {
+        let sync = async { tokio::time::timeout(FOR_EVER, engine.sync(options)).await };
+        runtime.block_on(sync).expect("it waits for the disk").unwrap_err();
+    }
 }

@@ -3,6 +3,7 @@
 mod budgets;
 mod progress;
 mod refusals;
+mod status;
 mod threads;
 mod turns;
 mod visits;

@@ -1,5 +1,7 @@
 //! Pages through the records that match a filter, with no vector.
 
+use std::collections::BTreeMap;
+
 use cellsync_codec::Key;
 
 use super::{Filter, Selection};
@@ -48,6 +50,30 @@ impl Snapshot {
         found.sort_by(|a, b| (a.key(), &a.id).cmp(&(b.key(), &b.id)));
         found.truncate(limit);
         found
+    }
+
+    /// [`Snapshot::list`], unless a record can't be read. After damage it relies on nothing but the
+    /// records, and reads them all.
+    pub fn list_whole(
+        &self,
+        filter: &Filter,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Option<Vec<StoredRecord<'_>>> {
+        let found = (!self.is_damaged()).then(|| self.list(filter, after, limit));
+        if !self.is_damaged() || self.hides_unread_records() {
+            return found;
+        }
+        let (after, mut found) = (after.map(|id| (Key::of(id), id.to_owned())), BTreeMap::new());
+        for row in (0..self.records.end()).filter(|&row| self.records.is_live(row)) {
+            let record = self.records.checked(row)?;
+            let place = Some((record.key(), record.id.clone()));
+            if place > after && filter.accepts(record.as_record()) {
+                found.insert(place, record);
+                (found.len() > limit).then(|| found.pop_last());
+            }
+        }
+        Some(found.into_values().collect())
     }
 
     fn sorted_by_key(&self, selection: &Selection) -> Vec<(Key, Row)> {

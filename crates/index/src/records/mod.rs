@@ -85,6 +85,8 @@ pub(crate) struct Records {
     are_codes_on_disk: Arc<AtomicBool>,
     /// See [`crate::Snapshot::distrusted`].
     pub is_distrusted: bool,
+    /// See [`crate::Snapshot::hides_unread_records`].
+    pub hides_unread: bool,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
@@ -125,6 +127,7 @@ impl Records {
             page_watch: store.page_watch(),
             are_codes_on_disk: store.are_codes_on_disk(),
             is_distrusted: false,
+            hides_unread: false,
             anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
@@ -318,6 +321,7 @@ impl Records {
 
     /// Makes rows look dead to readers. The result must never be written.
     pub fn hide(&mut self, rows: &[Row]) {
+        self.hides_unread |= self.is_damaged() && rows.iter().any(|&it| self.checked(it).is_none());
         rows.iter().for_each(|&row| self.set_live(row, false));
     }
 }

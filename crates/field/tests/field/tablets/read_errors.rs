@@ -1,6 +1,7 @@
 //! Calls that meet a read error, which passes.
 
 use cellsync::{Error, List, MAX_K, Search};
+use cellsync_host::Fault;
 
 use crate::site::{Site, Tablet, set, vector};
 
@@ -51,4 +52,70 @@ async fn no_call_takes_what_it_cannot_read_for_absent() {
     tablet.finish_upkeep();
     assert!(is_complete() && engine.get("t/101").unwrap().is_some());
     assert_eq!(listed().unwrap(), 89);
+}
+
+fn list_all(tablet: &Tablet) -> cellsync::Result<Vec<String>> {
+    let (mut ids, mut after) = (Vec::new(), String::new());
+    loop {
+        let page =
+            tablet.engine.list(List { after: Some(&after), limit: 37, ..List::default() })?;
+        if page.records.is_empty() {
+            return Ok(ids);
+        }
+        ids.extend(page.records.into_iter().map(|record| record.id));
+        after = page.next;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_does_not_fail_for_a_bad_sector_that_holds_no_record() {
+    let site = Site::new("hold").await;
+    site.insert("r", 50..500).await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let all = list_all(&tablet).unwrap();
+    for (path, size) in tablet.disk.files() {
+        if path.extension().is_some_and(|it| it == "leaves") {
+            (0..size).step_by(4096).for_each(|at| tablet.disk.break_sector(&path, at).unwrap());
+        }
+    }
+    for _ in 0..2 {
+        assert_eq!(tablet.found(), set(0..500));
+        assert_eq!(list_all(&tablet).unwrap(), all);
+        tablet = tablet.restart(|_, _| {});
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_has_each_record_once_or_fails_wherever_a_read_error_strikes() {
+    let site = Site::new("share").await;
+    let original = site.tablet().await;
+    original.add(100..160);
+    original.sync().await;
+    original.add(160..230);
+    let correct = |tablet: &Tablet, number: u64| {
+        tablet.engine.delete(&[format!("t/{number}")]).unwrap();
+        tablet.try_add(&number.to_string(), 1000 + number).unwrap();
+    };
+    let all = list_all(&original).unwrap();
+    for changes in 0..150 {
+        let tablet = original.copy(changes);
+        tablet.disk.inject(changes, Fault::PassingReadError);
+        for number in (100..230).step_by(13) {
+            correct(&tablet, number);
+            match list_all(&tablet) {
+                Err(Error::Damaged(_)) => assert!(!tablet.engine.status().complete),
+                listed => assert_eq!(listed.unwrap(), all, "after {changes} changes"),
+            }
+            let is_denied = |id: &&String| matches!(tablet.engine.get(id), Ok(None));
+            assert_eq!(all.iter().find(is_denied), None, "after {changes} changes");
+            if number % 3 == 0 {
+                _ = tablet.engine.maintain();
+            }
+        }
+        tablet.disk.inject(u64::MAX, Fault::PassingReadError);
+        tablet.finish_upkeep();
+        assert_eq!(list_all(&tablet).unwrap(), all, "after {changes} changes");
+    }
 }

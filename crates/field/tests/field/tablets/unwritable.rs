@@ -2,6 +2,7 @@
 
 use cellsync::{ErrorKind, List, MAX_K, Search};
 use cellsync_host::Fault;
+use serde_json::json;
 
 use crate::site::*;
 
@@ -159,4 +160,25 @@ async fn captures_are_searched_though_the_repair_of_their_index_cannot_be_writte
         tablet.finish_upkeep();
         assert_eq!(tablet.restart(|disk, _| disk.lose_power()).found(), all);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn destroyed_captures_that_would_be_searched_again_leave_a_full_tablet_complete() {
+    let site = Site::new("hold").await;
+    let keep = async |count| site.call("PUT", "regions/r", json!({"keep_captures": count})).await;
+    keep(1).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let files = tablet.disk.files();
+    let (path, size) = files.iter().find(|it| it.0.extension() == Some("log".as_ref())).unwrap();
+    tablet.disk.flip_bit(path, 4 * size).unwrap();
+    while !tablet.engine.scrub(1 << 20).unwrap() {}
+    fill(&tablet);
+    keep(100).await;
+    tablet.sync().await;
+    assert!(tablet.engine.search(Search::new(&vector(0, 8), MAX_K)).unwrap().complete);
+    assert_eq!(tablet.found().len(), 50 + 39);
+    tablet.engine.list(List::default()).unwrap();
 }

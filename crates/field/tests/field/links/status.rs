@@ -1,0 +1,51 @@
+//! What the status says during and after a long download.
+
+use tokio::time::sleep;
+
+use crate::link::Delivery;
+use crate::site::*;
+
+/// A tablet on a slow link, which has minutes of records to download.
+async fn far_behind(has_synced: bool) -> (Site, Tablet) {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    if has_synced {
+        tablet.sync().await;
+    }
+    site.insert_large(100..1100).await;
+    tablet.link.throttle();
+    (site, tablet)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_of_the_link_leaves_the_status_once_the_download_goes_on() {
+    let (_site, tablet) = far_behind(false).await;
+    tablet.try_sync(5 * SECOND).await.unwrap_err();
+    tablet.link.intercept(|_| Delivery::RequestCut(0));
+    tablet.run_in_background();
+    sleep(2 * SECOND).await;
+    assert!(tablet.engine.status().last_error.is_some());
+    tablet.link.heal();
+    for _ in 0..2 {
+        sleep(20 * SECOND).await;
+        let status = tablet.engine.status();
+        assert_eq!((status.last_error, status.complete), (None, false));
+        tablet.try_sync(SECOND).await.unwrap_err();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "last_sync_ms"]
+async fn the_time_of_the_last_sync_is_before_any_write_that_the_tablet_lacks() {
+    for has_synced in [false, true] {
+        let (site, tablet) = far_behind(has_synced).await;
+        let began_ms = site.clock.unix_ms();
+        let delete = async {
+            sleep(10 * SECOND).await;
+            (site.clock.unix_ms(), site.delete(&["r7"]).await)
+        };
+        let (status, (deleted_ms, version)) = tokio::join!(tablet.sync(), delete);
+        assert!(status.versions["r"] < version);
+        assert!((began_ms..deleted_ms).contains(&status.last_sync_ms.unwrap()));
+    }
+}

@@ -104,6 +104,7 @@ struct Runtime {
 
 impl Runtime {
     /// The thread comes first, since tokio panics if the system refuses it one.
+    #[allow(clippy::disallowed_methods, reason = "it serves a real device, never a simulated one")]
     fn start() -> io::Result<Runtime> {
         let ((give, given), (_alive, dropped)) = (mpsc::channel(), oneshot::channel());
         thread::Builder::new().name("cellsync-http".into()).spawn(move || {

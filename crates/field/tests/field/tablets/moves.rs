@@ -52,16 +52,55 @@ async fn a_move_in_two_steps_keeps_the_old_regions_deletes_coming() {
     assert!(!tablet.found().contains(&7) && tablet.found().contains(&8));
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "contains(&7)")]
 async fn a_tablet_with_a_new_token_returns_no_record_that_its_old_region_has_deleted() {
+    for is_moving in [false, true] {
+        let (site, tablet) = tablet_about_to_move().await;
+        if is_moving {
+            site.call("PUT", "devices/t", json!({"regions": ["b"]})).await;
+            sync_a_little(&tablet).await;
+        }
+        let token = site.token("t", &["b"]).await;
+        let tablet = tablet.restart(|_, options| options.token = Some(token));
+        site.delete(&["r7"]).await;
+        for _ in 0..8 {
+            sync_a_little(&tablet).await;
+        }
+        assert!(!tablet.found().contains(&7) && tablet.found().contains(&8));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_is_taken_back_unheard_leaves_the_next_move_as_it_would_be() {
+    for drop_first in [false, true] {
+        let (site, tablet) = tablet_about_to_move().await;
+        site.call("PUT", "devices/t", json!({"regions": ["b"], "drop_first": drop_first})).await;
+        for region in ["r", "c"] {
+            site.call("PUT", "devices/t", json!({"regions": [region]})).await;
+        }
+        site.delete(&["r7"]).await;
+        for _ in 0..8 {
+            sync_a_little(&tablet).await;
+        }
+        assert!(!tablet.found().contains(&7) && tablet.found().contains(&8));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_regions_deletes_keep_coming_though_its_move_has_ended_unheard() {
     let (site, tablet) = tablet_about_to_move().await;
-    let token = site.token("t", &["b"]).await;
-    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    site.insert("a", [500]).await;
+    site.call("PUT", "devices/t", json!({"regions": ["a", "b"]})).await;
+    for _ in 0..4 {
+        sync_a_little(&tablet).await;
+    }
+    for region in ["a", "c"] {
+        site.call("PUT", "devices/t", json!({"regions": [region]})).await;
+    }
     site.delete(&["r7"]).await;
     for _ in 0..8 {
         sync_a_little(&tablet).await;
     }
-    assert!(!tablet.found().contains(&7));
+    let found = tablet.found();
+    assert!(!found.contains(&7) && found.contains(&8) && found.contains(&500));
 }

@@ -6,6 +6,7 @@ mod floors;
 mod held;
 mod keys;
 mod order;
+mod regions;
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -82,8 +82,6 @@ fn save(core: &Core, adds: Vec<NewAdd<'_>>) -> Result<()> {
     }
     first.add(&fresh, true)?;
     holders.iter().try_for_each(|(region, retries)| region.add(retries, false))?;
-    // An add ends any earlier one of its key, in whichever region.
-    others.iter().for_each(|region| drop(region.shown_state()));
     drop(writing);
     let holders = holders.iter().map(|(region, _)| *region);
     holders.chain([first]).try_for_each(|region| region.make_adds_searchable())
@@ -147,11 +145,14 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
 }
 
 /// The back office's copy in a region that the device only reads stays there. That is refused if the
-/// delete would end nothing else, or if the device can't tell yet whether it only reads the region.
+/// delete would end nothing else, also where the device can't tell yet whether it only reads the region.
 fn check_reach(core: &Core, index: usize, id: &str, key: Key) -> Result<()> {
     let view = core.context.view.load();
     let having = Vec::from_iter(view.regions.iter().filter(|region| region.get(id).is_some()));
     let table = core.context.table.lock();
+    if table.has_write_to(key) || having.iter().any(|it| table.is_write_region(&it.name)) {
+        return Ok(());
+    }
     if let Some(region) = having.iter().find(|it| table.writes_to(&it.name).is_none()) {
         return Err(Error::Damaged(format!(
             "record {index}: only a sync can tell whether this device may delete {id:?} in region \
@@ -159,9 +160,7 @@ fn check_reach(core: &Core, index: usize, id: &str, key: Key) -> Result<()> {
             region.name
         )));
     }
-    let has_effect =
-        table.has_write_to(key) || having.iter().any(|it| table.is_write_region(&it.name));
-    match having.first().filter(|_| !has_effect) {
+    match having.first() {
         None => Ok(()),
         Some(region) => Err(Error::Invalid(format!(
             "record {index}: {id:?} is in region {}, which this device doesn't write to",

@@ -1,6 +1,7 @@
 //! Telling a retried add from another capture with the same key. Where the device can't for now,
 //! the add fails and is to be tried again: success could drop a capture, and a conflict double it.
 
+use cellsync_codec::{fingerprint, fingerprint_in};
 use cellsync_protocol::capture_id;
 use cellsync_protocol::v2::{VectorHash, WriteId};
 
@@ -70,7 +71,13 @@ impl Region {
             return Ok(KeyMatch::Nothing);
         }
         if writes_here.is_none() {
-            return Err(self.needs_sync(add));
+            // Another vector is no retry, whether or not the device has ever written here.
+            let uploaded = self.context.collection.dtype.rounded(add.vector);
+            let is_other = |it| it != fingerprint(add.vector) && it != fingerprint(&uploaded);
+            return match record.and_then(|it| fingerprint_in(it.code)).is_some_and(is_other) {
+                true => Ok(KeyMatch::Nothing),
+                false => Err(self.needs_sync(add)),
+            };
         }
         let has_vector =
             vector.map(|it| it == VectorHash::of(add.vector, self.context.collection.dtype));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
 use cellsync_index::{Filter, Snapshot};
+use cellsync_protocol::split_capture_id;
 use cellsync_replica::{Replica, View};
 
 use super::{Region, State};
@@ -78,6 +79,23 @@ impl Records {
 }
 
 impl State<'_> {
+    /// Has the expired deletes sent again whose records the region still has.
+    fn renew_expired_deletes(&mut self) {
+        let Some(Shown { whole, hidden, .. }) = &self.records.shown else { return };
+        let Region { name, context, .. } = self.region;
+        if !hidden.iter().any(|&key| self.table.hides_by_expired_delete(name, key)) {
+            return;
+        }
+        for record in whole.list(&Filter::default().owned_by(&context.device), None, usize::MAX) {
+            if let Some((_, key)) = split_capture_id(&record.id)
+                && self.table.hides_by_expired_delete(name, record.key())
+            {
+                self.table.renew_delete(record.key(), key);
+            }
+        }
+        context.upload_is_due.notify_one();
+    }
+
     /// Gives the journal the keys of the hidden records, if an open would otherwise have to look up
     /// more than `lookups` writes.
     pub(super) fn note_hidden(&mut self, lookups: usize) {
@@ -147,6 +165,7 @@ impl Region {
             is_busy: replica.is_busy(),
         });
         state.records.review(&state.table, self, keys);
+        state.renew_expired_deletes();
         self.publish(state);
     }
 

@@ -1,9 +1,14 @@
 //! When a write is no longer needed.
 //!
-//! A write first *expires*: an add's original or a delete's key goes, and it is never sent again.
+//! A write first *expires*: an add's original or a delete's key goes, so that it can't be sent again.
 //! It is *forgotten* as soon as its slot has no use either, which is mostly at once.
+//!
+//! A delete that a wipe has expired keeps its slot for the rest of its retention, as it must follow the
+//! device to a new region. A record there gives its key back.
 
 use std::time::Duration;
+
+use cellsync_codec::Key;
 
 use super::clock::millis;
 use super::{Failure, Home, Moment, Reread, Slot, Table, WriteState, Writes};
@@ -188,7 +193,7 @@ impl Table {
             let Some(home) = self.homes.get_mut(region.as_str()) else { continue };
             let is_missed = |it: &Slot| it.is_expired && self.deletes.is_unsettled(it, region);
             if !home.facts.has_left {
-                searched.push(region);
+                searched.push((region, home.facts.in_step_ms.unwrap_or(0)));
             } else if self.deletes.slots.iter().any(is_missed) {
                 home.doubts_until = None;
                 if !home.doubts_own_records() {
@@ -197,7 +202,34 @@ impl Table {
             }
         }
         self.deletes.forget(|log, slot| {
-            follows_unseen(slot) || searched.iter().any(|region| log.is_unsettled(slot, region))
+            let counts_at = |store_ms| {
+                let (now, urgency) = (Moment { store_ms, ..now }, Urgency::Routine);
+                let confirmed = log.confirmed_at.get(&slot.number);
+                confirmed.is_some_and(|it| !Judge { now, urgency, ..judge }.has_outlived(it))
+            };
+            // A region that never got it sends no receipt, and has shown by then that it has no record.
+            let may_hide = |&(region, in_step_ms): &(&String, u64)| {
+                log.is_unsettled(slot, region) && counts_at(in_step_ms)
+            };
+            follows_unseen(slot)
+                || (slot.state == WriteState::Delete && counts_at(now.store_ms))
+                || searched.iter().any(may_hide)
         });
+    }
+
+    /// Whether an expired delete hides the record with this key in `region`.
+    pub fn hides_by_expired_delete(&self, region: &str, key: Key) -> bool {
+        let hides = |slot: &Slot| slot.is_expired && self.deletes.is_unsettled(slot, region);
+        self.is_write_region(region) && self.deletes.newest(key).is_some_and(hides)
+    }
+
+    /// Gives an expired delete its key back, so that it is sent to the regions that lack it.
+    pub fn renew_delete(&mut self, key: Key, name: &str) {
+        let Some(at) = self.deletes.newest_position(key) else { return };
+        let slot = self.deletes.edit(at);
+        slot.is_expired = false;
+        let number = slot.number;
+        self.deletes.notes.deletions.entry(number).or_default().key = name.into();
+        self.deletes.set_confirmed(super::writes::only(number), None);
     }
 }

@@ -55,6 +55,8 @@ pub struct Table {
     pub failed_deletes: BTreeSet<Key>,
     /// Whether this is a plain embedded index, whose writes wait for no cloud.
     pub is_plain: bool,
+    /// Whether [`Table::review_read_regions`] has done its work in this open.
+    knows_read_regions: bool,
 }
 
 /// How an add comes into the table.
@@ -176,10 +178,8 @@ impl Table {
             self.home_mut(region).adds.expire(at);
         } else if time == 0 || self.has_later_write(region, &slot) {
             slot.state = WriteState::Replaced;
-        } else if is_converted {
-            self.home_mut(region).replace_add(key, time);
         } else {
-            self.homes.values_mut().for_each(|home| home.replace_add(key, time));
+            self.home_mut(region).replace_add(key, time);
         }
 
         self.clock.edit_lazily().observe(slot.time);
@@ -192,17 +192,12 @@ impl Table {
         }
     }
 
-    /// Whether an add to `region` comes before another write of its key.
+    /// Whether an add to `region` comes before another write of its key that belongs there.
     fn has_later_write(&self, region: &str, add: &Slot) -> bool {
         let is_later =
             |writes: &Writes| writes.newest(add.key).is_some_and(|it| it.time > add.time);
-        let is_later_elsewhere = |home: &Home| {
-            is_later(&home.adds)
-                && home.adds.newest(add.key).is_some_and(|it| !home.is_converted(it))
-        };
         let home = self.home(region);
         [&self.deletes, &home.deletes, &home.adds].into_iter().any(is_later)
-            || self.homes.values().any(is_later_elsewhere)
     }
 
     /// Gives deletes their numbers and times. They take effect with [`Table::push_deletes`], once
@@ -270,7 +265,6 @@ impl Table {
     pub fn add_write_region(&mut self, region: &str) {
         if !self.is_write_region(region) {
             self.heard.edit().write_regions.insert(region.into());
-            self.deletes.settle_expired(region);
             if let Some(home) = self.homes.get_mut(region) {
                 home.news.touched.extend(self.deletes.slots.iter().map(|delete| delete.key));
                 home.distrust_hidden();
@@ -278,10 +272,23 @@ impl Table {
         }
     }
 
-    /// The logs of the writes that belong in `region`.
+    /// Has searches look again at the records that deletes hid before a survey ruled their regions out.
+    fn review_read_regions(&mut self) {
+        if self.heard.history.is_none() || std::mem::replace(&mut self.knows_read_regions, true) {
+            return;
+        }
+        for (name, home) in &mut self.homes {
+            if !self.heard.write_regions.contains(&**name) {
+                home.news.touched.extend(self.deletes.slots.iter().map(|delete| delete.key));
+            }
+        }
+    }
+
+    /// The logs of the writes that may belong in `region`.
     fn logs_for(&self, region: &str) -> impl Iterator<Item = &Writes> {
         let Home { adds, deletes, .. } = self.home(region);
-        [adds, deletes].into_iter().chain(self.is_write_region(region).then_some(&self.deletes))
+        let may_write = self.writes_to(region) != Some(false);
+        [adds, deletes].into_iter().chain(may_write.then_some(&self.deletes))
     }
 
     /// Whether a local write takes precedence over the record with this key in `region`.

@@ -144,17 +144,6 @@ impl Writes {
         self.newest_position(key).map_or(0..0, |at| at..at + 1)
     }
 
-    /// An expired delete is never sent to a new write region, so it hides nothing there.
-    pub(super) fn settle_expired(&mut self, region: &str) {
-        for slot in self.slots.iter().filter(|slot| slot.is_expired) {
-            self.notes
-                .deletions
-                .entry(slot.number)
-                .and_modify(|it| it.settled_in.push(region.into()));
-            self.unsaved.insert(only(slot.number));
-        }
-    }
-
     /// A delete hides a region's record for as long as the last winner is earlier. Returns the keys
     /// of the deletes for which that has changed, each with whether it is settled now.
     fn settle(

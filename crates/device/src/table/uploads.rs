@@ -168,6 +168,7 @@ impl Table {
 
     /// Takes the cloud's word that it has some writes. They stay pending until [`Table::show_confirmed`].
     pub fn confirm(&mut self, statuses: &Statuses, retention: Duration) {
+        self.review_read_regions();
         let moment = self.confirmation_moment(retention);
         self.deletes.confirm(statuses, moment);
         for home in self.homes.values_mut() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cellsync_admin::RegionSettings;
+use cellsync_admin::{Action, RegionSettings};
 use cellsync_protocol::v2::ROUND_INTERVAL;
 use cellsync_store::Result;
 use cellsync_store::context::stopped;
@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
 use super::write::Decision;
-use super::{Head, Region, Ticket, Upload, Write};
+use super::{Author, Head, KeyId, Region, Ticket, Upload, Write};
 use crate::caller::Reply;
 use crate::verdicts::{Verdict, last_unsearched};
 
@@ -214,6 +214,12 @@ impl Region {
     ) -> (Entry, Body, Vec<Result<Option<u64>>>) {
         let tickets = writes.iter().filter_map(|write| write.ticket().copied()).collect();
         let unsearched_slot = Box::pin(last_unsearched(&self.log, head, tickets)).await;
+        let mut stale = vec![false; writes.len()];
+        for (at, write) in writes.iter().enumerate() {
+            if let Some(resend) = write.as_resend() {
+                stale[at] = Box::pin(resend.is_stale(head, &writes[..at])).await;
+            }
+        }
         let (mut state, mut body) = (head.state.clone(), Body::default());
         let mut entry = Entry {
             version: state.version,
@@ -225,7 +231,10 @@ impl Region {
             acknowledged: None,
         };
         let (slot, first_settings) = (head.slot + 1, self.queue.lock().first_settings);
-        let decide = |write: &Write| {
+        let decide = |(write, is_stale): (&Write, bool)| {
+            if is_stale {
+                return Ok(None);
+            }
             if let Some(outcome) = write.settled(&state, unsearched_slot) {
                 return outcome;
             }
@@ -239,7 +248,14 @@ impl Region {
                     state.apply_op(slot, &op);
                     let named = unnamed.take_if(|_| op.request().is_some());
                     entry.authors.extend(named.map(|ticket| ticket.author));
+                    let repeat =
+                        write.as_resend().and_then(|it| it.repeat_after(&op, &state, &mut body));
                     entry.ops.push(op);
+                    if let Some(repeat) = repeat {
+                        state.apply_op(slot, &repeat);
+                        entry.authors.push(Author { key: KeyId::default(), action: Action::Restore });
+                        entry.ops.push(repeat);
+                    }
                     Some(state.version)
                 }
                 Decision::Acknowledge(cursor) => {
@@ -255,7 +271,7 @@ impl Region {
             entry.verdicts.extend(verdict);
             Ok(version)
         };
-        let versions = writes.iter().copied().map(decide).collect();
+        let versions = writes.iter().copied().zip(stale).map(decide).collect();
         (entry, body, versions)
     }
 }

@@ -10,10 +10,11 @@ use cellsync_protocol::v2::WriteId;
 use cellsync_store::log::{ATTEMPTS, Body};
 use cellsync_store::{Error, Result};
 
+use super::commit::Outcome;
 use super::entry::{LoggedUpload, Op, Run};
 use super::streams::Streams;
 use super::upload::{Frames, Part, bounds};
-use super::{Head, Region, RegionState, Upload, Write};
+use super::{Head, Region, RegionState, Resend, Upload, Write};
 
 /// The most ranges that a region keeps of one stream. A write that would make more is not logged.
 pub const MAX_STREAM_RANGES: usize = 1 << 14;
@@ -29,6 +30,10 @@ pub trait DeviceWrite: Send + Sync {
 
     /// What to log after `state`, where its streams are as in `streams`. Its frames go into `body`.
     fn decide(&self, state: &RegionState, streams: Streams, body: &mut Body) -> Result<Option<Op>>;
+
+    fn as_resend(&self) -> Option<&Resend> {
+        None
+    }
 }
 
 /// The rules of format 2: whatever the region lacks is logged.
@@ -184,7 +189,6 @@ fn runs(joined: &[Missing<'_>], body: &mut Body) -> Vec<Run> {
 impl Region {
     /// Logs what is new in `write`, and returns a head that covers all of it that is logged.
     pub async fn log_upload(self: &Arc<Self>, write: Arc<dyn DeviceWrite>) -> Result<Head> {
-        let (device, streams) = (&write.upload().device, write.streams());
         if write.upload().parts.is_empty() {
             // Only a fence would be logged, so most such requests share a read.
             let head = self.head_in_turn().await?;
@@ -194,14 +198,24 @@ impl Region {
         }
         let mut head = self.seen().await?;
         for _ in 0..ATTEMPTS {
-            head = self.archive_if_crowded(head, device).await?;
-            let (_, archive) = self.archive_for(head, device, &streams).await?;
-            let outcome = self.submit(Write::Upload(write.clone(), archive)).await?;
+            let outcome = self.try_upload(head, write.clone()).await?;
             head = outcome.head;
             if outcome.version.is_some() {
                 return Ok(head);
             }
         }
         Err(self.log.contended())
+    }
+
+    /// One attempt at that, with the streams that are archived as of `head`.
+    pub(super) async fn try_upload(
+        self: &Arc<Self>,
+        head: Head,
+        write: Arc<dyn DeviceWrite>,
+    ) -> Result<Outcome> {
+        let device = &write.upload().device;
+        let head = self.archive_if_crowded(head, device).await?;
+        let (_, archive) = self.archive_for(head, device, &write.streams()).await?;
+        self.submit(Write::Upload(write, archive)).await
     }
 }

@@ -33,8 +33,8 @@ const FAN_OUT: u64 = 32;
 const LARGEST_SPAN: u64 = FAN_OUT.pow(3);
 /// Segments aren't merged past this many ids, so that reading one takes little memory.
 const MAX_SEGMENT_IDS: usize = 1 << 20;
-/// It is in each name. Earlier releases' segments leave out imports and rollbacks.
-const EDITION: u8 = 2;
+/// It is in each name. Earlier releases' segments leave out patches, or imports and rollbacks too.
+const EDITION: u8 = 3;
 const PARALLEL_SEGMENTS: usize = 4;
 /// The segments or the slots that a search reads at once.
 const PARALLEL_READS: usize = 64;

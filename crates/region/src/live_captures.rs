@@ -200,6 +200,7 @@ impl Replay {
             match act {
                 Act::Upload(run) => all.extend(run.writes.iter().map(|w| Fingerprint::of(&w.id))),
                 Act::Upsert(record) => all.extend(of_capture(&record.id)),
+                Act::Patch { id, .. } => all.extend(of_capture(&id)),
                 Act::Remove(removal) => all.extend(of_capture(&removal.id)),
                 Act::Import(_) | Act::Rollback { .. } => _ = all.insert(Fingerprint::WHOLE_REGION),
                 _ => {}

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use super::promote::PendingPromotion;
 use super::streams::Archive;
 use super::timestamps::{KnownTimes, Sweep};
-use super::{Batch, Cursor, DeviceWrite, Head, Op, RegionState, Timestamps};
+use super::{Batch, Cursor, DeviceWrite, Head, Op, RegionState, Resend, Timestamps};
 use crate::Ticket;
 use crate::verdicts::{Fate, Remembers, refused_before};
 
@@ -128,6 +128,10 @@ impl Write {
         state.is_deleted()
             && matches!(self, Write::Upload(..))
             && self.decide(state, &mut Body::default()).is_ok_and(revives)
+    }
+
+    pub(super) fn as_resend(&self) -> Option<&Resend> {
+        if let Write::Upload(write, _) = self { write.as_resend() } else { None }
     }
 
     /// A back-office write's ticket.

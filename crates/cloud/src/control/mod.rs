@@ -9,6 +9,7 @@ mod deletions;
 mod devices;
 mod first;
 mod history;
+mod holdings;
 mod keys;
 mod moves;
 mod old_layout;
@@ -27,6 +28,7 @@ pub(crate) use deletions::Deletion;
 pub(crate) use devices::Device;
 use devices::RetiredToken;
 pub(crate) use history::History;
+use holdings::Holdings;
 use imbl::{OrdMap, OrdSet};
 use moves::Move;
 pub(crate) use moves::MoveEdit;
@@ -67,6 +69,9 @@ pub(crate) struct Control {
     /// By device, as JSON. There are none before store format 4.
     #[serde(default)]
     first_filters: OrdMap<String, String>,
+    /// By device, once that has been reassigned. A checkpoint of release 0.3.0 drops them.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    holdings: OrdMap<String, Holdings>,
     #[serde(skip)]
     verdicts: Verdicts,
 }
@@ -137,10 +142,14 @@ impl State for Control {
                 }
                 Edit::Region(name) => _ = self.regions.insert(name.clone()),
                 Edit::Device(name, device) => {
+                    self.reassign_holdings(slot, name, device);
                     self.follow_reassignment(slot, name, device);
                     self.replace_device(name, device);
                 }
-                Edit::Move(name, edit) => self.edit_move(name, edit),
+                Edit::Move(name, edit) => {
+                    self.edit_move(name, edit);
+                    self.edit_holdings(name, edit);
+                }
                 Edit::FirstFilter(name, None) => _ = self.first_filters.remove(name),
                 Edit::FirstFilter(name, Some(json)) => {
                     self.first_filters.insert(name.clone(), json.clone());

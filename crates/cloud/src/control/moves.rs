@@ -25,7 +25,7 @@ pub(super) struct Move {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MoveEdit {
     DropFirst,
-    /// The device holds this region.
+    /// The device holds this region. Release 0.3.0 ignores it for any but a new one.
     Arrived(String),
     /// The device has no use for its old regions.
     End,
@@ -52,14 +52,16 @@ impl Control {
 
     /// The edit that notes that a device holds `region`, if its move waits for that.
     pub fn arrival(&self, name: &str, region: &str) -> Option<Edit> {
-        let is_awaited = self.moves.get(name)?.awaited.iter().any(|new| new == region);
+        let awaits = |it: &Move| it.awaited.iter().any(|new| new == region);
+        let is_awaited = self.moves.get(name).is_some_and(awaits) || self.awaits_holding(name, region);
         is_awaited.then(|| Edit::Move(name.into(), MoveEdit::Arrived(region.into())))
     }
 
     /// The edit that ends a device's move, if it has one. An order to drop the old regions stays, for
     /// a tablet that is upgraded before it has arrived.
     pub fn end_of_move(&self, name: &str) -> Option<Edit> {
-        (!self.moves.get(name)?.drop_first).then(|| Edit::Move(name.into(), MoveEdit::End))
+        let is_moving = self.moves.contains_key(name) || self.may_search_old_regions(name);
+        (is_moving && !self.drops_first(name)).then(|| Edit::Move(name.into(), MoveEdit::End))
     }
 
     /// A request's `edits`, with those that keep each changed device's move right.
@@ -69,29 +71,12 @@ impl Control {
     pub fn keeping_moves(&self, edits: Vec<Edit>) -> Vec<Edit> {
         let with_move = |edit: Edit| {
             let Edit::Device(name, new) = &edit else { return vec![edit] };
-            let await_all = Edit::Move(name.clone(), MoveEdit::DropFirst);
-            if self.drops_first(name) {
-                // Only its arrival shows that the tablet has heard the order.
-                vec![edit, await_all]
-            } else if self.begins_move_with_kept_regions(name, new) {
-                // The device's edit takes over which regions are awaited, but not the order to drop.
-                vec![await_all, edit]
-            } else {
-                vec![edit]
-            }
+            // Only its arrival shows that the tablet has heard the order.
+            let is_in_force = self.drops_first(name) && !self.takes_back_drop(name, new);
+            let order = is_in_force.then(|| Edit::Move(name.clone(), MoveEdit::DropFirst));
+            [edit].into_iter().chain(order).collect()
         };
         edits.into_iter().flat_map(with_move).collect()
-    }
-
-    /// Whether a device is to leave some regions and keep others, which it may not have received yet.
-    fn begins_move_with_kept_regions(&self, name: &str, new: &Device) -> bool {
-        let is_first = self.history.is_some() && !self.moves.contains_key(name);
-        self.devices.get(name).filter(|old| is_first && old.secret == new.secret).is_some_and(
-            |old| {
-                let kept = old.regions.iter().filter(|region| new.reads(region)).count();
-                (1..old.regions.len()).contains(&kept)
-            },
-        )
     }
 
     /// Takes in that a device is about to become `new`.
@@ -113,6 +98,7 @@ impl Control {
     }
 
     pub(super) fn edit_move(&mut self, name: &str, edit: &MoveEdit) {
+        let resumes = matches!(edit, MoveEdit::Arrived(it) if self.resumed_move(name, it).is_some());
         let mut edited = self.moves.remove(name).unwrap_or_default();
         match edit {
             MoveEdit::DropFirst => {
@@ -121,6 +107,10 @@ impl Control {
                 edited = Move { awaited, drop_first: true, ..Move::default() };
             }
             MoveEdit::End => edited.awaited.clear(),
+            MoveEdit::Arrived(region) if resumes => {
+                edited.leaving.push(region.clone());
+                (edited.awaited, edited.slot) = (self.lacked_regions(name), self.holdings[name].slot);
+            }
             MoveEdit::Arrived(region) => edited.awaited.retain(|new| new != region),
         }
         if !edited.awaited.is_empty() {

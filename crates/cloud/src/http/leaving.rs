@@ -1,13 +1,17 @@
-//! Ending a move whose tablet never reports its arrival, and so would read its old regions for good.
+//! Resuming a move whose tablet has yet to arrive, and ending one whose tablet never reports that, and so
+//! would read its old regions for good.
 //!
 //! The time counts from the tablet's first use of them since its reassignment, as it may have been
 //! offline for any time before that.
 
 use std::time::Duration;
 
+use axum::http::HeaderMap;
+use cellsync_protocol::Held;
 use object_store::path::Path;
 
-use super::auth::Access;
+use super::Answer;
+use super::auth::{Access, Need};
 use super::sync::note_move;
 use crate::control::{Control, Edit, MoveEdit};
 use crate::node::Cloud;
@@ -15,6 +19,31 @@ use crate::{Error, Result};
 
 /// How long a device may go on reading the regions that it is leaving.
 const TIME_TO_LEAVE: Duration = Duration::from_hours(30 * 24);
+
+/// Has `region` served again to a device that `holds` a version of it, if the device has yet to get the
+/// regions that replace it. It then returns the device's new access.
+pub(super) async fn resume_move(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    headers: &HeaderMap,
+    holds: Option<Held>,
+) -> Answer<Option<Access>> {
+    let edit = |control: &Control| control.resumed_move(&access.device, region);
+    // Anyone can name the manifest of version 0.
+    let Some(held) = holds.filter(|it| it.version > 0 && edit(access.control()).is_some()) else {
+        return Ok(None);
+    };
+    let served = cloud.served(access.control(), region)?;
+    match served.publication.has_version(held.version, Some(held.digest)).await {
+        Ok(true) => {}
+        // A device must be able to leave a region that is damaged.
+        Ok(false) | Err(Error::Damaged(_)) => return Ok(None),
+        Err(error) => Err(error)?,
+    }
+    cloud.edit(None, |control| Ok(Vec::from_iter(edit(control)))).await?;
+    Access::likely(cloud, Need::Token, headers).await.map(Some)
+}
 
 /// Whether a device is leaving `region`, and has had its time for that. It is then ordered to drop it.
 pub(super) async fn has_overstayed(cloud: &Cloud, access: &Access, region: &str) -> bool {

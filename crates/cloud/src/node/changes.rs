@@ -74,7 +74,11 @@ impl Cloud {
         batch: &Batch,
     ) -> Result<Option<u64>> {
         // Only an upsert makes a region. A delete in a misspelt one must not seem to succeed.
-        if draft.is_none() || !batch.patched.is_empty() {
+        if draft.is_none() && batch.patched.is_empty() && self.may_be_lost(control, region).await? {
+            self.prepare(control, region, None).await?;
+            // A tablet's deletes may have reserved it.
+            self.region(region).write(Write::FirstSettings(Default::default())).await?;
+        } else if draft.is_none() || !batch.patched.is_empty() {
             self.existing_region(control, region).await?;
         }
         // Before anything is prepared, as a refusal must not fix the collection.
@@ -90,6 +94,16 @@ impl Cloud {
             return Ok(self.region(region).submit(write).await?.version);
         }
         self.served(control, region)?.log_in_turn(ticket, batch.clone()).await
+    }
+
+    /// Whether a restore may have lost all of a region, to which tablets will send their captures again.
+    async fn may_be_lost(&self, control: &Control, region: &str) -> Result<bool> {
+        if control.history().is_none_or(|history| history.time_floor == 0) {
+            return Ok(false);
+        }
+        let state = &self.region(region).head().await?.state;
+        let is_absent = !control.regions.contains(region) || state.is_deleted();
+        Ok(is_absent && state.deleted_slot == 0 && control.devices.values().any(|it| it.writes(region)))
     }
 
     /// Publishes the rollback to version `to` that an earlier copy of a request logged as `version`.

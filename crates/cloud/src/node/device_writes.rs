@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cellsync_admin::RegionSettings;
 use cellsync_protocol::v2::{LogPosition, WriteId};
 use cellsync_protocol::{StreamId, check_name};
-use cellsync_region::{Head, KnownTime, KnownTimes, Part, Stream, Upload, Write};
+use cellsync_region::{Head, KnownTime, KnownTimes, Loss, Part, Stream, Upload, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,14 @@ pub(crate) struct RegionReport {
     pub left_out: Option<WriteId>,
 }
 
+impl Control {
+/// What a restore may have lost of a device's writes, if any has.
+pub fn loss_of(&self, device: &str) -> Option<Loss> {
+    let history = self.history().filter(|history| history.time_floor > 0)?;
+    // Such a restore makes one number the floor of the times, and the least of the versions.
+    Some(Loss { time: history.time_floor_of(device), version: history.time_floor, store_ms: None })
+}}
+
 impl Cloud {
     /// Logs what `region` lacks of `upload`, which may have no writes, and reports on the streams
     /// that were `asked` about.
@@ -45,7 +53,22 @@ impl Cloud {
         if let Some(mode) = control.default_captures {
             log.set_first_settings(RegionSettings { captures: Some(mode), keep_captures: None });
         }
-        let head = log.log_upload(upload.clone()).await?;
+        if upload.has_adds() {
+            // A node may have stopped between the region's deletion and that step.
+            let head = log.seen().await?;
+            if head.state.deleted_slot > 0 {
+                let replay = &self.served(control, region)?.replay;
+                Box::pin(replay.repeat_deletes_ahead(&head, Some(&upload.device))).await?;
+            }
+        }
+        let is_as_old = |loss: &Loss| upload.parts.iter().any(|it| *it.times.start() <= loss.time);
+        let head = match control.loss_of(&upload.device).filter(is_as_old) {
+            Some(loss) => {
+                let replay = &self.served(control, region)?.replay;
+                Box::pin(replay.log_resend(upload.clone(), loss)).await?
+            }
+            None => log.log_upload(upload.clone()).await?,
+        };
 
         let written = Vec::from_iter(BTreeSet::from_iter(upload.parts.iter().map(|it| it.stream)));
         let (head, mut streams) =

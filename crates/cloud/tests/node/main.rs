@@ -13,6 +13,7 @@ mod gone_back;
 mod jobs;
 mod keys;
 mod lost_parts;
+mod old_tablets;
 mod openapi;
 mod overload;
 mod promotions;

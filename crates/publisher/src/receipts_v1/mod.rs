@@ -4,6 +4,7 @@
 //! `receipts_v1` go when 0.2.0's tablets are no longer served.
 
 mod remake;
+mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -16,6 +17,7 @@ use cellsync_region::history::{Change, LoggedChange, RawRecord};
 use cellsync_store::{Error, Result};
 
 pub use self::remake::remake;
+pub use self::undo::{InForce, must_be_reread};
 use super::Publication;
 use super::publish::Latest;
 use super::receipts::{entries, entry};
@@ -306,7 +308,8 @@ impl NewReceipts {
                 edits.insert(entry(device, KNOWN), Some(no_receipts()));
             }
             // Held captures' receipts wait under the next version, where more may join them.
-            let earlier = stored.get(&entry(device, version)).map(|entry| decode(entry));
+            let edited = edits.get(&entry(device, version)).and_then(Option::as_ref);
+            let earlier = edited.or(stored.get(&entry(device, version))).map(|entry| decode(entry));
             let mut receipts = earlier.transpose()?.unwrap_or_default();
             later.into_iter().for_each(|receipt| append(&mut receipts, receipt));
             edits.insert(entry(device, version), Some(encode(&receipts)));

@@ -3,13 +3,14 @@
 //! The back office's write takes its device's highest time. While older adds are on their way, that
 //! would beat captures which the cloud has never seen. So the times above them count only for their own ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::Key;
 use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::WriteId;
 use serde::{Deserialize, Serialize};
 
+use crate::Fingerprint;
 use crate::entry::Run;
 
 /// The most ids with a time of their own, which keeps a backlog to about a megabyte of a checkpoint.
@@ -24,6 +25,9 @@ pub struct Backlog {
     time: u64,
     /// The highest time of each other id, by its key.
     ahead: BTreeMap<u64, u64>,
+    /// Of those ids, to find their writes in the log.
+    #[serde(default)]
+    fingerprints: BTreeSet<Fingerprint>,
 }
 
 impl Backlog {
@@ -54,6 +58,9 @@ impl Backlog {
         if time > self.time {
             self.time = time;
             self.ahead.retain(|_, own| *own > time);
+            if self.ahead.is_empty() {
+                self.fingerprints.clear();
+            }
         }
     }
 
@@ -61,8 +68,9 @@ impl Backlog {
     pub(super) fn note(&mut self, id: &str, time: u64) {
         if time > self.time_ahead(id).unwrap_or(self.time) {
             self.ahead.insert(Key::of(id).0, time);
-            if self.ahead.len() > MAX_IDS_AHEAD {
-                self.raise(time);
+            self.fingerprints.insert(Fingerprint::of(id));
+            if self.ahead.len().max(self.fingerprints.len()) > MAX_IDS_AHEAD {
+                self.raise(self.ahead.values().copied().fold(time, u64::max));
             }
         }
     }
@@ -71,6 +79,14 @@ impl Backlog {
     pub fn time(&self) -> u64 {
         // A write of time 0 would have no timestamp.
         self.time.max(1)
+    }
+
+    pub fn ids_ahead(&self) -> usize {
+        self.ahead.len()
+    }
+
+    pub fn fingerprints(&self) -> &BTreeSet<Fingerprint> {
+        &self.fingerprints
     }
 
     pub fn time_ahead(&self, id: &str) -> Option<u64> {

@@ -15,6 +15,7 @@ use cellsync_region::{
 use cellsync_store::log::Body;
 use tokio::time::timeout;
 
+use super::resends::open_loss;
 use crate::control::Control;
 use crate::node::Cloud;
 use crate::{Error, Result};
@@ -71,12 +72,21 @@ impl OrderedUpload {
         streams: &[StreamId],
     ) -> Result<(Vec<u64>, Option<u64>)> {
         let (region, device) = (cloud.region(name), self.upload.device.clone());
+        let mut loss = None;
         if !self.upload.parts.is_empty() {
+            loss = Box::pin(open_loss(cloud, control, &device)).await?;
             self.highest_time =
                 cloud.highest_times(control, [&device], Some(name)).await?[&device].highest();
         }
         let upload = Arc::new(self);
-        let mut head = region.log_upload(upload.clone()).await?;
+        let log = async || match loss {
+            Some(loss) => {
+                let served = cloud.served(control, name)?;
+                Box::pin(served.replay.log_resend(upload.clone(), loss)).await
+            }
+            None => region.log_upload(upload.clone()).await,
+        };
+        let mut head = log().await?;
         // A device overlaps its uploads, and this one may have overtaken the one before it.
         if let Some(awaited) = upload.upload.parts.first().and_then(|it| upload.forerunner(it)) {
             let mark =
@@ -87,7 +97,7 @@ impl OrderedUpload {
                     .await
                     .is_ok()
             {
-                head = region.log_upload(upload.clone()).await?;
+                head = log().await?;
             }
         }
         let generation = upload.generation.map(|_| head.state.fences.generation(&device));

@@ -18,6 +18,7 @@ mod inquiry;
 mod marks;
 mod poll;
 mod referral;
+mod resends;
 mod upload;
 
 pub(super) use poll::{answer_poll, poll_nonce};

@@ -5,7 +5,7 @@ use cellsync_protocol::v1::{Briefing, Health, Poll, PollReply};
 use cellsync_protocol::{Next, open, seal, v2};
 use cellsync_server::ApiError;
 
-use super::write_regions;
+use super::{resends, write_regions};
 use crate::http::auth::Access;
 use crate::http::sync::{Advice, Answered, Freshness, advise, note_move};
 use crate::http::{Answer, features};
@@ -45,6 +45,9 @@ pub(in crate::http) async fn answer_poll(
     if let Some((head, confirmed)) = advice.head.clone().zip(confirmed) {
         let marks = cloud.region(region).marks(head, &access.device, &[confirmed.stream]).await?;
         lost_writes = marks[0] < confirmed.seq;
+    }
+    if !lost_writes && access.enrolment().regions[0] == region {
+        Box::pin(resends::note_poll(cloud, access.control(), &access.device, pending)).await?;
     }
     let Advice { head, version, keep_captures, next } = advice;
     let reply = PollReply {

@@ -2,7 +2,7 @@
 
 use cellsync_cloud::Tuning;
 use cellsync_protocol::v2::{Poll, UploadHead, codes};
-use cellsync_protocol::{Next, Resource, routes, seal};
+use cellsync_protocol::{Digest, Held, Manifest, Next, Resource, routes, seal};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
@@ -205,21 +205,34 @@ async fn drop_first_ends_the_old_regions_at_once_and_lasts_until_the_device_has_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_token_or_the_arrival_at_a_shorter_list_leaves_no_old_region_served() {
-    let replace = json!({"devices": [{"name": "t", "regions": ["south"], "replace": true}]});
+async fn a_shorter_list_of_regions_that_the_device_holds_leaves_no_old_region_served() {
     let node = Cluster::lone().await;
-    let (mut device, holds) = device_behind_in_north(&node).await;
+    let (device, holds) = device_behind_in_north(&node).await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south", "north"]})).await;
-    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
-    assert!(is_served(&device, &node, &holds).await);
     let south = device.at("south");
     south.poll(&node, &south.poll_after_step(&node).await).await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
     assert!(!is_served(&device, &node, &holds).await);
+}
 
-    node.ok("PUT /v1/devices/t", json!({"regions": ["north"]})).await;
-    device.old.token =
-        node.ok("POST /v1/devices", replace).await["tokens"][0].as_str().unwrap().into();
-    assert!(!is_served(&device, &node, &holds).await);
+#[tokio::test(start_paused = true)]
+async fn a_new_token_is_served_an_old_region_only_if_it_has_a_version_of_that() {
+    let replace = json!({"devices": [{"name": "t", "regions": ["south"], "replace": true}]});
+    for drop_first in [false, true] {
+        let node = Cluster::lone().await;
+        let (mut device, holds) = device_behind_in_north(&node).await;
+        node.ok("PUT /v1/devices/t", json!({"regions": ["south"], "drop_first": drop_first})).await;
+        let tokens = node.ok("POST /v1/devices", replace.clone()).await;
+        device.old.token = tokens["tokens"][0].as_str().unwrap().into();
+        let made_up = holds.holds.map(|held| Held { digest: Digest([1; 16]), ..held });
+        for claim in [None, made_up, Some(Manifest::default().held())] {
+            assert!(!is_served(&device, &node, &Poll { holds: claim, ..Poll::default() }).await);
+        }
+        assert_eq!(is_served(&device, &node, &holds).await, !drop_first);
+        let south = device.at("south");
+        south.poll(&node, &south.poll_after_step(&node).await).await;
+        assert!(!is_served(&device, &node, &holds).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -239,4 +252,24 @@ async fn a_device_that_never_arrives_loses_its_old_region_a_month_after_it_first
         assert!(south.poll(&node, &Poll::default()).await.standing.drop_first);
         device.move_to(&node, "north").await.poll(&node, &holds).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regions_deletion_is_followed_by_the_deletes_that_went_ahead_of_a_backlog() {
+    let node = Cluster::lone().await;
+    let device = Device::enroll(&node, "north").await;
+    node.upsert("north", &["x"]).await;
+    let announced = vec![write_id((1, 2)), write_id((2, 1))];
+    let head = UploadHead { announced, ..asking(&[(1, NORTH), (2, None)]) };
+    device.ask(&node, &head, &[everywhere((2, 1), &[delete("a", 30)])]).await;
+    device.move_to(&node, "south").await;
+    let (before, _) = node.region("north").await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    node.ok("PUT /v1/regions/north", json!({})).await;
+    // Release 0.3.0 publishes the same records only with that second version.
+    assert_eq!(node.region("north").await, (before + 2, 0));
+    device.ask(&node, &head, &[home((1, 1), &[add("a", 10), add("b", 20)])]).await;
+    assert_eq!(node.region("north").await, (before + 3, 1));
+    assert_eq!(payload(&node, "north", "t/b").await, 20);
+    assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
 }

@@ -332,18 +332,17 @@ async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
     assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
 }
 
-/// Such a tablet's resent capture may be the very bytes of a new one, so it counts as of its arrival.
 #[tokio::test(start_paused = true)]
-async fn without_the_lost_store_a_delete_holds_once_an_old_tablet_has_sent_its_capture_again() {
+async fn without_the_lost_store_a_delete_holds_when_an_old_tablet_sends_its_capture_again() {
     let (lost, node, tablet) = cloud().await;
     let backup = lost.backup();
     tablet.capture(&node, 1).await;
     let restored = backup.start_idle().await;
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    for left in ["t%2F1", ""] {
+    for _ in 0..2 {
         restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
         tablet.capture(&restored, 1).await;
-        assert_eq!(present(&restored, "t%2F1").await, left);
+        assert_eq!(present(&restored, "t%2F1").await, "");
     }
     assert_eq!(restored.captured("north").await, ["t/1"]);
 }

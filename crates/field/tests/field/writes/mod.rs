@@ -7,6 +7,7 @@ mod held;
 mod keys;
 mod order;
 mod regions;
+mod resends;
 
 use std::collections::BTreeSet;
 use std::path::Path;

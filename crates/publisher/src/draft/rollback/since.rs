@@ -9,6 +9,7 @@ use cellsync_store::{Error, Result};
 
 use super::super::Draft;
 use super::late::LaterWrites;
+use crate::receipts_v1::InForce;
 use crate::snapshot::{IdHash, Snapshot};
 use crate::timestamps;
 use crate::timestamps::{CaptureKey, IdState, StampedWrite};
@@ -26,6 +27,7 @@ pub(super) struct Since {
     pub later: LaterWrites,
     /// Their captures may be in that snapshot or among those writes, and must not come back.
     pub unshares: Vec<Change>,
+    pub receipts_in_force: InForce,
 }
 
 /// A device's write, which a rollback doesn't undo.
@@ -45,6 +47,7 @@ struct Scanned {
     by_devices: BTreeMap<IdHash, KeptWrite>,
     later: LaterWrites,
     unshares: Vec<Change>,
+    receipts_in_force: InForce,
 }
 
 impl Since {
@@ -94,6 +97,7 @@ impl Draft<'_> {
                 let writes = self.stamped_writes(&Vec::from_iter(&commit.changes)).await?;
                 for (at, (logged, stamped)) in commit.changes.into_iter().zip(writes).enumerate() {
                     let LoggedChange { version, change, .. } = logged;
+                    scanned.receipts_in_force.add(version, &change, undo.to);
                     if let Change::Unshare { .. } = change {
                         scanned.unshares.push(change);
                     } else if version <= undo.to {
@@ -113,7 +117,7 @@ impl Draft<'_> {
 
     /// Orders the writes that stay by their timestamps, on top of those of `base`.
     async fn weigh(&self, base: &Snapshot, scanned: Scanned) -> Result<Since> {
-        let Scanned { mut up_to_version, by_devices: mut kept, later, unshares } = scanned;
+        let Scanned { mut up_to_version, by_devices: mut kept, later, unshares, receipts_in_force } = scanned;
         kept.retain(|id, _| !later.rewritten.contains(id));
 
         let earlier = up_to_version.iter().map(|(_, stamped)| *stamped);
@@ -126,6 +130,6 @@ impl Draft<'_> {
         up_to_version.retain(|(_, stamped)| wins(stamped));
         kept.retain(|_, write| wins(&write.stamped));
         let up_to_version = up_to_version.into_iter().map(|(change, _)| change).collect();
-        Ok(Since { up_to_version, kept, states, later, unshares })
+        Ok(Since { up_to_version, kept, states, later, unshares, receipts_in_force })
     }
 }

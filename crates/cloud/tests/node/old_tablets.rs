@@ -1,0 +1,79 @@
+//! What rollbacks and restores leave of the writes of a tablet of 0.2.0.
+
+use cellsync_cloud::Tuning;
+use cellsync_codec::Key;
+use cellsync_protocol::v1::{Poll, Receipt, Receipts};
+use cellsync_protocol::{Next, Resource, open, routes, seal};
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+const CHANGE: &str = "POST /v1/regions/north/changes";
+
+/// Takes the steps to the newest version, and keeps the receipts as a tablet does.
+async fn sync(tablet: &Tablet, node: &Member, poll: &mut Poll, receipts: &mut Vec<Receipt>) {
+    while let Next::Step(step) = tablet.poll(node, poll).await.unwrap().next {
+        if step.restored {
+            receipts.clear();
+        }
+        let through = step.target.version;
+        if let Some(after) = step.receipts_after {
+            let line = format!("POST {}", routes::fetch("north", 0));
+            let asked = seal(&Resource::Receipts { after, through });
+            let answer = node.with_key(&tablet.token).send_bytes(&line, asked).await;
+            receipts.extend(open::<Receipts>(answer.body()).unwrap().0);
+        }
+        (poll.holds, poll.receipts_through) = (Some(step.target.held()), through);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_receipt_ends_a_held_capture_while_a_rollback_has_undone_all_that_ended_it() {
+    let node = Cluster::new(Tuning::default()).start_idle().await;
+    node.upsert("north", &["a"]).await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let (mut poll, mut receipts) = (Poll::default(), Vec::new());
+    sync(&tablet, &node, &mut poll, &mut receipts).await;
+    let writes = [add("k"), delete("k"), add("k"), add("gone")];
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &writes)]).await;
+    let held = poll.receipts_through + 1;
+    let deleted = node.ok(CHANGE, json!({"delete": ["t/k"]})).await["version"].as_u64().unwrap();
+    tablet.upload(&node, &[], &[Tablet::frame((1, 5), None, &[delete("gone")])]).await;
+    sync(&tablet, &node, &mut poll, &mut receipts).await;
+
+    for (version, ends) in [(held, 1), (deleted, 2), (held, 1)] {
+        node.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+        sync(&tablet, &node, &mut poll, &mut receipts).await;
+        let count = |id| receipts.iter().filter(|it| **it == Receipt::Touched(Key::of(id))).count();
+        assert_eq!((count("t/k"), count("t/gone")), (ends, 1), "back at {version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_undoes_no_admin_write_and_a_later_capture_does() {
+    for shared_upload_bytes in [usize::MAX, 0] {
+        let lost = Cluster::new(Tuning { shared_upload_bytes, ..Tuning::default() });
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let node = lost.backup().start_idle().await;
+        node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        let upsert = json!([{"id": "t/2", "vector": vector("2"), "payload": "reviewed"}]);
+        node.ok(CHANGE, json!({"delete": ["t/1"], "upsert": upsert})).await;
+        let payload = async |key: u64| {
+            let line = format!("GET /v1/regions/north/records/t%2F{key}");
+            node.ask(&line, Value::Null).await.1["payload"].take()
+        };
+        for seq in 1..=3 {
+            tablet.capture(&node, seq).await;
+        }
+        let payloads = json!([payload(1).await, payload(2).await, payload(3).await]);
+        assert_eq!(payloads, json!([null, "reviewed", {"key": "3"}]));
+
+        tablet.poll(&node, &Poll::default()).await.unwrap();
+        tablet.upload(&node, &[], &[Tablet::frame((1, 4), None, &[add("1")])]).await;
+        assert_eq!(payload(1).await, json!({"key": "1"}));
+        assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+    }
+}

@@ -1,0 +1,62 @@
+//! A write that a restore has lost counts, when it is sent again, as it did at first.
+
+use super::*;
+
+async fn accept_loss(site: &Site) {
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+}
+
+async fn patch(site: &Site, id: &str, payload: u64) -> u64 {
+    let patch = json!({"patch": [{"id": id, "payload": payload}]});
+    site.call("POST", "regions/r/changes", patch).await["version"].as_u64().unwrap()
+}
+
+fn correct(tablet: &Tablet, key: u64, number: u64) {
+    tablet.engine.delete(&[format!("t/{key}")]).unwrap();
+    tablet.try_add(&key.to_string(), number).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_correction_gets_the_patches_that_have_been_made_since_the_restore() {
+    for later_slots in [0, 70] {
+        let mut site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.sync().await;
+        patch(&site, "t/102", 302).await;
+        let backup = site.store.fork();
+        (100..103).for_each(|key| correct(&tablet, key, key + 100));
+        tablet.sync().await;
+        tokio::time::advance(MINUTE).await;
+        site.go_back_to(backup).await;
+        accept_loss(&site).await;
+        let version = patch(&site, "t/100", 300).await;
+        patch(&site, "t/101", 301).await;
+        site.call("POST", "regions/r/rollback", json!({"version": version})).await;
+        for number in 0..later_slots {
+            site.insert("r", [number]).await;
+        }
+
+        assert_eq!((tablet.sync().await.overruled_writes, own(&tablet)), (0, set([300, 201, 202])));
+        let record = site.call("GET", "regions/r/records/t%2F100", Value::Null).await;
+        assert_eq!(serde_json::from_value::<Vec<f32>>(record["vector"].clone()).unwrap(), vector(200, 8));
+        correct(&tablet, 100, 400);
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([400, 201, 202]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_can_be_repeated_in_a_region_that_began_after_the_backup() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet_of(&["later"]).await;
+    let backup = site.store.fork();
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    tokio::time::advance(MINUTE).await;
+    site.go_back_to(backup).await;
+    accept_loss(&site).await;
+    site.call("POST", "regions/later/changes", json!({"delete": ["t/100"]})).await;
+    tablet.sync().await;
+    assert_eq!((own(&tablet), site.feed("later").await), (set([101]), vec![100, 101]));
+}

@@ -21,6 +21,8 @@ const LONGEST_GAP: u32 = 7;
 const MOMENTS: u32 = 32;
 /// How finely the age is saved while anything waits for it, as a share of the retention.
 const SAVES: u32 = 256;
+/// How far back a rollback reaches, whatever retention the app has chosen.
+const ROLLBACK_WINDOW: Duration = Duration::from_hours(7 * 24);
 
 /// How readily confirmed writes expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +80,8 @@ impl Judge {
             (WriteState::Promoted, _) if self.has_left && !is_pressed => false,
             // A rollback that has yet to be downloaded may have made it live again.
             (WriteState::Promoted | WriteState::EndedByCloud, _) if !is_pressed => {
-                let then = Judge { now: Moment { store_ms: self.in_step_ms, ..self.now }, ..*self };
+                let now = Moment { store_ms: self.in_step_ms, ..self.now };
+                let then = Judge { now, retention: self.retention.max(ROLLBACK_WINDOW), ..*self };
                 confirmed().is_some_and(|moment| then.has_outlived(moment))
             }
             _ => confirmed().is_some_and(|moment| self.has_outlived(moment)),

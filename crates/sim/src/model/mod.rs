@@ -187,12 +187,10 @@ impl Model {
             self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
         };
         let mut replaced = BTreeSet::new();
-        for (id, writes) in &self.writes {
+        for writes in self.writes.values() {
             let (earlier, later) = writes.split_at(writes.iter().rposition(replaces).unwrap_or(0));
             // A promotion or a rollback writes an earlier tag again.
-            let held = later.iter().flat_map(|write| self.uncovered_by(write.0, id));
-            let is_back =
-                |tag: &Tag| later.iter().chain(held.clone()).any(|write| write.1 == Some(*tag));
+            let is_back = |tag: &Tag| later.iter().any(|write| write.1 == Some(*tag));
             replaced.extend(earlier.iter().filter_map(|write| write.1).filter(|tag| !is_back(tag)));
         }
         replaced

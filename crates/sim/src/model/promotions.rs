@@ -24,7 +24,7 @@ impl Model {
     }
 
     /// Its place among the id's writes, or that of the last rollback to have made it live again. There
-    /// is none if that is uncertain, or if an earlier capture could be promoted instead.
+    /// is none if an earlier capture could be promoted instead.
     fn last_capture(&self, id: &str) -> Option<(usize, Batch, Tag)> {
         let mut writes = self.writes[id].iter().enumerate().rev();
         let (place, batch, tag) =
@@ -33,15 +33,15 @@ impl Model {
         let writes = &self.writes[id];
         let rollback =
             writes.iter().rposition(|it| self.uncovered_by(it.0, id).contains(&(batch, Some(tag))));
-        let is_placed = rollback.is_none_or(|at| self.outcomes[writes[at].0.0].is_settled());
-        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled()) && is_placed)
+        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled()))
             .then_some((rollback.unwrap_or(place), batch, tag))
     }
 
     /// Records that the back office is about to promote one of [`Model::promotable`].
     pub fn promoting(&mut self, id: &str) -> Promotion {
         let (place, capture, tag) = self.last_capture(id).expect("it is promotable");
-        let was_held = self.mode == Mode::Holds && self.outcomes[capture.0].confirmed;
+        let is_live = self.outcomes[self.writes[id][place].0.0].is_settled();
+        let was_held = self.mode == Mode::Holds && self.outcomes[capture.0].confirmed && is_live;
         let batch = self.open(None, Mode::Shares);
         self.writes.entry(id.into()).or_default().insert(place + 1, (batch, Some(tag)));
         self.being_promoted.insert(id.into());

@@ -97,12 +97,7 @@ impl Model {
     pub fn still_replaced(&self, backup: &Backup) -> BTreeSet<Tag> {
         let is_later = |batch| self.rollbacks.contains(batch) && !backup.rollbacks.contains(batch);
         let later = self.writes.values().flatten().filter(|(batch, _)| is_later(batch));
-        let held = self
-            .uncovered
-            .iter()
-            .filter(|((batch, _), _)| !backup.rollbacks.contains(&Batch(*batch)));
-        &backup.replaced
-            - &later.chain(held.flat_map(|(_, held)| held)).filter_map(|write| write.1).collect()
+        &backup.replaced - &later.filter_map(|write| write.1).collect()
     }
 
     /// The back office's ids whose last write is a rollback that has taken their record away.

@@ -84,6 +84,12 @@ impl Model {
         Some((None, held))
     }
 
+    /// Whether a rollback has given `tablet` its held capture `tag` back.
+    pub fn is_uncovered_for(&self, tablet: &str, tag: Tag) -> bool {
+        let mut captures = self.uncovered.values().flatten();
+        captures.any(|&(batch, held)| held == Some(tag) && self.outcomes[batch.0].is_by(tablet))
+    }
+
     /// The held captures of `id` that their tablet searches again after `batch`, if that is a rollback.
     pub(super) fn uncovered_by(&self, batch: Batch, id: &str) -> &[Write] {
         let held =

@@ -49,11 +49,12 @@ struct Fork {
 }
 
 impl Fork {
-    fn check_deletes(&self, region: &str, shown: &BTreeMap<String, Tag>) -> Result<()> {
+    /// A tablet may show a capture whose record has ended, if that `is_held_again` on it.
+    fn check_deletes(&self, region: &str, shown: &BTreeMap<String, Tag>, is_held_again: impl Fn(Tag) -> bool) -> Result<()> {
         let mut deleted = self.deleted.get(region).into_iter().flatten();
         let revived = deleted.find(|id| shown.get(*id).is_some_and(|&tag| tag < self.last_tag));
         ensure!(revived.is_none(), "{revived:?} is back, though its delete was carried over");
-        let ended = shown.iter().find(|(_, tag)| self.ended.contains(tag));
+        let ended = shown.iter().find(|(_, tag)| self.ended.contains(tag) && !is_held_again(**tag));
         ensure!(ended.is_none(), "{ended:?} is back, though the backup had ended it");
         Ok(())
     }
@@ -90,7 +91,7 @@ impl Run {
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let (version, records) = self.admin.search(region).await?.required()?;
             ensure!(version > fork.issued, "a restore reused a version of {region}");
-            fork.check_deletes(region, &records)?;
+            fork.check_deletes(region, &records, |_| false)?;
             world.model(region).restored(backup, fork.whole.contains(region), version, &records)?;
             self.admin.everything(region).await?.required()?;
         }
@@ -285,7 +286,7 @@ impl Run {
         let (mut feeds, mut clouds, mut lost) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for region in REGIONS {
             let (_, cloud) = self.admin.everything(region).await?.required()?;
-            fork.check_deletes(region, &cloud)?;
+            fork.check_deletes(region, &cloud, |_| false)?;
             let feed = self.admin.whole_feed(region).await?;
             let model = self.world.model(region);
             let was_deleted =
@@ -317,7 +318,8 @@ impl Run {
             for &region in &tablet.regions {
                 let (cloud, model) = (&clouds[region], self.world.model(region));
                 let standing = model.standing_writes();
-                fork.check_deletes(region, &contents[region])?;
+                let is_held_again = |tag| model.is_uncovered_for(&tablet.name, tag);
+                fork.check_deletes(region, &contents[region], is_held_again)?;
                 // Unless it is carried over, a delete that has outlived the tablet's retention,
                 // or a wipe, is lost with the store.
                 let is_kept = tablet.keeps_writes() || fork.whole.contains(region);

@@ -93,7 +93,7 @@ A sweep of pauses found it. A graft and its clean-up now check the log's floor.
 
 **A 0.2.0 tablet's resent capture can't always be told from a new one** once the lost store is gone. In one history, the lost store logs a capture and its reply is lost. After the restore the back office deletes the id, and the tablet sends the capture again.
 In the other, the tablet first makes the capture after that delete. Its frames have no time, its stream's id is random, and it has heard no confirmation in either, so the cloud gets the same bytes. One history needs the delete to win, and the other the capture.
-The capture wins, as a delete can be repeated.
+At first the capture won, as a delete can be repeated. [The delete now does](resends.md), until the tablet has caught up.
 
 A second reader tried to refute that against 0.2.0's source. Its stream ids and generated keys are random bytes, its generation is a counter, and none of its messages has a time.
 
@@ -130,4 +130,4 @@ Salvaged writes count as earlier than the restored store's own. But if a snapsho
 
 Last, a new history begins, and every region jumps to a version above any that was issued: about 1,024 times the Unix time in milliseconds.
 If writes may have been lost, all later timestamps start above that number too, so a capture that is sent again undoes no later write.
-That doesn't cover a 0.2.0 tablet's.
+[Another rule](resends.md) covers the writes that no timestamp orders.

@@ -11,5 +11,5 @@ An original stays for the retention after the receipt that retired it, and until
 
 **The tests.** `crates/field/tests/field/writes/held.rs`.
 
-**What it costs, and what is left.** A held capture that the back office deletes stays on its tablet's disk for about 8 more days. No rollback gives a tablet back a capture that 0.2.0 uploaded,
-or one that expired before it heard of the rollback: on a short disk, or if it was deleted or overwritten in a region that the tablet then left. The cloud can still promote those.
+**What it costs, and what is left.** A held capture that the back office deletes stays on its tablet's disk for about 8 more days. No rollback gives a tablet back a capture
+that expired before it heard of the rollback: on a short disk, or if it was deleted or overwritten in a region that the tablet then left. The cloud can still promote those.

@@ -72,9 +72,9 @@ async fn no_rollback_brings_back_a_held_capture_that_its_tablet_has_deleted_too(
 
 #[tokio::test(start_paused = true)]
 async fn an_old_held_capture_outlasts_its_promotion_for_as_long_as_that_can_be_rolled_back() {
-    for days_offline in [0, 20] {
+    for (days_offline, retention) in [(0, 7 * DAY), (20, 7 * DAY), (0, DAY)] {
         let site = Site::new("hold").await;
-        let tablet = site.tablet().await;
+        let tablet = site.tablet().await.restart(|_, it| it.tuning.retention = retention);
         tablet.add([100]);
         let good = tablet.sync().await.versions["r"];
         pass(&tablet, 10 * DAY).await;

@@ -1,0 +1,32 @@
+# A resend counts as earlier than the restored store's admin writes
+
+## The problem
+
+After a restore that loses writes, tablets send theirs again. Each came before all that the back office has written to the restored store, and must not undo it.
+The floor of the times says so for most writes. Independent tests found those that it misses: a patch, a write that a snapshot took before its restore, and any write against a tablet of 0.2.0.
+
+## The options
+
+These were weighed on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Give a patch a timestamp, and have the publisher apply it over a lower add | A node of 0.3.0 would replay the same log to other records. |
+| Log the patch as an upsert at the floor | It keeps the old vector, which the tablet had deleted. |
+| Have the restore stamp a snapshot's writes anew | Nothing in the snapshot shows where the two histories parted. Its earlier writes would beat the corrections that followed them. |
+| Give 0.2.0's resends a time under the floor | It mends one case, and a held capture's receipts would come in the wrong order. |
+| **Log the admin write again, in the resend's own slot** | We do this. It uses the entries that there are, and no version has the resend without the repeat. |
+
+The node finds the admin writes by the index of ids. The commit checks the slots that came meanwhile, as a promotion's does.
+
+## Which writes are resent
+
+In format 2, those whose times are at most the floor.
+
+A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order, so its resends are over once it polls with nothing pending. All before that count as resent.
+That errs for a new write which it makes before that poll, to an id that the back office has written since the restore. Such a capture stays in the feed. The other error brought deleted records back to every tablet.
+
+## What is left
+
+An import is not logged again, as that would read all its parts for each upload. Its timestamps guard it in format 2, unless a snapshot took it.
+A rollback to a version before the resend undoes the repeat, and keeps the resend.

@@ -75,17 +75,10 @@ impl Dtype {
     pub fn check(self, space: &Space, vector: &[f32]) -> Result<(), RecordError> {
         space.check(vector)?;
         if self == Dtype::F16 {
-            space.check(&self.rounded(vector)).map_err(RecordError::Rounded)?;
+            let rounded: Vec<f32> = vector.iter().map(|&x| f16::from_f32(x).to_f32()).collect();
+            space.check(&rounded).map_err(RecordError::Rounded)?;
         }
         Ok(())
-    }
-
-    /// A capture's vector as the cloud will get it.
-    pub fn rounded(self, vector: &[f32]) -> Vec<f32> {
-        match self {
-            Dtype::F32 => vector.to_vec(),
-            Dtype::F16 => vector.iter().map(|&value| f16::from_f32(value).to_f32()).collect(),
-        }
     }
 }
 

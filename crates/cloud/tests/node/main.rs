@@ -18,6 +18,7 @@ mod openapi;
 mod overload;
 mod promotions;
 mod races;
+mod read_notes;
 mod regions;
 mod restore;
 mod rig;

@@ -1,7 +1,6 @@
 //! Telling a retried add from another capture with the same key. Where the device can't for now,
 //! the add fails and is to be tried again: success could drop a capture, and a conflict double it.
 
-use cellsync_codec::{fingerprint, fingerprint_in};
 use cellsync_protocol::capture_id;
 use cellsync_protocol::v2::{VectorHash, WriteId};
 
@@ -72,11 +71,10 @@ impl Region {
         }
         if writes_here.is_none() {
             // Another vector is no retry, whether or not the device has ever written here.
-            let uploaded = self.context.collection.dtype.rounded(add.vector);
-            let is_other = |it| it != fingerprint(add.vector) && it != fingerprint(&uploaded);
-            return match record.and_then(|it| fingerprint_in(it.code)).is_some_and(is_other) {
-                true => Ok(KeyMatch::Nothing),
-                false => Err(self.needs_sync(add)),
+            let point = self.project(add.key, add.payload, add.vector)?.point;
+            return match shown.content_of(&capture_id(device, add.key))? {
+                Some(content) if !content.may_be_upload_of(&point) => Ok(KeyMatch::Nothing),
+                _ => Err(self.needs_sync(add)),
             };
         }
         let has_vector =

@@ -89,13 +89,23 @@ impl Content {
     pub fn is_same_as(&self, other: &Content) -> bool {
         /// The share of its length by which rounding may move a point.
         const ROUNDING: f64 = 1e-5;
+        (self.fingerprint, &self.payload) == (other.fingerprint, &other.payload)
+            && self.is_near(&other.point, other.error, ROUNDING)
+    }
+
+    /// Whether a capture at `point` may have become this record, in an upload of any precision.
+    pub fn may_be_upload_of(&self, point: &[f32]) -> bool {
+        const HALF_PRECISION: f64 = 1e-3;
+        self.is_near(point, 0.0, HALF_PRECISION)
+    }
+
+    /// Whether a `point` with that `error` may stand for its vector, but for a share of `rounding`.
+    fn is_near(&self, point: &[f32], error: f32, rounding: f64) -> bool {
         let length = |values: &mut dyn Iterator<Item = f32>| {
             values.map(|value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt()
         };
-        let gap = length(&mut self.point.iter().zip(&other.point).map(|(a, b)| a - b));
-        let slack = 2.0 * f64::from(self.error + other.error)
-            + ROUNDING * length(&mut self.point.iter().copied());
-        (self.fingerprint, &self.payload) == (other.fingerprint, &other.payload) && gap <= slack
+        let gap = length(&mut self.point.iter().zip(point).map(|(a, b)| a - b));
+        gap <= 2.0 * f64::from(self.error + error) + rounding * length(&mut self.point.iter().copied())
     }
 }
 

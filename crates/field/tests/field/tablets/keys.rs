@@ -215,6 +215,19 @@ async fn a_large_add_over_promoted_captures_is_refused_and_leaves_no_search_with
             assert_eq!((found.hits.len(), found.complete), (350, true));
         }
     });
+
+    // Such keys are free once they are deleted. No search then finds fewer than the one before it.
+    engine.delete(&Vec::from_iter(keys.iter().map(|key| format!("t/{key}")))).unwrap();
+    std::thread::scope(|scope| {
+        let (adding, mut before) = (scope.spawn(|| engine.add(&captures).unwrap()), set(0..50));
+        while !adding.is_finished() {
+            let found = tablet.found();
+            assert!(found.is_superset(&before) && found.is_disjoint(&set(100..400)));
+            assert!(engine.search(Search::new(&vectors[0], 1)).unwrap().complete);
+            before = found;
+        }
+    });
+    assert_eq!(tablet.found(), set((0..50).chain(400..700)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,8 +23,17 @@ The node finds the admin writes by the index of ids. The commit checks the slots
 
 In format 2, those whose times are at most the floor.
 
-A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order, so its resends are over once it polls with nothing pending. All before that count as resent.
-That errs for a new write which it makes before that poll, to an id that the back office has written since the restore. Such a capture stays in the feed. The other error brought deleted records back to every tablet.
+A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order.
+
+| Its write | Counts as |
+| --- | --- |
+| Up to the last confirmed one, if a poll has named that | resent, which is certain |
+| After it has polled with nothing pending | new, which is certain |
+| Any other first add of an id that the back office has written since the restore | resent, as the back office knew the id |
+| Any other delete, and what follows that | new |
+
+A tablet with unsent writes uploads before it polls, so only the last two rows apply to it. Its lost correction then still undoes a repeated delete.
+The first version counted all as resent until the tablet had caught up. The random test of snapshots showed that this undid a tablet's new delete.
 
 ## What is left
 

@@ -253,7 +253,9 @@ impl Region {
                     entry.ops.push(op);
                     if let Some(repeat) = repeat {
                         state.apply_op(slot, &repeat);
-                        entry.authors.push(Author { key: KeyId::default(), action: Action::Restore });
+                        entry
+                            .authors
+                            .push(Author { key: KeyId::default(), action: Action::Restore });
                         entry.ops.push(repeat);
                     }
                     Some(state.version)

@@ -13,7 +13,9 @@ use futures::TryStreamExt;
 
 use super::entry::{Entry, LoggedUpload, Run};
 use super::live_captures::Wanted;
-use super::{DeviceWrite, Head, KnownTimes, LoggedDelete, Op, RegionState, Replay, Streams, Upload};
+use super::{
+    DeviceWrite, Head, KnownTimes, LoggedDelete, Op, RegionState, Replay, Streams, Upload,
+};
 
 /// The highest delete of each id of a device that is ahead of its backlog.
 struct DeletesAhead {

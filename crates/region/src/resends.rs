@@ -36,6 +36,8 @@ pub struct Loss {
     pub version: u64,
     /// So did every slot from after this time of the store, if the device has named one.
     pub store_ms: Option<u64>,
+    /// The last of them, if a device that uploads in format 1 has named it, and it isn't logged yet.
+    pub last_write: Option<WriteId>,
 }
 
 /// An upload that may have lost writes, with what has followed those.
@@ -68,6 +70,8 @@ struct Sent {
     id: String,
     time: u64,
     is_add: bool,
+    /// Whether it comes no later than [`Loss::last_write`].
+    is_known_lost: bool,
 }
 
 impl Later {
@@ -127,17 +131,24 @@ impl Resend {
     pub(super) fn repeat_after(&self, op: &Op, state: &RegionState, body: &mut Body) -> Option<Op> {
         let (Op::Upload(upload) | Op::StoredUpload { upload, .. }) = op else { return None };
         let mut highest = BTreeMap::<&str, (Timestamp, &Sent)>::new();
+        let mut corrected = BTreeSet::new();
         for sent in &self.sent {
             let Some(run) = upload.runs.iter().find(|run| run.has(sent.name)) else { continue };
             let timestamp = upload.timestamp(run, sent.time);
+            // It may be new. But the back office can have known an id only from its first add.
+            let is_first_add = sent.is_add && self.later[&sent.id].by_device.is_none();
+            if upload.is_of_format_1() && !sent.is_known_lost && !is_first_add {
+                corrected.insert(&*sent.id);
+            }
             if highest.get(&*sent.id).is_none_or(|(earlier, _)| timestamp.beats(*earlier)) {
                 highest.insert(&sent.id, (timestamp, sent));
             }
         }
-        highest.retain(|_, (_, sent)| sent.time <= self.loss.time);
+        highest.retain(|id, (_, sent)| sent.time <= self.loss.time && !corrected.contains(id));
         let (mut changes, mut timestamps) = (Vec::new(), Vec::new());
         for (id, (resent, sent)) in highest {
-            if let Some(change) = self.later[id].undone_by(id, resent, sent.is_add && upload.shared) {
+            if let Some(change) = self.later[id].undone_by(id, resent, sent.is_add && upload.shared)
+            {
                 timestamps.push((id.to_owned(), Timestamp::of_cloud(resent.time)));
                 changes.push(change);
             }
@@ -158,17 +169,23 @@ fn last_office_slot(state: &RegionState) -> u64 {
 }
 
 /// An upload's writes to some ids. It is [`Error::Gone`] if its frames have to be sent inline for that.
-fn writes_to(upload: &Upload, ids: &BTreeMap<String, Later>) -> Result<Vec<Sent>> {
+fn writes_to(
+    upload: &Upload,
+    ids: &BTreeMap<String, Later>,
+    mut last_lost: Option<WriteId>,
+) -> Result<Vec<Sent>> {
     let mut all = Vec::new();
     for part in upload.parts.iter().filter(|_| !ids.is_empty()) {
         let sent = |seq, key: &str, time, is_add| {
-            let (name, id) = (WriteId { stream: part.stream, seq }, capture_id(&upload.device, key));
-            ids.contains_key(&id).then_some(Sent { name, id, time, is_add })
+            let (name, id) =
+                (WriteId { stream: part.stream, seq }, capture_id(&upload.device, key));
+            let is_known_lost =
+                last_lost.is_some_and(|it| it.stream != part.stream || seq <= it.seq);
+            ids.contains_key(&id).then_some(Sent { name, id, time, is_add, is_known_lost })
         };
         match &part.frames {
-            Frames::Unneeded => {
-                all.extend(part.deletes.iter().filter_map(|it| sent(it.seq, &it.key, it.time, false)))
-            }
+            Frames::Unneeded => all
+                .extend(part.deletes.iter().filter_map(|it| sent(it.seq, &it.key, it.time, false))),
             Frames::Inline(sealed) => {
                 let (frame, _) = first_frame(sealed)?;
                 for (seq, write) in (frame.first.seq..).zip(frame.writes) {
@@ -177,6 +194,7 @@ fn writes_to(upload: &Upload, ids: &BTreeMap<String, Later>) -> Result<Vec<Sent>
             }
             Frames::Stored(_) => return Err(Error::Gone("the upload's ids are needed".into())),
         }
+        last_lost.take_if(|last| last.stream == part.stream && last.seq < part.seqs.end);
     }
     Ok(all)
 }
@@ -204,7 +222,8 @@ impl Replay {
                 }
                 found => found?,
             };
-            let (sent, checked_slot) = (writes_to(write.upload(), &later)?, head.slot);
+            let (sent, checked_slot) =
+                (writes_to(write.upload(), &later, loss.last_write)?, head.slot);
             let (write, replay, wanted) = (write.clone(), self.clone(), wanted.clone());
             let resend = Resend { write, replay, wanted, loss, checked_slot, later, sent };
             let outcome = self.region.try_upload(head, Arc::new(resend)).await?;
@@ -230,7 +249,8 @@ impl Replay {
         }
         while first < last {
             let middle = first.midpoint(last);
-            (first, last) = if is_later(middle).await? { (first, middle) } else { (middle + 1, last) };
+            (first, last) =
+                if is_later(middle).await? { (first, middle) } else { (middle + 1, last) };
         }
         Ok(first.max(head.state.deleted_slot))
     }

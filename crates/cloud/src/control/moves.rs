@@ -53,7 +53,8 @@ impl Control {
     /// The edit that notes that a device holds `region`, if its move waits for that.
     pub fn arrival(&self, name: &str, region: &str) -> Option<Edit> {
         let awaits = |it: &Move| it.awaited.iter().any(|new| new == region);
-        let is_awaited = self.moves.get(name).is_some_and(awaits) || self.awaits_holding(name, region);
+        let is_awaited =
+            self.moves.get(name).is_some_and(awaits) || self.awaits_holding(name, region);
         is_awaited.then(|| Edit::Move(name.into(), MoveEdit::Arrived(region.into())))
     }
 
@@ -98,7 +99,8 @@ impl Control {
     }
 
     pub(super) fn edit_move(&mut self, name: &str, edit: &MoveEdit) {
-        let resumes = matches!(edit, MoveEdit::Arrived(it) if self.resumed_move(name, it).is_some());
+        let resumes =
+            matches!(edit, MoveEdit::Arrived(it) if self.resumed_move(name, it).is_some());
         let mut edited = self.moves.remove(name).unwrap_or_default();
         match edit {
             MoveEdit::DropFirst => {
@@ -109,7 +111,8 @@ impl Control {
             MoveEdit::End => edited.awaited.clear(),
             MoveEdit::Arrived(region) if resumes => {
                 edited.leaving.push(region.clone());
-                (edited.awaited, edited.slot) = (self.lacked_regions(name), self.holdings[name].slot);
+                (edited.awaited, edited.slot) =
+                    (self.lacked_regions(name), self.holdings[name].slot);
             }
             MoveEdit::Arrived(region) => edited.awaited.retain(|new| new != region),
         }

@@ -103,7 +103,9 @@ impl Cloud {
         }
         let state = &self.region(region).head().await?.state;
         let is_absent = !control.regions.contains(region) || state.is_deleted();
-        Ok(is_absent && state.deleted_slot == 0 && control.devices.values().any(|it| it.writes(region)))
+        Ok(is_absent
+            && state.deleted_slot == 0
+            && control.devices.values().any(|it| it.writes(region)))
     }
 
     /// Publishes the rollback to version `to` that an earlier copy of a request logged as `version`.

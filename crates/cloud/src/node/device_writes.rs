@@ -29,12 +29,18 @@ pub(crate) struct RegionReport {
 }
 
 impl Control {
-/// What a restore may have lost of a device's writes, if any has.
-pub fn loss_of(&self, device: &str) -> Option<Loss> {
-    let history = self.history().filter(|history| history.time_floor > 0)?;
-    // Such a restore makes one number the floor of the times, and the least of the versions.
-    Some(Loss { time: history.time_floor_of(device), version: history.time_floor, store_ms: None })
-}}
+    /// What a restore may have lost of a device's writes, if any has.
+    pub fn loss_of(&self, device: &str) -> Option<Loss> {
+        let history = self.history().filter(|history| history.time_floor > 0)?;
+        // Such a restore makes one number the floor of the times, and the least of the versions.
+        Some(Loss {
+            time: history.time_floor_of(device),
+            version: history.time_floor,
+            store_ms: None,
+            last_write: None,
+        })
+    }
+}
 
 impl Cloud {
     /// Logs what `region` lacks of `upload`, which may have no writes, and reports on the streams

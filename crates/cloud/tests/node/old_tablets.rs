@@ -77,3 +77,21 @@ async fn a_resend_undoes_no_admin_write_and_a_later_capture_does() {
         assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_loses_to_a_repeated_delete_only_if_a_poll_has_shown_it_to_be_lost() {
+    for (confirmed, count) in [(1, 2), (3, 1)] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let node = lost.backup().start_idle().await;
+        node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        node.ok(CHANGE, json!({"delete": ["t/k"]})).await;
+        let confirmed = Some(Tablet::position((1, confirmed)));
+        tablet.poll(&node, &Poll { confirmed, ..Poll::default() }).await.unwrap();
+        let writes = [add("k"), delete("k"), add("k")];
+        tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &writes)]).await;
+        assert_eq!(node.region("north").await.1, count);
+    }
+}

@@ -18,8 +18,8 @@ use crate::identity::Identity;
 use crate::log::{Log, Original, Place};
 use crate::region::{READ_WRITES, log_of};
 use crate::saved_state::{Access, StateFile};
-use crate::table::Table;
 use crate::table::WriteState::{EndedByCloud, Replaced};
+use crate::table::{Slot, Table};
 use crate::{Error, Exported, Result, region};
 
 /// Locks a folder, and reads its identity. With none, the faults say why.
@@ -104,13 +104,18 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     let (mut table, logs, mut damage) =
         read_table(host, &Folder::read(&*host.disk, dir)?, &identity)?;
     let mut captures = 0;
+    // The cloud has made these deletes, whether or not their version was installed.
+    logs.iter().for_each(|log| table.apply_staged(&log.region));
+    let has_ended = |slot: &Slot| matches!(slot.state, EndedByCloud | Replaced);
+    // An import takes each id once, so of two regions' captures with one key the later is written.
+    let is_followed = |slot: &Slot| {
+        let mut others = table.homes().filter_map(|(_, home)| home.adds.newest(slot.key));
+        others.any(|other| other.time > slot.time && !other.is_expired && !has_ended(other))
+    };
     for log in &logs {
-        // The cloud has made these deletes, whether or not their version was installed.
-        table.apply_staged(&log.region);
         let home = table.home(&log.region);
         let is_wanted = |(number, location): &Place| {
-            let state = home.adds.slot(*number).map(|slot| slot.state);
-            !matches!(state, Some(EndedByCloud | Replaced))
+            !home.adds.slot(*number).is_some_and(|slot| has_ended(slot) || is_followed(slot))
                 // The scan has described these, unless compaction has left them out.
                 && (home.adds.fault(*number).is_none() || location.bytes() == 0)
                 && !(is_wiping && home.adds.is_confirmed(*number))

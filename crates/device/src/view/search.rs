@@ -105,7 +105,8 @@ impl Content {
             values.map(|value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt()
         };
         let gap = length(&mut self.point.iter().zip(point).map(|(a, b)| a - b));
-        gap <= 2.0 * f64::from(self.error + error) + rounding * length(&mut self.point.iter().copied())
+        gap <= 2.0 * f64::from(self.error + error)
+            + rounding * length(&mut self.point.iter().copied())
     }
 }
 

@@ -102,7 +102,8 @@ impl NewReceipts {
         edits: &mut Edits,
     ) -> Result<()> {
         let (now, then) = (&newest.trees.receipts_v1, &base.trees.receipts_v1);
-        let (mut scan, mut changed) = (now.scan_beside(then, blobs.tuning.blob_bytes), Edits::new());
+        let (mut scan, mut changed) =
+            (now.scan_beside(then, blobs.tuning.blob_bytes), Edits::new());
         // An entry has the receipts of all versions since the device's entry before it.
         let mut previous = 0;
         loop {

@@ -33,8 +33,11 @@ impl Model {
         let writes = &self.writes[id];
         let rollback =
             writes.iter().rposition(|it| self.uncovered_by(it.0, id).contains(&(batch, Some(tag))));
-        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled()))
-            .then_some((rollback.unwrap_or(place), batch, tag))
+        (outcome.mode != Mode::Shares && (place == 0 || outcome.is_settled())).then_some((
+            rollback.unwrap_or(place),
+            batch,
+            tag,
+        ))
     }
 
     /// Records that the back office is about to promote one of [`Model::promotable`].

@@ -50,7 +50,12 @@ struct Fork {
 
 impl Fork {
     /// A tablet may show a capture whose record has ended, if that `is_held_again` on it.
-    fn check_deletes(&self, region: &str, shown: &BTreeMap<String, Tag>, is_held_again: impl Fn(Tag) -> bool) -> Result<()> {
+    fn check_deletes(
+        &self,
+        region: &str,
+        shown: &BTreeMap<String, Tag>,
+        is_held_again: impl Fn(Tag) -> bool,
+    ) -> Result<()> {
         let mut deleted = self.deleted.get(region).into_iter().flatten();
         let revived = deleted.find(|id| shown.get(*id).is_some_and(|&tag| tag < self.last_tag));
         ensure!(revived.is_none(), "{revived:?} is back, though its delete was carried over");

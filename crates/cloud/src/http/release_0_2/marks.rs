@@ -74,7 +74,7 @@ impl OrderedUpload {
         let (region, device) = (cloud.region(name), self.upload.device.clone());
         let mut loss = None;
         if !self.upload.parts.is_empty() {
-            loss = Box::pin(open_loss(cloud, control, &device)).await?;
+            loss = Box::pin(open_loss(cloud, control, name, &device)).await?;
             self.highest_time =
                 cloud.highest_times(control, [&device], Some(name)).await?[&device].highest();
         }

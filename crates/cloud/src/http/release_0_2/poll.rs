@@ -46,8 +46,11 @@ pub(in crate::http) async fn answer_poll(
         let marks = cloud.region(region).marks(head, &access.device, &[confirmed.stream]).await?;
         lost_writes = marks[0] < confirmed.seq;
     }
-    if !lost_writes && access.enrolment().regions[0] == region {
-        Box::pin(resends::note_poll(cloud, access.control(), &access.device, pending)).await?;
+    if access.enrolment().regions[0] == region
+        && (!lost_writes || matches!(freshness, Freshness::Now))
+    {
+        let lost = confirmed.filter(|_| lost_writes);
+        Box::pin(resends::note_poll(cloud, access, region, pending, lost)).await?;
     }
     let Advice { head, version, keep_captures, next } = advice;
     let reply = PollReply {

@@ -79,7 +79,7 @@ async fn captures_that_a_backups_lower_limit_evicts_come_back_with_the_restore()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_higher_limit_brings_back_no_capture_whose_key_has_been_used_in_another_region() {
+async fn a_higher_limit_brings_back_a_capture_whose_key_has_been_used_in_another_region() {
     let site = Site::new("hold").await;
     site.call("PUT", "regions/s", json!({"captures": "hold"})).await;
     site.call("PUT", "regions/r", json!({"keep_captures": 1})).await;
@@ -92,7 +92,7 @@ async fn a_higher_limit_brings_back_no_capture_whose_key_has_been_used_in_anothe
     site.call("PUT", "regions/r", json!({"keep_captures": 10})).await;
     tablet.sync().await;
     tablet.try_add("100", 200).unwrap();
-    assert_eq!(tablet.found(), set((0..50).chain([101, 102, 200])));
+    assert_eq!(tablet.found(), set((0..50).chain([100, 101, 102, 200])));
 }
 
 #[tokio::test(start_paused = true)]
@@ -143,9 +143,9 @@ async fn a_lent_tablet_comes_back_to_its_held_captures_less_those_that_have_ende
     tablet.try_add("101", 200).unwrap();
     site.delete(&["t/102"]).await;
     reassign(&site, &tablet, "r").await;
-    assert_eq!(tablet.found(), set((0..50).chain(103..130)));
+    assert_eq!(tablet.found(), set((0..50).chain([101]).chain(103..130)));
     tablet.finish_upkeep();
-    assert_eq!(tablet.restart(|_, _| {}).found(), set((0..50).chain(103..130)));
+    assert_eq!(tablet.restart(|_, _| {}).found(), set((0..50).chain([101]).chain(103..130)));
     assert_eq!(site.feed("r").await, Vec::from_iter(100..130));
 }
 

@@ -39,7 +39,10 @@ async fn a_resent_correction_gets_the_patches_that_have_been_made_since_the_rest
 
         assert_eq!((tablet.sync().await.overruled_writes, own(&tablet)), (0, set([300, 201, 202])));
         let record = site.call("GET", "regions/r/records/t%2F100", Value::Null).await;
-        assert_eq!(serde_json::from_value::<Vec<f32>>(record["vector"].clone()).unwrap(), vector(200, 8));
+        assert_eq!(
+            serde_json::from_value::<Vec<f32>>(record["vector"].clone()).unwrap(),
+            vector(200, 8)
+        );
         correct(&tablet, 100, 400);
         tablet.sync().await;
         assert_eq!(own(&tablet), set([400, 201, 202]));

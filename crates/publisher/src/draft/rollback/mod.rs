@@ -77,10 +77,11 @@ impl Draft<'_> {
         let unshared = Box::pin(self.replay_unshared(&unshares, &base, slot, history)).await?;
         self.receipts_v1.look_up_devices(&self.blobs, &self.snapshot.trees.receipts_v1).await?;
         if undo == Undo::to(undo.to) {
-        let (ends, edits) = ([&self.snapshot, &base], &mut self.edits.receipts_v1);
-        let in_force = &since.receipts_in_force;
-        Box::pin(self.receipts_v1.roll_back(&self.blobs, ends, in_force, self.version, edits)).await?;
-}
+            let (ends, edits) = ([&self.snapshot, &base], &mut self.edits.receipts_v1);
+            let in_force = &since.receipts_in_force;
+            Box::pin(self.receipts_v1.roll_back(&self.blobs, ends, in_force, self.version, edits))
+                .await?;
+        }
         let before = self.snapshot.trees.catalog.clone();
         for (key, state) in self.compare_timestamps(&base, &since).await? {
             self.set_state(key, state);

@@ -117,7 +117,8 @@ impl Draft<'_> {
 
     /// Orders the writes that stay by their timestamps, on top of those of `base`.
     async fn weigh(&self, base: &Snapshot, scanned: Scanned) -> Result<Since> {
-        let Scanned { mut up_to_version, by_devices: mut kept, later, unshares, receipts_in_force } = scanned;
+        let Scanned { mut up_to_version, by_devices: mut kept, later, unshares, receipts_in_force } =
+            scanned;
         kept.retain(|id, _| !later.rewritten.contains(id));
 
         let earlier = up_to_version.iter().map(|(_, stamped)| *stamped);

@@ -131,6 +131,7 @@ impl Publication {
         if !restored && (!is_ours || !are_receipts_ours || claimed > newest.version) {
             return Ok(Next::Forked);
         }
+        let restored = restored || self.has_undone_receipts(snapshot, device, poll).await?;
 
         let (target, route) = match poll.holds {
             Some(held) if !restored && poll.damaged => {
@@ -167,6 +168,22 @@ impl Publication {
             return Ok(Next::InStep);
         }
         Ok(Next::Step(Step { target, route, receipts_after, restored, first: None }))
+    }
+
+    /// Whether a rollback has changed receipts of format 1 that a device may have read.
+    async fn has_undone_receipts(
+        &self,
+        snapshot: &Snapshot,
+        device: &str,
+        poll: Holdings,
+    ) -> Result<bool> {
+        let (after, newest) = (poll.receipts_through, snapshot.manifest.version);
+        if !(1..newest).contains(&after) {
+            return Ok(false);
+        }
+        let _room = self.room_for_receipts(snapshot, device, after..newest, 0).await?;
+        let due = receipts_v1::due(&self.blobs, &snapshot.trees.receipts_v1, device, after, newest);
+        Ok(receipts_v1::must_be_reread(&due.await?))
     }
 
     /// Whether this history has published `version`, and with that manifest if one is given. A restore

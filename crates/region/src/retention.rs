@@ -92,12 +92,7 @@ impl Region {
     }
 
     /// Empties the region, and returns the version that does so.
-    pub async fn delete(
-        self: &Arc<Self>,
-        ticket: Ticket,
-        times: KnownTimes,
-        knows_backlogs: bool,
-    ) -> Result<u64> {
+    pub async fn delete(self: &Arc<Self>, ticket: Ticket, times: KnownTimes) -> Result<u64> {
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
             if let Some(version) = head.state.answer_to(ticket.request) {
@@ -111,7 +106,7 @@ impl Region {
                         .into(),
                 ));
             }
-            let write = Write::Delete { ticket, captures, times: times.clone(), knows_backlogs };
+            let write = Write::Delete { ticket, captures, times: times.clone() };
             if let Some(version) = self.submit(write).await?.version {
                 return Ok(version);
             }

@@ -79,6 +79,9 @@ pub struct DeviceState {
     pub highest_office_time: u64,
     /// None of its adds has a higher time.
     pub highest_add_time: u64,
+    /// The same for its deletes. A checkpoint of release 0.3.0 doesn't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub highest_delete_time: Option<u64>,
     /// A checkpoint of release 0.3.0 drops it, and the highest time then counts for every id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) backlog: Option<Backlog>,
@@ -271,6 +274,9 @@ impl RegionState {
             }
             stream.logged.insert(upload.covered(run.first..run.last + 1));
             let time = upload.timestamp(run, *run.times.end()).time;
+            let deletes = run.deletes.iter().map(|it| upload.timestamp(run, it.time).time);
+            let before = device.highest_delete_time.unwrap_or(device.highest_own_time);
+            device.highest_delete_time = Some(deletes.fold(before, u64::max));
             device.highest_own_time = device.highest_own_time.max(time);
             if run.adds() > 0 {
                 device.highest_add_time = device.highest_add_time.max(time);
@@ -297,6 +303,13 @@ impl RegionState {
     /// The highest time of a device's own writes.
     pub fn highest_own_time(&self, device: &str) -> u64 {
         self.devices.get(device).map_or(0, |device| device.highest_own_time)
+    }
+
+    /// None of a device's own deletes has a higher time.
+    pub fn highest_delete_time(&self, device: &str) -> u64 {
+        self.devices
+            .get(device)
+            .map_or(0, |it| it.highest_delete_time.unwrap_or(it.highest_own_time))
     }
 
     /// Each device, with its [highest time](RegionState::highest_time).

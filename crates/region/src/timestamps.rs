@@ -1,7 +1,7 @@
 //! The timestamps of the back office's writes to devices' ids.
 //!
-//! Such a write reads no calendar. It takes its device's highest time, so it beats every write that
-//! the cloud has logged, and loses to what the device has written offline since. A device with a
+//! Such a write reads no calendar. It takes its device's highest time in the region, so it beats every write
+//! that the cloud has logged, and loses to what the device has written offline since. A device with a
 //! backlog has such a time for each id.
 
 use std::collections::BTreeMap;
@@ -21,8 +21,10 @@ pub type DeviceTimes = BTreeMap<String, u64>;
 pub struct KnownTime {
     /// No write that a restore has lost is higher.
     pub floor: u64,
-    /// The device's highest time in its other write regions.
+    /// The device's highest time in its other write regions. It is at least 1 if the device is enrolled.
     pub elsewhere: u64,
+    /// That of its deletes there, which alone may yet come to this region.
+    pub deletes_elsewhere: u64,
 }
 
 /// One for each of some devices.
@@ -33,18 +35,20 @@ impl KnownTime {
         self.floor.max(self.elsewhere)
     }
 
-    /// The time of a delete after `state`, unless its id is ahead of a backlog.
+    /// The time of a delete after `state`, unless its id is ahead of a backlog. No other region counts,
+    /// as a device's newer adds may have arrived there before its older ones here.
     fn of_delete(self, device: &str, state: &RegionState) -> u64 {
         match state.backlog(device) {
             Some(backlog) => backlog.time().max(self.floor),
-            None => state.highest_time(device).max(self.highest()),
+            // A write of time 0 would get no receipt, by which its tablet knows the record.
+            None => state.highest_time(device).max(self.floor).max(self.elsewhere.min(1)),
         }
     }
 
     /// The same for a record, which must also beat the deletes that only other regions have so far.
     fn of_record(self, device: &str, state: &RegionState) -> u64 {
-        let is_ahead = self.elsewhere > state.highest_own_time(device);
-        self.of_delete(device, state).max(if is_ahead { self.elsewhere } else { 0 })
+        let is_ahead = self.deletes_elsewhere > state.highest_own_time(device);
+        self.of_delete(device, state).max(if is_ahead { self.deletes_elsewhere } else { 0 })
     }
 }
 

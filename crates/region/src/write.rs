@@ -80,7 +80,6 @@ pub enum Write {
         captures: u64,
         /// As for an import.
         times: KnownTimes,
-        knows_backlogs: bool,
     },
     /// It does nothing unless the region is new.
     Reserve,
@@ -243,14 +242,9 @@ impl Write {
             Write::Delete { captures, .. } if state.captures != *captures => {
                 return Ok(Decision::Stale);
             }
-            Write::Delete { ticket, times, knows_backlogs, .. } => Op::Delete {
+            Write::Delete { ticket, times, .. } => Op::Delete {
                 request: ticket.request,
-                timestamps: Timestamps::of_whole_region(
-                    times,
-                    state,
-                    Sweep::Deletes,
-                    *knows_backlogs,
-                ),
+                timestamps: Timestamps::of_whole_region(times, state, Sweep::Deletes, true),
             },
             Write::Reserve if !state.is_new => return Ok(nothing),
             Write::Reserve => Op::Reserve,

@@ -18,7 +18,7 @@ use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
 
 use super::auth::{Access, Need};
-use super::leaving::has_overstayed;
+use super::leaving::{has_overstayed, resume_move};
 use super::relay::MAX_SYNC_BYTES;
 use super::{Answer, RegionName, Shared, release_0_2, standing};
 use crate::Error;
@@ -108,7 +108,11 @@ pub(super) async fn answer(
     }
     let poll: Poll = v2::open(body).map_err(ApiError::invalid)?;
     standing::check_witnesses(cloud, &poll.witnesses).await?;
-    let nonce = poll.nonce;
+    let resumed = match freshness {
+        Freshness::Now => Box::pin(resume_move(cloud, access, region, headers, poll.holds)).await?,
+        Freshness::Seen => None,
+    };
+    let (nonce, access) = (poll.nonce, resumed.as_ref().unwrap_or(access));
     let Advice { head, version, keep_captures, next } =
         advise(cloud, access, region, headers, poll, freshness).await?;
     let end = head.as_ref().map(|head| {

@@ -131,7 +131,8 @@ impl Cloud {
             time.floor = history.time_floor_of(name);
             let Some(device) = control.devices.get(name) else { continue };
             let heads = device.write_regions().iter().filter_map(|it| heads.get(it)?.as_ref());
-            // A write of time 0 would get no receipt, by which its tablet knows the record's vector.
+            time.deletes_elsewhere =
+                heads.clone().map(|it| it.state.highest_delete_time(name)).fold(0, u64::max);
             time.elsewhere = heads.map(|it| it.state.highest_time(name)).fold(1, u64::max);
         }
         Ok(times)

@@ -31,11 +31,11 @@ impl Cloud {
         let writers = Vec::from_iter(writers.map(|(device, _)| device));
         let mut times = self.highest_times(control, writers, Some(name)).await?;
         if control.collection().is_none() {
-            return region.delete(ticket, times, true).await.map(drop);
+            return region.delete(ticket, times).await.map(drop);
         }
         let replay = &self.served(control, name)?.replay;
         Box::pin(replay.pass_unrepeatable_writes(&mut times)).await?;
-        region.delete(ticket, times, true).await?;
+        region.delete(ticket, times).await?;
         Box::pin(replay.repeat_deletes_ahead(&region.seen().await?, None)).await
     }
 

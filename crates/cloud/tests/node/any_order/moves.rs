@@ -273,3 +273,17 @@ async fn a_regions_deletion_is_followed_by_the_deletes_that_went_ahead_of_a_back
     assert_eq!(payload(&node, "north", "t/b").await, 20);
     assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_admin_write_loses_to_an_unsent_add_though_a_newer_one_has_reached_another_region() {
+    let node = Cluster::lone().await;
+    let device = moved_device(&node).await.at("north");
+    node.upsert("north", &["t/b"]).await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/c"]})).await;
+    device.upload(&node, &[home((1, 2), &[add("b", 11), add("c", 12)])]).await;
+    assert_eq!(payload(&node, "north", "t/b").await, 11);
+    assert_eq!(payload(&node, "north", "t/c").await, 12);
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    device.upload(&node, &[home((1, 4), &[add("d", 13)])]).await;
+    assert_eq!(payload(&node, "north", "t/d").await, 13);
+}

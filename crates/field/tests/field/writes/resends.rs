@@ -52,14 +52,16 @@ async fn a_resent_correction_gets_the_patches_that_have_been_made_since_the_rest
 #[tokio::test(start_paused = true)]
 async fn a_delete_can_be_repeated_in_a_region_that_began_after_the_backup() {
     let mut site = Site::new("share").await;
-    let tablet = site.tablet_of(&["later"]).await;
+    let token = Some(site.token("u", &["later"]).await);
+    let Tablet { link, options, .. } = site.tablet().await;
+    let tablet = Tablet::on(MemoryDisk::new(7), link, cellsync::Options { token, ..options });
     let backup = site.store.fork();
     tablet.add([100, 101]);
     tablet.sync().await;
     tokio::time::advance(MINUTE).await;
     site.go_back_to(backup).await;
     accept_loss(&site).await;
-    site.call("POST", "regions/later/changes", json!({"delete": ["t/100"]})).await;
+    site.call("POST", "regions/later/changes", json!({"delete": ["u/100"]})).await;
     tablet.sync().await;
     assert_eq!((own(&tablet), site.feed("later").await), (set([101]), vec![100, 101]));
 }

@@ -90,7 +90,7 @@ impl Timestamps {
         let all = Timestamps::new(read, |known, device| known.of_delete(device, state));
         let higher = writes.iter().filter_map(|(id, is_record)| {
             let (device, _) = split_capture_id(id)?;
-            let ahead = state.backlog(device)?.time_ahead(id);
+            let ahead = state.backlog(device).and_then(|backlog| backlog.time_ahead(id));
             let least = is_record.then(|| read[device].of_record(device, state));
             let timestamp = Timestamp::of_cloud(ahead.max(least)?);
             (timestamp > all.of(id)).then(|| (id.clone(), timestamp))

@@ -28,6 +28,7 @@ const CONTENTS: &[(&str, Kind)] = &[
     (REVOCATIONS, Kind::Notes),
     ("health", Kind::Notes),
     ("leaving", Kind::Notes),
+    ("resent", Kind::Notes),
     (RESTORED_VERSION, Kind::Mark),
     (UNKNOWN_TIME, Kind::Mark),
     ("restore-drill", Kind::Mark),

@@ -6,10 +6,10 @@ use serde_json::{Value, json};
 use super::device::*;
 use crate::rig::{Cluster, Member, vector};
 
-/// A device that was moved from the north to the south, where it has written at time 100.
+/// A device that was moved from the north to the south, and has written in both at time 100.
 async fn moved_device(node: &Member) -> Device {
     let device = Device::enroll(node, "north").await;
-    device.upload(node, &[home((1, 1), &[add("first", 1)])]).await;
+    device.upload(node, &[home((1, 1), &[add("first", 100)])]).await;
     device.move_to(node, "south").await.upload(node, &[home((2, 1), &[add("x", 100)])]).await;
     device
 }
@@ -74,6 +74,7 @@ async fn a_copy_in_another_region_outlives_the_older_delete_that_follows_its_dev
 async fn the_back_offices_times_are_not_reported_as_the_devices_own() {
     let node = Cluster::lone().await;
     let device = moved_device(&node).await;
+    device.at("south").upload(&node, &[home((2, 2), &[delete("x", 200)])]).await;
     node.upsert("north", &["t/a"]).await;
-    assert_eq!(device.ask(&node, &asking(&[]), &[]).await.standing.highest_time, 1);
+    assert_eq!(device.ask(&node, &asking(&[]), &[]).await.standing.highest_time, 100);
 }

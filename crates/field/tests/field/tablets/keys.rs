@@ -221,7 +221,7 @@ async fn a_large_add_over_promoted_captures_is_refused_and_leaves_no_search_with
     std::thread::scope(|scope| {
         let (adding, mut before) = (scope.spawn(|| engine.add(&captures).unwrap()), set(0..50));
         while !adding.is_finished() {
-            let found = tablet.found();
+            let found = tablet.found_in(cellsync::Scope::All);
             assert!(found.is_superset(&before) && found.is_disjoint(&set(100..400)));
             assert!(engine.search(Search::new(&vectors[0], 1)).unwrap().complete);
             before = found;

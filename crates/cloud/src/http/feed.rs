@@ -157,7 +157,9 @@ pub(super) async fn promote(
             Some(done) => served.replay.promotion_in(done.slot, done.version, ids).await?,
             None => {
                 served.note_skipped_rollbacks(0).await?;
-                served.replay.promote(ticket, ids, cursor, &served).await?
+                let (count, write) =
+                    (ids.len(), Box::pin(served.replay.promote(ticket, ids, cursor, &served)));
+                served.in_turn(count, write, |promotion| Some(promotion.version)).await?
             }
         };
         Ok(Promoted { version, promoted, skipped })

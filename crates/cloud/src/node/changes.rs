@@ -141,8 +141,20 @@ impl Served {
     async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<Option<u64>> {
         self.check_publishable().await?;
         Box::pin(self.publication.rehearse_changes(|| batch.changes(), &self.replay)).await?;
+        let records = batch.count;
+        let log = async { Ok(self.log().submit(Write::Change(ticket, batch)).await?.version) };
+        self.in_turn(records, log, |&version| version).await
+    }
+
+    /// Runs a `write` of up to so many `records` once the backlog has room for them.
+    pub async fn in_turn<T>(
+        self: &Arc<Self>,
+        records: usize,
+        write: impl Future<Output = Result<T>>,
+        version_of: impl Fn(&T) -> Option<u64>,
+    ) -> Result<T> {
         let backlog = &self.backlog;
-        let records = backlog.half.min(batch.count as u32);
+        let records = backlog.half.min(records as u32);
         let turn = async {
             let room = backlog.room.clone().acquire_many_owned(records).await;
             (room.expect("it is never closed"), backlog.open.read().await)
@@ -150,11 +162,11 @@ impl Served {
         let busy =
             |_| Error::Overloaded("the region's earlier writes are still being published".into());
         let (room, _open) = timeout(PATIENCE, turn).await.map_err(busy)?;
-        let version = self.log().submit(Write::Change(ticket, batch)).await?.version;
-        if let Some(version) = version {
+        let written = write.await?;
+        if let Some(version) = version_of(&written) {
             self.context.spawn(self.clone().free_once_published(version, room));
         }
-        Ok(version)
+        Ok(written)
     }
 
     /// If publishing fails, the room is freed all the same: confirming a write needs the log alone.

@@ -1,6 +1,7 @@
 //! Writes in format 2, which may arrive in any order and any number of times.
 
 mod back_office;
+mod busy_promotions;
 mod damage;
 mod damaged_logs;
 mod device;

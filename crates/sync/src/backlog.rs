@@ -98,7 +98,9 @@ impl<T: Tablet> Syncer<T> {
         });
         let answer = answer.inspect_err(|failure| {
             self.note_failed_upload(uploads, &backlog.destination, failure);
-            doubt_after(failure).into_iter().for_each(|doubt| uploads.pace.doubt_streams(doubt));
+            doubt_after(failure, backlog.answered > 1)
+                .into_iter()
+                .for_each(|doubt| uploads.pace.doubt_streams(doubt));
         })?;
         backlog.answered += 1;
         if backlog.answered > 1 {
@@ -132,9 +134,10 @@ impl<T: Tablet> Syncer<T> {
     }
 }
 
-fn doubt_after(failure: &Failure) -> Option<Doubt> {
+fn doubt_after(failure: &Failure, has_worked: bool) -> Option<Doubt> {
     match failure {
         Failure::Cut(_) => Some(Doubt::Slight),
+        Failure::Stalled if has_worked => Some(Doubt::Certain),
         Failure::Stalled | Failure::Unusable(_) | Failure::Status { message: None, .. } => {
             Some(Doubt::Strong)
         }

@@ -41,7 +41,7 @@ const FIRST_FRAME_BYTES: usize = 4 << 10;
 /// More than the most questions that a request may have take.
 const MOST_QUESTION_BYTES: usize = 32 << 10;
 /// Streams are rested once this much speaks against them.
-const DOUBTS_TO_REST: u32 = 2 * Doubt::Strong as u32;
+const DOUBTS_TO_REST: u32 = Doubt::Certain as u32;
 /// Their first rest, and their longest. Each further doubt doubles it.
 const FIRST_REST: Duration = Duration::from_secs(15);
 const LONGEST_REST: Duration = Duration::from_secs(1800);
@@ -77,6 +77,8 @@ pub enum Doubt {
     Slight = 1,
     /// It got no reply, or a proxy's, or its bytes stopped arriving.
     Strong = 6,
+    /// They stopped after it had worked, so that the next one would clear a lesser doubt.
+    Certain = 12,
 }
 
 /// What is known of the uplink.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
-use cellsync_protocol::v2::upload_stream::{Heartbeat, MAX_UNANSWERED};
+use cellsync_protocol::v2::upload_stream::Heartbeat;
 use tokio::time::Instant;
 
 use crate::UploadPiece;
@@ -23,6 +23,9 @@ const LEAST_WINDOW_BYTES: usize = 2 * TLS_RECORD_BYTES;
 const READ_AHEAD: Duration = Duration::from_secs(1);
 /// The speed is measured over this long, since bytes arrive in bursts.
 const MEASURED_OVER: Duration = Duration::from_secs(4);
+/// A stream has stalled once it has stood still for this long, and could have carried this much.
+const LEAST_STALL: Duration = Duration::from_secs(3);
+const STALL_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Window {
@@ -42,6 +45,8 @@ pub struct Window {
     marks: VecDeque<(Duration, u64)>,
     /// When bytes last arrived, or the node last had a whole upload to work on.
     progressed: Instant,
+    /// The speed as it was then.
+    speed_at_progress: Speed,
 }
 
 impl Window {
@@ -61,6 +66,7 @@ impl Window {
             received,
             marks,
             progressed,
+            speed_at_progress: speed,
         };
         window.push(first);
         window
@@ -74,9 +80,7 @@ impl Window {
 
     /// The next bytes that may be sent now.
     pub fn pop(&mut self) -> Option<UploadPiece> {
-        // nginx sends no more of a request once the node has begun its reply and stopped reading.
-        let readable = self.unanswered.get(MAX_UNANSWERED - 1).copied().unwrap_or(self.pushed);
-        let room = (self.allowed.min(readable).saturating_sub(self.given)) as usize;
+        let room = (self.allowed.min(self.pushed).saturating_sub(self.given)) as usize;
         let rest = self.waiting.front_mut().filter(|_| room > 0)?;
         let range = rest.range.start..rest.range.end.min(rest.range.start + room);
         rest.range.start = range.end;
@@ -99,8 +103,11 @@ impl Window {
     }
 
     /// Whether the node has been waiting for bytes, and none have arrived for longer than `patience`.
+    /// A fast link gets less time, as it is there that nginx stops passing a request on for good.
     pub fn is_stalled(&self, patience: Duration) -> bool {
-        self.progressed.elapsed() > patience
+        let waited = self.progressed.elapsed();
+        waited > patience
+            || (waited > LEAST_STALL && self.speed_at_progress.bytes_in(waited) > STALL_BYTES)
     }
 
     /// Notes that the reply has begun, and gives the round trip. That took one, or three with the
@@ -122,7 +129,7 @@ impl Window {
         let received = heartbeat.received.clamp(self.received, self.given);
         let in_hand = self.unanswered.iter().filter(|&&end| end <= received).count();
         if received > self.received || in_hand > 0 || self.is_all_answered() {
-            self.progressed = Instant::now();
+            (self.progressed, self.speed_at_progress) = (Instant::now(), self.speed);
         }
         self.received = received;
         if in_hand > 1 {

@@ -9,7 +9,9 @@ use std::time::Duration;
 use std::{io, thread};
 
 use axum::Router;
+use axum::response::IntoResponse;
 use axum::serve::Listener;
+use cellsync_server::ApiError;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -19,12 +21,15 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
 use crate::connections::{Activity, Connections};
 
 /// How long requests under way get to finish at a shutdown.
 const GRACE: Duration = Duration::from_secs(3);
+/// The others then get 503, which takes this long at most to send.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Any more connections than this share threads.
 const MAX_THREADS: usize = 16;
@@ -40,7 +45,7 @@ pub async fn serve(
     let (mut runtimes, graceful) = (Runtimes(vec![Runtime::start()?]), GracefulShutdown::new());
     let (mut connections, mut sweeps) =
         (Connections::default(), tokio::time::interval(SWEEP_EVERY));
-    let mut shutdown = pin!(shutdown);
+    let (mut shutdown, overdue) = (pin!(shutdown), watch::Sender::new(false));
     loop {
         let stream = tokio::select! {
             // This `accept` waits out errors, such as a lack of file descriptors.
@@ -56,7 +61,8 @@ pub async fn serve(
             () = &mut shutdown => break,
         }
         let activity = Activity::new();
-        let served = serve_connection(stream, router.clone(), graceful.watcher(), activity.clone());
+        let ends = (graceful.watcher(), overdue.subscribe());
+        let served = serve_connection(stream, router.clone(), ends, activity.clone());
         let task = runtimes.least_busy().spawn(async move {
             if let Err(error) = served.await {
                 tracing::debug!(%error, "a connection failed");
@@ -65,14 +71,18 @@ pub async fn serve(
         connections.add(activity, task);
     }
     drop(listener);
-    let _ = tokio::time::timeout(GRACE, graceful.shutdown()).await;
+    let mut closed = pin!(graceful.shutdown());
+    if timeout(GRACE, &mut closed).await.is_err() {
+        overdue.send_replace(true);
+        _ = timeout(LAST_ANSWERS, closed).await;
+    }
     Ok(())
 }
 
 async fn serve_connection(
     stream: io::Result<std::net::TcpStream>,
     router: Router,
-    watcher: Watcher,
+    (watcher, overdue): (Watcher, watch::Receiver<bool>),
     activity: Activity,
 ) -> io::Result<()> {
     let stream = TcpStream::from_std(stream?)?;
@@ -84,8 +94,17 @@ async fn serve_connection(
         if !activity.has_key() {
             request.extensions_mut().insert(activity.clone());
         }
-        let answer = router.call(request);
-        async move { answer.await.inspect(|_| activity.set_answering(false)) }
+        let (answer, mut overdue) = (router.call(request), overdue.clone());
+        async move {
+            let answer = tokio::select! {
+                biased;
+                answer = answer => answer,
+                _ = overdue.wait_for(|&is_overdue| is_overdue) => {
+                    Ok(ApiError::unavailable("the device is shutting down").into_response())
+                }
+            };
+            answer.inspect(|_| activity.set_answering(false))
+        }
     });
     let connection = http1::Builder::new()
         .max_buf_size(BUFFER_BYTES)

@@ -58,6 +58,13 @@ def as_names(one_or_many: str | Iterable[str]) -> list[str]:
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
+def as_regions(regions: str | Iterable[str]) -> list[str]:
+    """A device's regions, of which it writes to the first."""
+    if isinstance(regions, set | frozenset) and len(regions) > 1:
+        raise InvalidError("the order of a device's regions matters, and a set has none")
+    return as_names(regions)
+
+
 def is_table(given: object) -> bool:
     # A series has an attribute for each of its labels.
     return hasattr(type(given), "columns")

@@ -147,7 +147,10 @@ class Connection:
                     preload_content=not stream,
                     timeout=urllib3.Timeout(connect=_CONNECT_S, read=read_s),
                 )
-                if not stream and _is_cut(response):
+                is_streamed = stream and response.status == 200
+                if stream and not is_streamed:
+                    response.read(cache_content=True)
+                if not is_streamed and _is_cut(response):
                     raise urllib3.exceptions.ProtocolError("its answer broke off")
                 if response.status == _RUNNING:
                     self._check_origin(self._decode(response).get("state") == "running")

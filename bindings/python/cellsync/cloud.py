@@ -19,7 +19,7 @@ from urllib.parse import quote, urlencode
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._convert import as_column, as_matrix, as_names, as_vector, to_json
+from ._convert import as_column, as_matrix, as_names, as_regions, as_vector, to_json
 from ._enrolments import Roster, enrolment_requests
 from ._http import LAYOUT, Connection, save_stream
 from .errors import CloudError, Error, InvalidError
@@ -347,7 +347,7 @@ class Cloud:
         The records that match the filter `first` are downloaded before the rest.
         """
         options = {} if first is None else {"first": first}
-        device = {"name": name, "regions": as_names(regions), "replace": replace, **options}
+        device = {"name": name, "regions": as_regions(regions), "replace": replace, **options}
         return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
     def enroll_many(
@@ -397,7 +397,7 @@ class Cloud:
         options: dict[str, Any] = {} if first is None else {"first": first}
         if drop_first:
             options["drop_first"] = True
-        self._http.write("PUT", _path("devices", name), regions=as_names(regions), **options)
+        self._http.write("PUT", _path("devices", name), regions=as_regions(regions), **options)
 
     # `wipe`: Off by default, as the tablet must download everything again if it returns to use. It
     # takes the records off a tablet, which is no gain to measure. Turn it on for one that is lost

@@ -117,10 +117,6 @@ pub async fn verify(dir: PathBuf) -> Result<(Vec<String>, String)> {
 
 /// Writes a closed tablet's captures, as JSON Lines.
 pub async fn export(dir: &Path, out: &Path) -> Result<()> {
-    ensure!(
-        !out.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet")),
-        "only `cellsync export --device` writes Parquet: end the name in .jsonl"
-    );
     let paths = (dir.to_owned(), out.to_owned());
     let exported =
         waiting("exporting", spawn_blocking(|| Device::export(paths.0, paths.1))).await?;

@@ -17,6 +17,7 @@ use cellsync_host::{
     Host, RealDisk, WholeFile, block_sigpipe, lower_priority, with_default_floats,
 };
 use cellsync_protocol::Collection;
+use cellsync_protocol::json_text::names_other_format;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -236,6 +237,13 @@ impl Device {
     /// It has every capture that wasn't deleted, overwritten or promoted, and whose original is kept.
     pub fn export(dir: impl AsRef<Path>, out: impl AsRef<Path>) -> Result<Exported> {
         let out = out.as_ref();
+        let ending = out.extension().unwrap_or_default().to_string_lossy();
+        if names_other_format(&ending) {
+            return Err(Error::Invalid(format!(
+                "this writes JSON Lines, and not .{ending}: end the name in .jsonl, or use \
+                 `cellsync export --device` for Parquet or gzip"
+            )));
+        }
         let unwritable = |cause| Error::Invalid(format!("cannot write {}: {cause}", out.display()));
         let mut file = WholeFile::create(out).map_err(unwritable)?;
         let exported =

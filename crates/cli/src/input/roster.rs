@@ -137,8 +137,11 @@ impl Header {
     }
 }
 
-/// The positions of the cells that are one of `headings`, apart from case, digits and punctuation.
+/// The positions of the cells that are one of `headings`, apart from case and punctuation. Only
+/// regions are numbered: `tablet-1` is a name.
 fn columns(row: &StringRecord, headings: &[&str]) -> Vec<usize> {
-    let letters = |at: usize| row[at].to_lowercase().replace(|c: char| !c.is_alphabetic(), "");
+    let is_ignored =
+        |c: char| !c.is_alphanumeric() || c.is_numeric() && headings == REGION_HEADINGS;
+    let letters = |at: usize| row[at].to_lowercase().replace(is_ignored, "");
     (0..row.len()).filter(|&at| headings.contains(&&letters(at)[..])).collect()
 }

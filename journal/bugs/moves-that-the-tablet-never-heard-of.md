@@ -6,7 +6,7 @@
 
 **Cause.** The cloud worked out from the orders alone which regions a tablet still searched.
 
-**Fix.** The control log also keeps what polls have shown: `crates/cloud/src/control/holdings.rs`. A tablet that lacks a new region, and polls an old one with a version that the cloud has published, is served that region again. An empty tablet with a new token can't name such a version. An order to drop ends when every dropped region is given back.
+**Fix.** The control log also keeps what polls have shown: `crates/cloud/src/control/holdings.rs`. A tablet that lacks a new region, and polls an old one with a version that the cloud has published, is served that region again. An empty tablet with a new token can't name such a version. An order to drop ends with the next reassignment, and is given again if the tablet then polls a region that it should have dropped.
 Having the tablet drop an unserved region was tried first, and emptied tablets in ordinary moves.
 
 **Tests.** `crates/field/tests/field/tablets/moves.rs`, and `a_new_token_is_served_an_old_region_only_if_it_has_a_version_of_that`.

@@ -53,11 +53,18 @@ impl Control {
         self.holdings.get(name).is_some_and(|holdings| !holdings.left.is_empty())
     }
 
-    /// Whether a device that becomes `new` gets back every region that it was ordered to drop.
-    pub(super) fn takes_back_drop(&self, name: &str, new: &Device) -> bool {
-        self.holdings.get(name).is_some_and(|Holdings { dropped, .. }| {
-            !dropped.is_empty() && dropped.iter().all(|region| new.reads(region))
-        })
+    /// The edit that repeats an order to drop `region`, for a device which turns out not to have heard it.
+    pub fn repeated_drop(&self, name: &str, region: &str) -> Option<Edit> {
+        let is_due = self.holdings.get(name)?.dropped.contains(region) && !self.drops_first(name);
+        is_due.then(|| Edit::Move(name.into(), MoveEdit::DropFirst))
+    }
+
+    /// Whether a device that becomes `new` will show by its first polls that it has missed an order to
+    /// drop. A new token would have it begin with its new regions.
+    pub(super) fn will_show_missed_drop(&self, name: &str, new: &Device) -> bool {
+        self.holdings.get(name).is_some_and(|holdings| !holdings.dropped.is_empty())
+            && self.devices.get(name).is_some_and(|old| old.secret == new.secret)
+            && !new.is_revoked()
     }
 
     /// Takes in that a device is about to become `new`.

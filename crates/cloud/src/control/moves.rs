@@ -72,8 +72,7 @@ impl Control {
     pub fn keeping_moves(&self, edits: Vec<Edit>) -> Vec<Edit> {
         let with_move = |edit: Edit| {
             let Edit::Device(name, new) = &edit else { return vec![edit] };
-            // Only its arrival shows that the tablet has heard the order.
-            let is_in_force = self.drops_first(name) && !self.takes_back_drop(name, new);
+            let is_in_force = self.drops_first(name) && !self.will_show_missed_drop(name, new);
             let order = is_in_force.then(|| Edit::Move(name.clone(), MoveEdit::DropFirst));
             [edit].into_iter().chain(order).collect()
         };

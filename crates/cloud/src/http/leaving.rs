@@ -21,7 +21,8 @@ use crate::{Error, Result};
 const TIME_TO_LEAVE: Duration = Duration::from_hours(30 * 24);
 
 /// Has `region` served again to a device that `holds` a version of it, if the device has yet to get the
-/// regions that replace it. It then returns the device's new access.
+/// regions that replace it. One that should have dropped it is told so again. Either way it returns the
+/// device's new access.
 pub(super) async fn resume_move(
     cloud: &Cloud,
     access: &Access,
@@ -29,20 +30,36 @@ pub(super) async fn resume_move(
     headers: &HeaderMap,
     holds: Option<Held>,
 ) -> Answer<Option<Access>> {
-    let edit = |control: &Control| control.resumed_move(&access.device, region);
-    // Anyone can name the manifest of version 0.
-    let Some(held) = holds.filter(|it| it.version > 0 && edit(access.control()).is_some()) else {
-        return Ok(None);
+    let name = &access.device;
+    let resumes = access.control().resumed_move(name, region).is_some()
+        && is_published(cloud, access, region, holds).await?;
+    let edit = |control: &Control| {
+        control
+            .resumed_move(name, region)
+            .filter(|_| resumes)
+            .or(control.repeated_drop(name, region))
     };
-    let served = cloud.served(access.control(), region)?;
-    match served.publication.has_version(held.version, Some(held.digest)).await {
-        Ok(true) => {}
-        // A device must be able to leave a region that is damaged.
-        Ok(false) | Err(Error::Damaged(_)) => return Ok(None),
-        Err(error) => Err(error)?,
+    if edit(access.control()).is_none() {
+        return Ok(None);
     }
     cloud.edit(None, |control| Ok(Vec::from_iter(edit(control)))).await?;
     Access::likely(cloud, Need::Token, headers).await.map(Some)
+}
+
+/// Whether a device `holds` a version that only a reader of `region` can name.
+async fn is_published(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    holds: Option<Held>,
+) -> Result<bool> {
+    let Some(held) = holds.filter(|held| held.version > 0) else { return Ok(false) };
+    let served = cloud.served(access.control(), region)?;
+    match served.publication.has_version(held.version, Some(held.digest)).await {
+        // A device must be able to leave a region that is damaged.
+        Err(Error::Damaged(_)) => Ok(false),
+        is_published => is_published,
+    }
 }
 
 /// Whether a device is leaving `region`, and has had its time for that. It is then ordered to drop it.

@@ -418,6 +418,19 @@ async fn only_a_tablet_that_lacks_receipts_which_are_gone_from_the_log_too_is_to
     check_goes_on(&mut world, &node, in_step).await;
 }
 
+/// A known issue: without those receipts, it would go on searching its own copies of deleted captures.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "under a new name")]
+async fn a_tablet_whose_receipts_are_gone_from_the_log_too_goes_on_getting_deletes() {
+    let (mut world, behind) = written_region().await;
+    let collected = world.model.lock().commits.len() as u64 - 3;
+    let node = node_without(&mut world, |trees| [&trees.receipts_v1]).await;
+    world.log([Change::Delete("0".into())]);
+    let (region, log) = (node.region(REGION), CollectedUpTo(&world.model, collected));
+    region.publish(&log, Goal::Version(world.head())).await.unwrap();
+    region.next("ada", &behind.poll(), world.head()).await.unwrap();
+}
+
 /// A region that has published patches of the record 0, whose original is lost, and of the sound 145.
 /// It comes with a backup from before the loss.
 async fn patched_after_loss() -> (World, Tablet, BTreeMap<Path, Bytes>) {

@@ -198,6 +198,10 @@ async fn drop_first_ends_the_old_regions_at_once_and_lasts_until_the_device_has_
     assert!(!is_served(&device, &node, &holds).await);
 
     let west = device.move_to(&node, "west").await;
+    assert!(!west.poll(&node, &Poll::default()).await.standing.drop_first);
+    // That poll shows that the device has missed the order.
+    assert!(device.poll(&node, &holds).await.standing.drop_first);
+    assert!(!is_served(&device, &node, &holds).await);
     assert!(west.poll(&node, &Poll::default()).await.standing.drop_first);
     west.poll(&node, &west.poll_after_step(&node).await).await;
     let south = device.move_to(&node, "south").await;

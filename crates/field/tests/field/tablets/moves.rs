@@ -104,3 +104,17 @@ async fn an_old_regions_deletes_keep_coming_though_its_move_has_ended_unheard() 
     let found = tablet.found();
     assert!(!found.contains(&7) && found.contains(&8) && found.contains(&500));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_that_was_carried_out_leaves_the_next_move_as_it_would_be() {
+    let (site, tablet) = tablet_about_to_move().await;
+    site.call("PUT", "devices/t", json!({"regions": ["b"], "drop_first": true})).await;
+    sync_a_little(&tablet).await;
+    let bundle = site.fetch("GET", "regions/b/bundle", json!(null)).await;
+    tablet.engine.seed(&cellsync_replica::Bundle::open(bundle).unwrap()).await.unwrap();
+    site.call("PUT", "devices/t", json!({"regions": ["c"]})).await;
+    sync_a_little(&tablet).await;
+    assert!(
+        tablet.engine.get("r7").unwrap().is_none() && tablet.engine.get("r1000").unwrap().is_some()
+    );
+}

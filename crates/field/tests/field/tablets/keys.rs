@@ -205,7 +205,9 @@ async fn a_large_add_over_promoted_captures_is_refused_and_leaves_no_search_with
     tablet.sync().await;
 
     let vectors = Vec::from_iter((400..700).map(|number| vector(number, 8)));
-    let captures = keys.iter().zip(&vectors).map(|(key, vector)| Capture::new(vector).key(key));
+    let payloads = Vec::from_iter((400..700).map(|number| number.to_string()));
+    let captures =
+        (0..300).map(|at| Capture::new(&vectors[at]).key(&keys[at]).payload(&payloads[at]));
     let (captures, engine) = (Vec::from_iter(captures), &tablet.engine);
     std::thread::scope(|scope| {
         let adding = scope

@@ -915,4 +915,5 @@ components:
           enum: [change, import, promote, ack, rollback, set_region, delete_region, set_collection, enroll,
                  reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device]
         region: {type: [string, "null"], description: "The region written to, or the device's first."}
+        other_regions: {type: array, items: {type: string}, description: "The device's other regions, and those that the write took from it. Absent if there are none."}
         subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name."}

@@ -57,6 +57,9 @@ pub struct AuditEntry {
     pub action: Action,
     /// The region that it wrote to, or the first region of the device that it concerns.
     pub region: Option<String>,
+    /// That device's other regions, and those that the write took from it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_regions: Vec<String>,
     /// The name of the device, or the id of the key, that it concerns.
     pub subject: Option<String>,
 }

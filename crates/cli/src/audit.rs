@@ -33,7 +33,10 @@ impl Args {
             let mut page = ask(cloud.audit(after.as_deref())).await?;
             // A busy cloud may never give an empty page.
             let is_last = page.entries.len() < MAX_RECORDS;
-            page.entries.retain(|entry| self.region.is_none() || entry.region == self.region);
+            if let Some(region) = &self.region {
+                page.entries
+                    .retain(|it| it.region == self.region || it.other_regions.contains(region));
+            }
             is_empty &= page.entries.is_empty();
             if self.json {
                 for entry in &page.entries {

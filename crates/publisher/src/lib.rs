@@ -41,6 +41,7 @@ mod snapshot;
 mod steps;
 mod storage;
 mod stored_pack;
+mod take_back;
 #[cfg(test)]
 mod tests;
 mod timestamps;

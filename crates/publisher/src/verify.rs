@@ -52,22 +52,23 @@ impl Publication {
         Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
     }
 
-    /// Reads the snapshots from the number `first` on, and what the newest has that the one before
-    /// `first` lacks.
+    /// Reads the snapshots from the number `first` on, and what they have that the one before lacks.
     pub async fn verify_from(&self, first: u64) -> Result<()> {
-        self.chain.verify_from(first, |_| Vec::new()).await?;
-        let (blobs, newest) = (&self.blobs.uncached(), self.refresh().await?);
-        let mut seen = BTreeSet::new();
+        let (blobs, mut seen) = (&self.blobs.uncached(), BTreeSet::new());
         if first > self.chain.floor().await? {
             let before = &self.chain.read(first - 1, first - 1).await?[0].entry;
             let indexes =
                 before.every_tree().into_values().flat_map(Tree::runs).map(|run| run.index);
             seen.extend(indexes.chain(before.centroids).map(|it| (it.blob, it.checksum)));
         }
-        match read_unseen(blobs, &newest, &Mutex::new(seen)).await {
-            Err(Error::Gone(cause)) => Err(Error::Damaged(cause)),
-            read => read,
-        }
+        let seen = &Mutex::new(seen);
+        let check = |slot: Arc<Slot<Snapshot>>| async move {
+            match read_unseen(blobs, &slot.entry, seen).await {
+                Err(Error::Gone(cause)) => Err(Error::Damaged(cause)),
+                read => read,
+            }
+        };
+        self.chain.verify_slots(first, |_| Vec::new(), check).await.map(drop)
     }
 
     /// Checks the chain, and returns the first fault in what its snapshots have and the newest lacks.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_admin::{Action, RegionSettings};
 use cellsync_protocol::v1::Position;
-use cellsync_protocol::v2::{Timestamp, Write};
+use cellsync_protocol::v2::{Timestamp, Write, WriteId};
 use cellsync_protocol::{Collection, Digest, StreamId, capture_id};
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
@@ -88,6 +88,8 @@ pub struct SentRun {
     pub earlier_adds_up_to: u64,
     /// The write that had to be logged before it.
     pub after: Option<Position>,
+    /// As in [`LoggedUpload`].
+    pub awaited: Vec<WriteId>,
     /// There is at least one.
     pub writes: Vec<SentWrite>,
     /// As the device sealed them, each with the numbers of its writes. Deletes alone may have none.
@@ -177,6 +179,7 @@ impl SentRun {
             cloud_time,
             earlier_adds_up_to,
             after,
+            awaited: upload.awaited.clone(),
             writes,
             frames,
         })

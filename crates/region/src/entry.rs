@@ -15,7 +15,7 @@ use super::bodies::Source;
 use super::carried::Carried;
 use super::id_index::Fingerprint;
 use super::lost_time::Rewind;
-use super::{Cursor, Stream, Timestamps};
+use super::{Cursor, DeviceTimes, Stream, Timestamps};
 use crate::Author;
 use crate::uploads::ObjectName;
 use crate::verdicts::Verdict;
@@ -106,6 +106,10 @@ pub enum Op {
     DeletedBefore {
         slot: u64,
         captures: u64,
+        /// Each device's held captures end up to this time, even those whose slots are collected.
+        /// Release 0.3.0 skips it.
+        #[serde(default)]
+        held_until: DeviceTimes,
     },
     /// No later slot has frames from a lower generation of this device's uploads in format 1.
     Generation {

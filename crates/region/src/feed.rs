@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cellsync_protocol::Digest;
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +48,7 @@ pub struct Cursor {
 impl Cursor {
     fn new(passed: u64, slot: &Slot<Entry>, head: &Head) -> Cursor {
         let Digest([a, b, c, d, ..]) = slot.digest;
-        let salt = head.state.lost_times.salt(slot.number) as u32;
+        let salt = head.state.lost_times.salt(slot.number, passed) as u32;
         Cursor { passed, slot: slot.number, check: u32::from_be_bytes([a, b, c, d]) ^ salt }
     }
 
@@ -160,14 +161,18 @@ impl Replay {
         mut slots: Slots,
         end: u64,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
-        let mut page = Vec::new();
+        let (mut page, start) = (Vec::new(), cursor.passed);
         while let Some(last) = slots.last().map(|slot| slot.number) {
             let wanted = cursor.passed..end;
             slots.retain(|slot| !overlap(&wanted, &slot.entry).is_empty());
             if let Some(newest) = slots.last() {
                 cursor = Cursor::new(overlap(&wanted, &newest.entry).end, newest, head);
             }
-            let reads = try_join_all(slots.into_iter().map(|slot| self.read(slot, wanted.clone())));
+            let reads = try_join_all(slots.into_iter().map(|slot| {
+                let places =
+                    slot.entry.captures.saturating_sub(start)..slot.entry.captures_after() - start;
+                self.read(slot, wanted.clone()).map_err(|error| with_way_past(error, places))
+            }));
             let following = self.following(head, last, cursor.passed..end);
             let (read, next) = tokio::try_join!(biased; reads, following).map_err(overtaken)?;
             page.extend(read.into_iter().flatten());
@@ -274,6 +279,15 @@ impl Region {
     pub(super) async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
         Ok(self.log.read(number, number).await?.remove(0))
     }
+}
+
+/// Has an `error` say how a reader gets past the captures at these `places` after its cursor.
+fn with_way_past(error: Error, Range { start, end }: Range<u64>) -> Error {
+    let Error::Damaged(fault) = error else { return error };
+    Error::Damaged(format!(
+        "{fault}. Copy that from a backup, or else read the {start} captures before it with `limit`, \
+         and go on with `skip={end}`"
+    ))
 }
 
 /// Those of the `wanted` captures that an entry has.

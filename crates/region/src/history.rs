@@ -59,6 +59,8 @@ pub enum Change {
     Remove { id: String, by: Writer },
     /// A lost history ended the captures with this id. A record with it stays.
     EndCapture(String),
+    /// A lost history ended each device's held captures up to a time. Records stay.
+    EndCaptures { times: DeviceTimes },
     /// A lost history held this capture, which was shared here some time `after` that version.
     Unshare { capture: PackedRecord, after: u64 },
 }

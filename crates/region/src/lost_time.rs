@@ -13,8 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{Entry, Op};
 use super::history::Change;
+use super::live_captures::Reach;
 use super::salvaged::jump_past;
-use super::{Act, Cursor, Head, Region, RegionState};
+use super::{Act, Cursor, Head, Region, RegionState, Replay};
+
+/// A search holds the vectors of all that it finds.
+const IDS_AT_ONCE: usize = 50_000;
 
 /// Ends the slots that were taken from a lost store. It holds what goes back to the backup's.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +33,9 @@ pub struct Rewind {
     /// The backup's own, which a restore of an older one may have replaced. Release 0.3.0 doesn't say.
     #[serde(default)]
     lost_times: Option<LostTimes>,
+    /// As in [`LostTime`].
+    #[serde(default)]
+    first_unpromoted: Option<u64>,
 }
 
 /// Each stretch of a log between a backup and its restore, oldest first.
@@ -39,6 +46,9 @@ pub struct LostTimes(Vec<LostTime>);
 struct LostTime {
     slots: RangeInclusive<u64>,
     versions: RangeInclusive<u64>,
+    /// The place in the feed of the first of the backup's captures that these slots promoted.
+    #[serde(default)]
+    first_unpromoted: Option<u64>,
 }
 
 impl LostTime {
@@ -49,7 +59,7 @@ impl LostTime {
 
 impl LostTimes {
     pub fn has_slot(&self, slot: u64) -> bool {
-        self.salt(slot) != 0
+        self.0.iter().any(|lost| lost.has_slots() && lost.slots.contains(&slot))
     }
 
     pub fn has_version(&self, version: u64) -> bool {
@@ -58,12 +68,16 @@ impl LostTimes {
 
     /// Adds versions that mean one thing here, and another in a lost history. Their slots still count.
     pub(super) fn add_reused(&mut self, versions: RangeInclusive<u64>) {
-        self.0.push(LostTime { slots: 0..=0, versions });
+        self.0.push(LostTime { slots: 0..=0, versions, first_unpromoted: None });
     }
 
-    /// What tells a cursor into `slot` from one that was given before the restore.
-    pub fn salt(&self, slot: u64) -> u64 {
-        let lost = self.0.iter().find(|lost| lost.slots.contains(&slot));
+    /// What tells a cursor into `slot`, which has `passed` some captures, from one that was given before
+    /// the restore. A reader that went on from that would miss captures or undone promotions.
+    pub fn salt(&self, slot: u64, passed: u64) -> u64 {
+        let lost = self.0.iter().rfind(|lost| {
+            lost.slots.contains(&slot)
+                || (slot < *lost.slots.end() && lost.first_unpromoted.is_some_and(|it| it < passed))
+        });
         lost.map_or(0, |lost| *lost.slots.end())
     }
 }
@@ -96,11 +110,25 @@ impl RegionState {
         self.lost_times.0.push(LostTime {
             slots: rewind.backup_slot + 1..=slot,
             versions: rewind.backup_version + 1..=self.version,
+            first_unpromoted: rewind.first_unpromoted,
         });
         (self.epoch, self.acknowledged) = (rewind.epoch, rewind.acknowledged);
         for (period, slots) in &rewind.upload_periods {
             self.upload_periods.entry(*period).or_insert_with(|| slots.clone());
         }
+    }
+}
+
+impl Replay {
+    /// The place in the feed of the first of `ids` that is a live held capture at `head`.
+    pub async fn first_held(&self, head: &Head, ids: &[String]) -> Result<Option<u64>> {
+        let (floor, mut first) = (self.region.log.floor().await?, None);
+        for ids in ids.chunks(IDS_AT_ONCE) {
+            let (ids, reach) = (ids.iter().cloned().collect(), Reach::of(head, None));
+            let found = self.find_captures(&ids, reach, floor..=head.slot).await?;
+            first = found.live().map(|(held, _)| held.place).chain(first).min();
+        }
+        Ok(first)
     }
 }
 
@@ -113,7 +141,13 @@ impl Region {
 
     /// Takes the `lost` store's slots from the `backup`'s head up to `end`, as a lost time. It returns
     /// false if another write has come first. The objects of uploads must have been copied.
-    pub async fn graft(self: &Arc<Self>, backup: &Head, lost: &Region, end: &Head) -> Result<bool> {
+    pub async fn graft(
+        self: &Arc<Self>,
+        backup: &Head,
+        lost: &Region,
+        end: &Head,
+        first_unpromoted: Option<u64>,
+    ) -> Result<bool> {
         let archives = self.archives_after(backup, end);
         self.context.store.copy_from(&lost.context.store, archives).await?;
         let rewind = Rewind {
@@ -123,6 +157,7 @@ impl Region {
             acknowledged: backup.state.acknowledged,
             upload_periods: backup.state.upload_periods.clone(),
             lost_times: Some(backup.state.lost_times.clone()),
+            first_unpromoted,
         };
         let closing = Entry {
             ops: vec![Op::Rewind(rewind), jump_past(end.state.version)],

@@ -178,6 +178,9 @@ fn decode(
             Op::Restore { .. } => changes.push(unstamped(Change::Restore)),
             Op::Rollback { to, .. } => changes.push(unstamped(Change::Rollback(Undo::to(*to)))),
             Op::Delete { .. } => changes.push(unstamped(Change::Clear { times: times() })),
+            Op::DeletedBefore { held_until, .. } => {
+                changes.push(unstamped(Change::EndCaptures { times: held_until.clone() }))
+            }
             Op::Carried(carried) => {
                 // An overtaken upload's frames are only for the feed.
                 op.sources(false).iter().for_each(|_| _ = body());
@@ -191,7 +194,6 @@ fn decode(
             | Op::Fence { .. }
             | Op::Generation { .. }
             | Op::Rewind(_)
-            | Op::DeletedBefore { .. }
             | Op::Reused(_) => {}
         }
         let after = op.version_after(commit.version);

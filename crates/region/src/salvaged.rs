@@ -3,7 +3,7 @@
 //! It is decided against one head, and holds only if it wins the very next slot.
 
 use cellsync_admin::{Action, RegionSettings};
-use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, split_capture_id};
 use cellsync_store::Result;
 use cellsync_store::log::Body;
@@ -13,7 +13,7 @@ use super::carried::{Carried, Effect, Removal, Writer};
 use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
 use super::history::{Change, Undo};
 use super::upload::bounds;
-use super::{Batch, Head, Region, RegionState, Stream, Timestamps};
+use super::{Batch, DeviceTimes, Head, Region, RegionState, Stream, Timestamps};
 use crate::{Author, KeyId};
 
 /// The lost store may have issued versions in slots that can't be read. It is a second's worth of
@@ -88,6 +88,10 @@ impl Salvaged {
         let device = self.state.devices.get(&sent.device);
         let is_archived = device.is_some_and(|it| it.stream(sent.stream).is_none())
             && *stream != Stream::default();
+        let is_awaited = |add: &WriteId| {
+            let known = device.and_then(|device| device.stream(add.stream));
+            known.is_none_or(|stream| !stream.logged.contains(add.seq))
+        };
         let upload = LoggedUpload {
             device: sent.device.clone(),
             shared: sent.shared,
@@ -95,7 +99,7 @@ impl Salvaged {
             cloud_time,
             earlier_adds_up_to: device.map_or(0, |device| device.highest_add_time),
             announced: Vec::new(),
-            awaited: Vec::new(),
+            awaited: sent.awaited.iter().copied().filter(is_awaited).collect(),
             recalled: Vec::from_iter(is_archived.then(|| (sent.stream, stream.clone()))),
         };
         self.push(match effect {
@@ -173,11 +177,12 @@ impl Salvaged {
         &mut self,
         ids: Vec<String>,
         first_kept: Option<(u64, u64)>,
+        held_until: DeviceTimes,
         timestamps: Timestamps,
         origin: u64,
     ) {
         let (slot, captures) = first_kept.unwrap_or((self.head.slot + 1, self.state.captures));
-        self.push_from(origin, |_| Op::DeletedBefore { slot, captures });
+        self.push_from(origin, |_| Op::DeletedBefore { slot, captures, held_until });
         self.push(Op::Reused(0..=self.state.version));
         let body = self.body.push([Batch::of_deletes(ids).bytes]);
         self.push_from(origin, |request| Op::Change { request, body, upserts: false, timestamps });

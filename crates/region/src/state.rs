@@ -189,7 +189,7 @@ impl RegionState {
                 self.captures_at_deletion = Some(self.captures);
                 self.keep_captures = DEFAULT_KEEP_CAPTURES;
             }
-            &Op::DeletedBefore { slot, captures } => {
+            &Op::DeletedBefore { slot, captures, .. } => {
                 (self.deleted_slot, self.captures_at_deletion) = (slot, Some(captures));
             }
             Op::Rewind(rewind) => self.rewind(slot, rewind),

@@ -1,5 +1,6 @@
 //! The audit's own log, `audit/`, and the notes that wait to be copied into it.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,9 @@ pub(crate) struct Event {
     pub action: Action,
     pub region: Option<String>,
     pub subject: Option<String>,
+    /// A device's other regions, and those that it has just lost. Its [`Round`] stores them.
+    #[serde(skip)]
+    pub other_regions: Vec<String>,
 }
 
 /// An event that waits to be copied.
@@ -64,6 +68,26 @@ pub(crate) struct Round {
     pub events: Vec<Event>,
     /// If a restore by release 0.2.0 wrote it: a lost history may have had other slots after this one.
     pub common_slot: Option<u64>,
+    /// Those of each event that has any, by its place. The layout of an event is frozen.
+    #[serde(default)]
+    pub other_regions: BTreeMap<usize, Vec<String>>,
+}
+
+impl Round {
+    /// Readies its events to be stored.
+    pub fn finish(&mut self) {
+        self.events.sort_by_key(|event| event.at);
+        let regions = self.events.iter().map(|event| event.other_regions.clone()).enumerate();
+        self.other_regions = regions.filter(|(_, regions)| !regions.is_empty()).collect();
+    }
+
+    /// Its events, as they were before they were stored.
+    pub fn whole_events(&self) -> impl Iterator<Item = Event> {
+        self.events.iter().enumerate().map(|(at, event)| Event {
+            other_regions: self.other_regions.get(&at).cloned().unwrap_or_default(),
+            ..event.clone()
+        })
+    }
 }
 
 same_layout!(Copied, Round);
@@ -226,9 +250,9 @@ impl AuditLog {
                 if is_foreign || first > slot.entry.events.len() {
                     return Err(foreign_cursor());
                 }
-                let unread = slot.entry.events.iter().enumerate().skip(first);
+                let unread = slot.entry.whole_events().enumerate().skip(first);
                 for (at, event) in unread.take(limit - events.len()) {
-                    events.push(event.clone());
+                    events.push(event);
                     next = Cursor { slot: slot.number, event: at + 1, check: Some(check) };
                 }
             }

@@ -16,6 +16,8 @@ mod old_layout;
 mod time_floors;
 mod witness;
 
+use std::collections::BTreeMap;
+
 pub(crate) use adopt::{Edited, Subject};
 use cellsync_admin::{CaptureMode, Role};
 use cellsync_protocol::Digest;
@@ -88,6 +90,9 @@ pub(crate) struct Entry {
     pub deletion: Option<(String, Deletion)>,
     /// What its request has decided, even if that needed no edit.
     pub subject: Option<Subject>,
+    /// By device, the regions that it takes away, for the audit. Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub regions_left: BTreeMap<String, Vec<String>>,
 }
 
 impl Entry {

@@ -1,14 +1,17 @@
 //! Copying admin writes into the audit from the logs that hold them, and reading it.
 
+use std::collections::BTreeMap;
+
 use cellsync_admin::{Action, Audit, AuditEntry};
+use cellsync_protocol::Digest;
 use cellsync_region::KeyId;
-use cellsync_store::log::{ATTEMPTS, Body, Slot};
+use cellsync_store::log::{ATTEMPTS, Body, Slot, State, Tip};
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
 use crate::audit::{AuditLog, Copied, Cursor, Event, Round};
-use crate::control::{Control, Edit, Entry};
+use crate::control::{Control, Edit, Entry, Subject};
 use crate::{Error, Result};
 
 const PARALLEL_REGIONS: usize = 32;
@@ -24,7 +27,7 @@ impl Cloud {
         let audit = scratch.as_ref().map_or(&self.audit, |scratch| &scratch.audit);
         let (mut events, mut next) = audit.page(after, limit).await?;
         if events.len() < limit {
-            audit.copying.run(|| self.copy_to_audit(audit)).await?;
+            audit.copying.run(|| self.copy_to_audit(audit, Vec::new())).await?;
             (events, next) = audit.page(after, limit).await?;
         }
         let control = &self.control.refresh().await?.state;
@@ -55,7 +58,7 @@ impl Cloud {
     pub async fn update_audit(&self) -> Result<()> {
         match self.scratch() {
             Some(_) => Ok(()),
-            None => self.audit.copying.run(|| self.copy_to_audit(&self.audit)).await,
+            None => self.audit.copying.run(|| self.copy_to_audit(&self.audit, Vec::new())).await,
         }
     }
 
@@ -64,7 +67,62 @@ impl Cloud {
         skipping_damage(self.update_audit().await).map(drop)
     }
 
-    async fn copy_to_audit(&self, audit: &AuditLog) -> Result<()> {
+    /// Lists the writes that a `lost` store's audit has or would have, and that this one would not.
+    /// Those are the writes with no slot, and those whose slots a restore couldn't graft.
+    pub(super) async fn adopt_audit(&self, lost: &Cloud) -> Result<()> {
+        let parting = self.audit.log.compare(&lost.audit.log).await;
+        let Some(parting) = skipping_damage(parting)? else { return Ok(()) };
+        let common = parting.common.unwrap_or(0);
+        let mut missing = lost.events_after(common, &parting.tip).await?;
+        let name = |it: &Event| {
+            Digest::of_value(&(
+                it.at.unix_ms,
+                it.key,
+                it.action,
+                &it.subject,
+                it.region.as_ref().filter(|_| it.subject.is_none()),
+            ))
+        };
+        let mut own = BTreeMap::<Digest, isize>::new();
+        for event in self.events_after(common, &*self.audit.log.refresh().await?).await? {
+            *own.entry(name(&event)).or_default() += 1;
+        }
+        missing.retain(|event| {
+            let left = own.entry(name(event)).or_default();
+            *left -= 1;
+            *left < 0
+        });
+        self.update_audit_for_restore(missing).await
+    }
+
+    /// Copies every write, together with `more`, though the cloud may be closed.
+    pub(super) async fn update_audit_for_restore(&self, more: Vec<Event>) -> Result<()> {
+        skipping_damage(self.copy_to_audit(&self.audit, more).await).map(drop)
+    }
+
+    /// What can be read of the audit after the slot `after`, and of all that its `tip` has yet to copy.
+    /// It writes nothing.
+    async fn events_after(&self, after: u64, tip: &Tip<Copied>) -> Result<Vec<Event>> {
+        let (log, mut copied, mut events) = (&self.audit.log, tip.state.clone(), Vec::new());
+        for number in (after + 1).max(log.floor().await?)..=tip.slot {
+            let slots = skipping_damage(log.read(number, number).await)?;
+            events.extend(slots.iter().flatten().flat_map(|slot| slot.entry.whole_events()));
+        }
+        let notes = self.audit.new_notes(&self.audit.note_names().await?, &copied).await?;
+        events.extend(notes.into_iter().map(|(_, event)| event));
+        // An audit that has not begun would start from here.
+        let mut is_over = tip.slot == 0;
+        while !is_over
+            && let Some((round, is_whole)) = skipping_damage(self.logged_since(&copied).await)?
+        {
+            copied.apply(tip.slot, &round);
+            events.extend(round.events);
+            is_over = is_whole;
+        }
+        Ok(events)
+    }
+
+    async fn copy_to_audit(&self, audit: &AuditLog, mut more: Vec<Event>) -> Result<()> {
         let mut lost_races = 0;
         while lost_races < ATTEMPTS {
             let (tip, names) = (audit.log.refresh().await?, audit.note_names().await?);
@@ -72,13 +130,14 @@ impl Cloud {
             let (notes, events): (_, Vec<_>) =
                 audit.new_notes(&names, &tip.state).await?.into_iter().unzip();
             round.notes = notes;
-            round.events.extend(events);
-            round.events.sort_by_key(|event| event.at);
+            round.events.extend(events.into_iter().chain(more.clone()));
+            round.finish();
             let is_empty = round.events.is_empty() && is_whole;
             if !is_empty && audit.log.append(&tip, round, Body::default()).await?.is_none() {
                 lost_races += 1;
                 continue;
             }
+            more.clear();
             audit.remove_notes(&names).await?;
             if is_whole {
                 return Ok(());
@@ -95,7 +154,7 @@ impl Cloud {
         for start in (first..=control.slot).step_by(CONTROL_SLOTS_AT_ONCE as usize) {
             let last = control.slot.min(start + CONTROL_SLOTS_AT_ONCE - 1);
             for slot in self.control.read(start, last).await? {
-                round.events.extend(control_events(&slot));
+                round.events.extend(control_events(&slot, &control.state));
             }
         }
         let read = |region: String| async move {
@@ -115,6 +174,7 @@ impl Cloud {
                 action: author.action,
                 region: Some(region.clone()),
                 subject: None,
+                other_regions: Vec::new(),
             }));
             round.region_slots.push((region, found.through));
             is_whole &= found.is_whole;
@@ -124,32 +184,49 @@ impl Cloud {
 }
 
 /// One event for each device and key that a slot edits, and one for the collection's settings.
-fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
-    let Entry { edits, author, .. } = &slot.entry;
-    let event = |action_in_0_1_0, region: Option<&String>, subject| Event {
+fn control_events(slot: &Slot<Entry>, newest: &Control) -> Vec<Event> {
+    let Entry { edits, author, subject, regions_left, .. } = &slot.entry;
+    let event = |action_in_0_1_0, regions: &[String], subject| Event {
         at: slot.moment(),
         key: author.map(|author| author.key).unwrap_or_default(),
         action: author.map_or(action_in_0_1_0, |author| author.action),
-        region: region.cloned(),
+        region: regions.first().cloned(),
+        other_regions: regions.iter().skip(1).cloned().collect(),
         subject,
     };
     let of_edit = |edit: &Edit| match edit {
         Edit::Device(name, device) => {
             let action = if device.is_revoked() { Action::Revoke } else { Action::SetDevice };
-            Some(event(action, device.regions.first(), Some(name.clone())))
+            let left = regions_left.get(name).map_or(&[][..], Vec::as_slice);
+            Some(event(action, &[&device.regions[..], left].concat(), Some(name.clone())))
         }
         Edit::Key(hash, role) => {
             let action = if role.is_some() { Action::CreateKey } else { Action::RevokeKey };
-            Some(event(action, None, Some(KeyId::of_hash(*hash).to_string())))
+            Some(event(action, &[], Some(KeyId::of_hash(*hash).to_string())))
         }
         _ => None,
     };
     let is_setting = |edit: &Edit| matches!(edit, Edit::Embedding(_) | Edit::DefaultCaptures(_));
-    let settings = edits.iter().any(is_setting).then(|| event(Action::SetCollection, None, None));
-    edits.iter().filter_map(of_edit).chain(settings).collect()
+    let settings = edits.iter().any(is_setting).then(|| event(Action::SetCollection, &[], None));
+    // It has changed only how the device gets its regions.
+    let reassignment = match subject {
+        Some(Subject::Assignment(name))
+            if !edits.is_empty() && edits.iter().all(|it| it.device().is_none()) =>
+        {
+            newest
+                .devices
+                .get(name)
+                .map(|it| event(Action::Reassign, &it.regions, Some(name.clone())))
+        }
+        _ => None,
+    };
+    edits.iter().filter_map(of_edit).chain(settings).chain(reassignment).collect()
 }
 
-fn entry(Event { at, key, action, region, subject }: Event, control: &Control) -> AuditEntry {
+fn entry(
+    Event { at, key, action, region, subject, other_regions }: Event,
+    control: &Control,
+) -> AuditEntry {
     let key_id = (key != KeyId::default()).then(|| key.to_string());
     let is_about_key = matches!(action, Action::CreateKey | Action::RevokeKey);
     let named =
@@ -161,6 +238,7 @@ fn entry(Event { at, key, action, region, subject }: Event, control: &Control) -
         key_id,
         action,
         region,
+        other_regions,
         subject,
     }
 }

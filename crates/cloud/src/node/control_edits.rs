@@ -49,8 +49,10 @@ impl Cloud {
         let (author, ticket) = (Some(ticket.author), is_repeatable.then_some(ticket));
         let verdict = ticket.map(|ticket| Verdict { request: ticket.request, version: Some(0) });
         let entry = |control: &Control| {
+            let edits = control.keeping_moves(decide(control)?);
             Ok(Entry {
-                edits: control.keeping_moves(decide(control)?),
+                regions_left: edits.iter().filter_map(|edit| regions_left(control, edit)).collect(),
+                edits,
                 author,
                 verdict,
                 deletion: None,
@@ -111,4 +113,12 @@ impl Cloud {
         let settled = control.recall(ticket.request).map(Hold::Settled);
         settled.or(is_unsearched.then_some(Hold::Unsearched))
     }
+}
+
+/// The device that an `edit` of `control` takes regions from, and those regions.
+fn regions_left(control: &Control, edit: &Edit) -> Option<(String, Vec<String>)> {
+    let Edit::Device(name, new) = edit else { return None };
+    let mut left = control.devices.get(name)?.regions.clone();
+    left.retain(|region| !new.reads(region));
+    (!left.is_empty()).then(|| (name.clone(), left))
 }

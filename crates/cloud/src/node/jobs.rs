@@ -34,7 +34,8 @@ impl Cloud {
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (at, region) = (self.context.now(), region.map(String::from));
-        self.audit.noted(request, Event { at, key, action, region, subject: None }, write).await
+        let event = Event { at, key, action, region, subject: None, other_regions: Vec::new() };
+        self.audit.noted(request, event, write).await
     }
 
     /// Retrains, unless an epoch has been trained since `request` first arrived. Then it only sees

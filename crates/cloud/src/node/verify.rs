@@ -23,7 +23,12 @@ impl Cloud {
         found.faults.extend(
             short_log("control", tip.0.slot, audited.control_slot).map(|fault| fault.to_string()),
         );
-        noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
+        let audit = noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
+        // Each release that names a history begins the audit before it takes a write.
+        let has_served = control.history().is_some() && control.collection().is_some();
+        if has_served && audit.is_some_and(|(tip, _)| tip.slot == 0) {
+            found.faults.push("all of audit/ is missing".into());
+        }
         noting_damage(self.context.store.verify_identity().await, &mut found)?;
         for name in [SALT, AUTHORITY] {
             // That checks its digest.

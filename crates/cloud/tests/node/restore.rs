@@ -1,6 +1,7 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
 mod absence;
+mod audits;
 mod backups;
 mod beginnings;
 mod branches;
@@ -9,6 +10,7 @@ mod damage;
 mod deleted_regions;
 mod exclusion;
 mod interrupted;
+mod late_writes;
 mod lost_time;
 mod model;
 mod notes;
@@ -16,6 +18,7 @@ mod parting;
 mod random;
 mod revivals;
 mod settings;
+mod slips;
 mod snapshots;
 mod sound_objects;
 mod unrestored;
@@ -53,6 +56,19 @@ async fn restore_accepting(node: &Member, lost: &Cluster, cause: &str) -> Carrie
 async fn assert_refused(node: &Member, line: &str, body: Value) {
     let (status, answer) = node.ask(line, body).await;
     assert!(status == 503 && answer.to_string().contains("cellsync restore"), "{line}: {answer}");
+}
+
+/// Sends `frames` at once, and again and again for as long as a restore has closed the cloud.
+async fn upload_through_closure(tablet: &Tablet, node: &Member, frames: &[Vec<u8>]) {
+    loop {
+        let answer = tablet.send(node, Tablet::body(&[], frames)).await;
+        if answer.status() == 200 {
+            return;
+        }
+        let refusal = String::from_utf8_lossy(answer.body());
+        assert!(answer.status() == 503 && refusal.contains("restore_needed"), "{refusal}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Those of `ids` that the region `north` has.
@@ -198,11 +214,7 @@ async fn a_reused_key_survives_a_tablet_that_sends_it_again_during_the_restore()
         *slow.link.write_delay.lock() = Duration::from_millis(100);
         let send_again = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            // The restore closes the snapshot until it ends.
-            while tablet.poll(&other, &Poll::default()).await == Err(503) {
-                wait(1).await;
-            }
-            tablet.upload(&other, &[], &frames).await
+            upload_through_closure(&tablet, &other, &frames).await
         };
         tokio::join!(biased; restore(&slow, &lost, false), send_again).0.unwrap();
         assert_eq!(present(&other, "t%2F1").await, "t%2F1", "after {delay_ms} ms");

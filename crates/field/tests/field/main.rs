@@ -14,6 +14,7 @@ mod listing;
 mod months;
 mod queries;
 mod regions;
+mod restored_deletions;
 mod roaming;
 mod rounds;
 mod sharing;

@@ -84,6 +84,7 @@ impl Draft<'_> {
                     self.clear().await?
                 }
                 Change::Unshare { .. } => self.snapshot.unshared_at = Some(self.version),
+                Change::EndCaptures { times } => Box::pin(self.end_captures(times)).await?,
                 Change::Restore => self.snapshot.restored_at = self.version,
                 _ => net.add(change),
             }

@@ -128,6 +128,30 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Ends each device's held captures up to its time, as the region's deletion would. That receipt
+    /// makes a device forget all others, so those of its ids follow again.
+    pub(super) async fn end_captures(&mut self, times: &DeviceTimes) -> Result<()> {
+        self.flush().await?;
+        for (name, &time) in times {
+            let (all, timestamp) = (CaptureKey::all_of(Key::of(name)), Timestamp::of_cloud(time));
+            let span = all.into()..=CaptureKey { id: Key(u64::MAX), ..all }.into();
+            let mut states = BTreeMap::from([(all, IdState::default())]);
+            for (key, state) in self.snapshot.trees.timestamps.read(&self.blobs, vec![span]).await?
+            {
+                states.insert(key.into(), decode_cbor(&state)?);
+            }
+            for (key, mut state) in states {
+                if state.vector.is_none() && state.winner < timestamp {
+                    state = IdState::deleted_at(timestamp);
+                    self.set_state(key, state);
+                }
+                let cleared = (key == all).then_some(Receipt::Cleared { timestamp: state.winner });
+                self.receipts.push(key.device, cleared.unwrap_or(state.receipt(key.id)));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn set_state(&mut self, key: CaptureKey, state: IdState) {
         self.edit_bytes += EDIT_BYTES;
         self.edits.timestamps.insert(key.into(), Some(encode_cbor(&state)));

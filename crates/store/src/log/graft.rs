@@ -81,6 +81,21 @@ impl<S: State> Log<S> {
         Ok(())
     }
 
+    /// Removes the slots after `tip`, which is one of the kept ones. It can be repeated.
+    pub async fn cut_after(&self, tip: &Tip<S>) -> Result<()> {
+        let (store, checkpoints) = (&self.context.store, self.checkpoints());
+        checkpoint::save(store, &checkpoints, tip).await?;
+        for number in
+            store.list_numbers(&checkpoints).await?.into_iter().filter(|&it| it > tip.slot)
+        {
+            store.delete(&numbered(&checkpoints, number)).await?;
+        }
+        for number in self.slots.list().await?.into_iter().rev().filter(|&it| it > tip.slot) {
+            self.slots.delete(number).await?;
+        }
+        self.refresh().await.map(drop)
+    }
+
     /// Whether a graft onto the slot `base` is under way, or was interrupted.
     pub(super) async fn is_grafting_after(&self, base: u64) -> Result<bool> {
         Ok(self.context.store.get_value(&self.graft_note()).await? == Some(base))

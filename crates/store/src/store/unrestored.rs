@@ -3,7 +3,7 @@
 //! A copy lacks the settings, assignments and deletes that came after it. So it takes no write and
 //! serves no device until it is restored, and its logs stay a prefix of the original's.
 
-use super::Store;
+use super::{Store, stored};
 use crate::{Error, Result};
 
 const MARK: &str = "unrestored-backup";
@@ -43,6 +43,17 @@ impl Store {
     /// Whether this is a copy that has taken no write, other than from a restore.
     pub async fn is_untouched_copy(&self) -> Result<bool> {
         Ok(self.is_unrestored().await? && self.get(&WRITTEN.into()).await?.is_none())
+    }
+
+    /// Notes in the mark of a copy that its restore is about to begin a history.
+    pub async fn mark_restore_ending(&self) -> Result<()> {
+        if self.is_unrestored().await? { self.put_value(&MARK.into(), &true).await } else { Ok(()) }
+    }
+
+    /// Whether this is a copy whose history is still the one that it was copied with.
+    pub async fn has_copied_history(&self) -> Result<bool> {
+        let ending = stored::seal(&true).0;
+        Ok(self.is_untouched_copy().await? && self.get(&MARK.into()).await? != Some(ending))
     }
 
     pub async fn mark_drill(&self, is_drill: bool) -> Result<()> {

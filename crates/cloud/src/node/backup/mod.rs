@@ -17,6 +17,8 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellsync_store::context::Context;
@@ -31,6 +33,7 @@ use objects::Content;
 use parking_lot::Mutex;
 pub(crate) use run::{
     Reading, check_first_run_finished, check_not_unfinished, discard_unfinished_update,
+    remove_late_writes,
 };
 use run::{Run, Update};
 use settle::Deferred;
@@ -87,10 +90,11 @@ async fn run_once(
     copy: &Cloud,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
+    let unanswered = usize::from(Update::read(&copy.context.store).await?.is_some()).into();
     let run = Run::begin(from, &copy.context).await?;
     let (to, room) = (&copy.context.store, Semaphore::new(objects::BYTES_UNDER_WAY as usize));
     let deferred = Mutex::default();
-    let copier = Copier { from: &from.store, to, progress, run, room, deferred };
+    let copier = Copier { from: &from.store, to, progress, run, room, deferred, unanswered };
     let copied = async {
         let control = copier.everything(from, &copy.context).await;
         reading.check_undisturbed().await?;
@@ -119,6 +123,9 @@ async fn run_once(
         Err(error) => return Err(error),
     };
     copier.run.check_is_marked(to).await?;
+    if matches!(refusal, Error::Damaged(_)) || copier.unanswered.load(Relaxed) > 0 {
+        run::expect_late_writes(to, last_backup).await?;
+    }
     discard_unfinished_update(to).await.and(Err(refusal))
 }
 
@@ -237,6 +244,8 @@ struct Copier<'a> {
     /// In bytes, for the objects that are under way.
     room: Semaphore,
     deferred: Mutex<Deferred>,
+    /// The writes that have had no answer. A run that was interrupted counts as one.
+    unanswered: AtomicUsize,
 }
 
 impl Copier<'_> {
@@ -256,7 +265,7 @@ impl Copier<'_> {
         let control = loop {
             self.lone_log("control").await?;
             let control = read_control(to).await?;
-            self.regions(&control).await?;
+            self.regions(self.region_names(to, &control).await?).await?;
             self.lone_log("epochs").await?;
             // The regions' logs rest on these two, each of which changes only a few times ever.
             let newest = read_control(from).await?;
@@ -283,7 +292,22 @@ impl Copier<'_> {
         Ok(control)
     }
 
-    async fn regions(&self, control: &Control) -> Result<()> {
+    /// Those that the `copy`'s `control` state names. Past damage that may be too few.
+    async fn region_names(
+        &self,
+        copy: &Arc<Context>,
+        control: &Control,
+    ) -> Result<BTreeSet<String>> {
+        let log = Log::<Control>::new(copy.clone(), "control".into());
+        let mut names = BTreeSet::from_iter(control.regions.iter().cloned());
+        match with_retries(|| log.refresh()).await {
+            Err(Error::Damaged(_)) => names.extend(self.subfolders(&"regions".into()).await?),
+            read => drop(read?),
+        }
+        Ok(names)
+    }
+
+    async fn regions(&self, names: BTreeSet<String>) -> Result<()> {
         // Old uploads come before the logs, as they may expire meanwhile, and new ones after.
         for_each(self.periods("uploads").await?, |period| async move {
             let gone = self.uploads(period).await?;
@@ -292,7 +316,7 @@ impl Copier<'_> {
         })
         .await?;
         let deadline = Instant::now() + FIRST_WRITES;
-        for_each(control.regions.clone(), |name| self.region(name, deadline)).await?;
+        for_each(names, |name| self.region(name, deadline)).await?;
         let periods = self.periods("uploads").await?;
         for_each(periods, |period| async move { self.uploads(period).await.map(drop) }).await
     }

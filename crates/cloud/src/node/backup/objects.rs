@@ -1,6 +1,7 @@
 //! Copying the objects that a copy lacks, and never a damaged one over a sound one.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cellsync_protocol::{sealed_len, unseal};
@@ -136,8 +137,10 @@ impl Copier<'_> {
             };
             if self.admits(&path, &bytes, content).await? {
                 let size = bytes.len() as u64;
+                self.unanswered.fetch_add(1, Relaxed);
                 on_any_core(async move { with_retries(|| to.put(&target, bytes.clone())).await })
                     .await?;
+                self.unanswered.fetch_sub(1, Relaxed);
                 (self.progress)(size);
             }
             Ok(None)

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
 use cellsync_store::{Hidden, Store, stored, with_retries};
 use object_store::path::Path;
@@ -20,8 +20,11 @@ use crate::{Error, Result};
 const UNFINISHED: &str = "unfinished-backup";
 /// It is in a copy throughout an update.
 const UNFINISHED_UPDATE: &str = "unfinished-update";
-/// The id of the last update that got to its end.
+/// The id of the last update that got to its end, or 0 after a first run. It outweighs a mark of
+/// that run, which may land late.
 const LAST_UPDATE: &str = "last-update";
+/// It is in a copy from the failure of an update until the next, or until its restore.
+const LATE_WRITES: &str = "unfinished-writes";
 
 pub(super) enum Run {
     First,
@@ -39,9 +42,9 @@ impl Run {
     /// Whether a run into `store` would be a first one. It fails unless that may take a backup.
     pub async fn is_first(store: &Store) -> Result<bool> {
         // In the order in which another run takes it through these states.
-        let (root, mark) = (Path::default(), Path::from(UNFINISHED));
+        let root = Path::default();
         let is_first = with_retries(|| store.is_empty(&root)).await?
-            || with_retries(|| store.get(&mark)).await?.is_some();
+            || with_retries(|| is_in_first_run(store)).await?;
         if is_first || with_retries(|| store.is_untouched_copy()).await? {
             return Ok(is_first);
         }
@@ -59,12 +62,15 @@ impl Run {
             Some(_) if copied != collection => Err(other_store()),
             _ => Ok(()),
         };
-        if let Some(copied) = with_retries(|| store.get_value(&mark)).await? {
+        if let Some(copied) = with_retries(|| store.get_value(&mark)).await?
+            && with_retries(|| is_in_first_run(store)).await?
+        {
             return check_collection(copied).map(|()| Run::First);
         }
         if Run::is_first(store).await? {
             return with_retries(|| store.put_value(&mark, &collection)).await.map(|()| Run::First);
         }
+        remove_late_writes(store).await?;
         let last_backup = match Update::read(store).await? {
             Some(interrupted) => interrupted.last_backup,
             None => {
@@ -98,7 +104,7 @@ impl Run {
                 with_retries(|| copy.put_value(&mark, &None::<u64>)).await?;
                 Err(Error::Unavailable("the copy was emptied meanwhile: run this again".into()))
             }
-            Run::Update(update) if Update::read(copy).await?.as_ref() != Some(update) => Err(
+            Run::Update(update) if Update::read_mark(copy).await?.as_ref() != Some(update) => Err(
                 Error::Unavailable("another backup or a restore has taken the copy over".into()),
             ),
             _ => Ok(()),
@@ -107,24 +113,35 @@ impl Run {
 
     /// Makes what has been copied the backup.
     pub async fn finish(&self, copy: &Store) -> Result<()> {
+        let last = Path::from(LAST_UPDATE);
         let mark = match self {
             Run::First => {
                 with_retries(|| copy.mark_unrestored()).await?;
                 Path::from(UNFINISHED)
             }
             Run::Update(update) => {
-                let last = Path::from(LAST_UPDATE);
                 with_retries(|| copy.put_value(&last, &update.id)).await?;
                 Path::from(UNFINISHED_UPDATE)
             }
         };
         self.check_is_marked(copy).await?;
-        with_retries(|| copy.delete(&mark)).await
+        with_retries(|| copy.delete(&mark)).await?;
+        if let Run::First = self {
+            with_retries(|| copy.put_value(&last, &0_u64)).await?;
+        }
+        Ok(())
     }
 }
 
 impl Update {
+    /// The one that is unfinished, if any.
     pub async fn read(copy: &Store) -> Result<Option<Update>> {
+        let Some(update) = Update::read_mark(copy).await? else { return Ok(None) };
+        let is_finished = last_update(copy).await? == Some(Digest::of(&stored::seal(&update.id).0));
+        Ok((!is_finished).then_some(update))
+    }
+
+    async fn read_mark(copy: &Store) -> Result<Option<Update>> {
         let mark = Path::from(UNFINISHED_UPDATE);
         with_retries(|| copy.get_value(&mark)).await
     }
@@ -141,7 +158,7 @@ pub(super) async fn mark_if_emptied(copy: &Store) -> Result<()> {
 /// Refuses a store that `backup` is filling or updating, or was when it was interrupted.
 pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
     check_first_run_finished(store).await?;
-    match store.get(&UNFINISHED_UPDATE.into()).await? {
+    match Update::read(store).await? {
         Some(_) => Err(Error::Conflict(
             "this store is a backup whose update is unfinished: run the same `cellsync backup` \
              again, or restore the last finished backup with `cellsync restore --store THIS`"
@@ -151,29 +168,73 @@ pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
     }
 }
 
+async fn is_in_first_run(store: &Store) -> Result<bool> {
+    Ok(store.get(&UNFINISHED.into()).await?.is_some()
+        && store.get(&LAST_UPDATE.into()).await?.is_none())
+}
+
 pub(crate) async fn check_first_run_finished(store: &Store) -> Result<()> {
-    match store.get(&UNFINISHED.into()).await? {
-        Some(_) => Err(Error::Conflict(
+    match is_in_first_run(store).await? {
+        true => Err(Error::Conflict(
             "this store is a backup that was interrupted: run the same `cellsync backup` again"
                 .into(),
         )),
-        None => Ok(()),
+        false => Ok(()),
     }
 }
 
 /// Takes a copy back to its last finished backup, if it has an unfinished update.
 pub(crate) async fn discard_unfinished_update(copy: &Store) -> Result<()> {
     let Some(Update { last_backup, .. }) = Update::read(copy).await? else { return Ok(()) };
-    let (root, mark) = (Path::default(), Path::from(UNFINISHED_UPDATE));
-    let later = with_retries(|| copy.list_where(&root, |path| last_backup.hides(path))).await?;
-    delete_many(copy, later.into_iter().map(|object| object.location)).await?;
+    remove_all_after(copy, &last_backup).await?;
+    let mark = Path::from(UNFINISHED_UPDATE);
     with_retries(|| copy.delete(&mark)).await
+}
+
+/// Notes where the logs of a `copy` end, since writes of an update that has failed may yet land there.
+pub(super) async fn expect_late_writes(copy: &Store, last_backup: &LogEnds) -> Result<()> {
+    let note = stored::seal_tagged(&(last_update(copy).await?, last_backup));
+    let path = Path::from(LATE_WRITES);
+    with_retries(|| copy.put(&path, note.clone())).await
+}
+
+/// The ends in that note, unless the copy has been updated or restored since.
+async fn ends_before_late_writes(copy: &Store) -> Result<Option<LogEnds>> {
+    let path = Path::from(LATE_WRITES);
+    let (update, ends): (Option<Digest>, LogEnds) =
+        match with_retries(|| copy.get_value(&path)).await {
+            Ok(Some(note)) => note,
+            Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+    let holds =
+        update == last_update(copy).await? && with_retries(|| copy.is_untouched_copy()).await?;
+    Ok(holds.then_some(ends))
+}
+
+/// Removes what a failed update has left in a `copy`. The caller holds its claim.
+pub(crate) async fn remove_late_writes(copy: &Store) -> Result<()> {
+    let Some(ends) = ends_before_late_writes(copy).await? else { return Ok(()) };
+    remove_all_after(copy, &ends).await?;
+    let path = Path::from(LATE_WRITES);
+    with_retries(|| copy.delete(&path)).await
+}
+
+async fn last_update(copy: &Store) -> Result<Option<Digest>> {
+    let path = Path::from(LAST_UPDATE);
+    Ok(with_retries(|| copy.get(&path)).await?.map(|bytes| Digest::of(&bytes)))
+}
+
+async fn remove_all_after(copy: &Store, last_backup: &LogEnds) -> Result<()> {
+    let root = Path::default();
+    let later = with_retries(|| copy.list_where(&root, |path| last_backup.hides(path))).await?;
+    delete_many(copy, later.into_iter().map(|object| object.location)).await
 }
 
 /// A command's reading of a store that may be a backup. An unfinished update is hidden from it.
 pub(crate) struct Reading {
     store: Store,
-    marks: (Option<LogEnds>, Option<Bytes>),
+    marks: (Option<LogEnds>, Option<Digest>),
 }
 
 impl Reading {
@@ -195,8 +256,11 @@ impl Reading {
         }
     }
 
-    async fn marks(store: &Store) -> Result<(Option<LogEnds>, Option<Bytes>)> {
-        let (unfinished, last) = (Update::read(store).await?, Path::from(LAST_UPDATE));
-        Ok((unfinished.map(|it| it.last_backup), with_retries(|| store.get(&last)).await?))
+    async fn marks(store: &Store) -> Result<(Option<LogEnds>, Option<Digest>)> {
+        let ends = match Update::read(store).await? {
+            Some(unfinished) => Some(unfinished.last_backup),
+            None => ends_before_late_writes(store).await?,
+        };
+        Ok((ends, last_update(store).await?))
     }
 }

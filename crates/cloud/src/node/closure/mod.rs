@@ -170,6 +170,12 @@ impl Cloud {
         Ok(self.lost_among(control, sightings).await?.into_iter().next())
     }
 
+    /// Whether this store, whose state is `control`, is known to lack a slot. It writes nothing.
+    pub(super) async fn has_gone_back(&self, control: &Control) -> Result<bool> {
+        self.read_stored_evidence().await?;
+        Ok(!self.lost_among(control, self.context.sightings.doubted()).await?.is_empty())
+    }
+
     fn harmless_sighting(&self) -> Sighting {
         self.control.sighting(None, Tip::<Control>::default().position())
     }
@@ -183,15 +189,19 @@ impl Cloud {
         let control = self.control.refresh().await?;
         let doubted = self.context.sightings.doubted();
         let lost = self.lost_among(&control.state, doubted.clone()).await?;
+        // A restore publishes in the store, so no scratch would fit onto that.
+        let is_unrestored = self.context.store.is_unrestored().await?;
+        if lost.is_empty() || is_unrestored {
+            self.end_scratch();
+        } else {
+            self.begin_scratch();
+        }
         // A restore puts the lost slots back before the revocations, and opens the cloud as it ends.
-        if lost.is_empty() && self.context.store.is_unrestored().await? {
+        if lost.is_empty() && is_unrestored {
             return Err(Error::unrestored());
         }
         if lost.is_empty() {
             Box::pin(self.log_pending_revocations()).await?;
-            self.end_scratch();
-        } else {
-            self.begin_scratch();
         }
         for harmless in doubted.iter().filter(|sighting| !lost.contains(sighting)) {
             self.context.sightings.dismiss(harmless);

@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
+use cellsync_protocol::v2::LogPosition;
 use cellsync_region::verdicts::Remembers;
 use cellsync_region::{Author, Ticket};
-use cellsync_store::log::{State, Tip};
+use cellsync_store::log::{Slot, State, Tip};
 use cellsync_store::stored;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -34,7 +35,8 @@ pub(crate) enum Revokee {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PendingRevocation {
     request: Digest,
-    since_slot: u64,
+    /// The end of the control log when it was made.
+    since: LogPosition,
     author: Author,
     revokee: Revokee,
     /// The hashes of the keys that it was known to end.
@@ -86,12 +88,13 @@ impl Cloud {
             Err(error) => return Err(error),
         };
         // The lost slots may have what is unknown here, and a refusal would have to be logged.
-        let edits = decide(&self.current_access().await?.state)
+        let tip = self.current_access().await?;
+        let edits = decide(&tip.state)
             .map_err(|refusal| Error::RestoreNeeded(format!("{refusal}, and {closure}")))?;
         let key = |edit: &Edit| if let Edit::Key(hash, _) = edit { Some(*hash) } else { None };
         let keys = edits.iter().filter_map(key).collect();
-        let Ticket { request, since_slot, author } = attempt.ticket;
-        let pending = PendingRevocation { request, since_slot, author, revokee, keys };
+        let (Ticket { request, author, .. }, since) = (attempt.ticket, tip.position());
+        let pending = PendingRevocation { request, since, author, revokee, keys };
         self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
         // Nodes of 0.3.0 heed only the log.
         if !self.cluster.is_of_one_release() {
@@ -126,8 +129,14 @@ impl Cloud {
     /// Moves the pending revocations into the control log, each once.
     pub(in crate::node) async fn log_pending_revocations(&self) -> Result<()> {
         let all = self.read_pending_revocations().await?;
-        for pending @ &PendingRevocation { request, since_slot, author, .. } in &all {
-            let since_slot = since_slot.max(self.control.floor().await? - 1);
+        for pending @ &PendingRevocation { request, since, author, .. } in &all {
+            // A restore may have brought it here from another history.
+            let first = if self.control.lacks(since).await? { 1 } else { since.slot + 1 };
+            let since_slot = self.control.refresh().await?.slot;
+            let is_own = |slot: &Slot<Entry>| Control::verdict_in(&slot.entry, request).is_some();
+            if self.control.find(first..=since_slot, is_own).await?.is_some() {
+                continue;
+            }
             let ticket = Ticket { request, since_slot, author };
             let attempt = Attempt { ticket, earlier: None, is_repeatable: true };
             self.edit_subject(attempt, pending.revokee.subject(), |it| Ok(pending.edits(it)))

@@ -5,11 +5,22 @@ use cellsync_admin::Restore;
 use crate::node::Cloud;
 use crate::{Error, Result};
 
+pub(super) const SWAPPED: &str =
+    "the two stores are swapped: --store is the copy, and --lost-store the live store";
+
 impl Cloud {
     /// Refuses a restore whose options don't fit its stores.
     pub async fn check_options(&self, restore: Restore, lost: Option<&Cloud>) -> Result<()> {
         let Restore { accept_loss, drill, .. } = restore;
         let refusal = match lost.map(|lost| &lost.context.store) {
+            _ if !drill && self.context.store.is_drill().await? => {
+                "this store is a drill's copy, in which every token is revoked: restore a new copy \
+                 of the backup. If it has become the live store, remove its object restore-drill"
+            }
+            None if drill && self.may_be_live().await? => {
+                "a drill revokes every token, and this may be the live store: rehearse on a copy \
+                 that `cellsync backup` has made"
+            }
             None if !(accept_loss || (drill && self.context.store.is_unrestored().await?)) => {
                 "tokens and keys that were revoked after the backup would work again, and records \
                  that were deleted would return. Carry those over with `cellsync restore --store \
@@ -21,7 +32,7 @@ impl Cloud {
                  restore-drill"
             }
             Some(lost) if drill && lost.is_unrestored().await? && self.may_be_live().await? => {
-                "the two stores are swapped: --store is the copy, and --lost-store the live store"
+                SWAPPED
             }
             _ => return Ok(()),
         };

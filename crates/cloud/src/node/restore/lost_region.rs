@@ -1,8 +1,10 @@
 //! One region of a lost store: what can be grafted, what must be salvaged, and what is lost.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellsync_admin::{Carried, RegionSettings};
+use cellsync_codec::Key;
 use cellsync_region::{Act, Head, Region};
 use cellsync_store::log::{ATTEMPTS, Divergence};
 use cellsync_store::overtaken;
@@ -50,6 +52,8 @@ struct Graft {
     backup: Head,
     end: Head,
     counts: Carried,
+    /// The place in the feed of the first of the backup's captures whose promotion it undoes.
+    first_unpromoted: Option<u64>,
 }
 
 /// What one reading of the lost slots has found.
@@ -60,6 +64,8 @@ struct Survey {
     counts: Carried,
     damage: Vec<Error>,
     held: WriteSet,
+    /// The ids that it promotes before it has held them itself.
+    promoted: Vec<String>,
     has_restore: bool,
     chosen: RegionSettings,
     /// Each slot with a rollback, and the version that it went back to.
@@ -106,7 +112,8 @@ impl Cloud {
             if end.slot > backup.slot && log.has_archives_after(&backup, &end).await? {
                 let captures = end.state.captures - backup.state.captures;
                 let counts = Carried { captures, ..survey.counts };
-                graft = Some(Graft { backup: backup.clone(), end, counts });
+                let first_unpromoted = self.first_held(name, &backup, &survey.promoted).await?;
+                graft = Some(Graft { backup: backup.clone(), end, counts, first_unpromoted });
             }
         }
         let first_salvaged = graft.as_ref().map_or(start, |graft| graft.end.slot) + 1;
@@ -152,6 +159,18 @@ impl Cloud {
             Box::pin(self.salvage(&region, lost, true, report)).await?;
         }
         Ok(Some(region))
+    }
+
+    /// The place of the first of `ids` in a region's feed. Past damage, it may be any.
+    async fn first_held(&self, name: &str, head: &Head, ids: &[String]) -> Result<Option<u64>> {
+        if ids.is_empty() || head.state.captures == 0 {
+            return Ok(None);
+        }
+        let served = self.served(&self.control.refresh().await?.state, name)?;
+        match served.replay.first_held(head, ids).await {
+            Err(Error::Damaged(_)) => Ok(Some(0)),
+            found => found.map_err(overtaken),
+        }
     }
 
     /// Checks that a lost rollback to `version` can be made, if that reaches into the backup's versions.
@@ -213,8 +232,8 @@ impl Cloud {
             own.note_lost_reader().await?;
         }
         for _ in 0..ATTEMPTS {
-            if let Some(Graft { backup, end, counts }) = &region.graft {
-                if !own.graft(backup, &region.log, end).await? {
+            if let Some(Graft { backup, end, counts, first_unpromoted }) = &region.graft {
+                if !own.graft(backup, &region.log, end, *first_unpromoted).await? {
                     // A running node has written first.
                     match Box::pin(self.examine_region(&region.name, lost, report)).await? {
                         Some(again) => region = again,
@@ -272,6 +291,7 @@ fn lost_end(region: &LostRegion, published: u64, lost: &LostStore<'_>) -> Option
 /// Reads the slots after `start`, with their bodies.
 async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> Result<Survey> {
     let (mut slots, mut survey) = (log.acts(start + 1..=head.slot), Survey::default());
+    let mut held_keys = BTreeSet::new();
     while let Some(slot) = slots.try_next().await? {
         let is_damaged = slot.acts.iter().any(|logged| matches!(logged.act, Act::Unreadable(_)));
         // Published again, a rollback that was skipped and refused might take effect.
@@ -284,12 +304,16 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
                 Act::Unreadable(error) => survey.damage.push(error),
                 Act::Upload(run) => {
                     let held = run.writes.iter().filter(|it| it.is_add && !run.shared);
+                    held_keys.extend(held.clone().map(|add| Key::of(&add.id)));
                     held.for_each(|add| survey.held.insert(WriteId::of(&run, add)));
                     counts.deletes += one * run.writes.iter().filter(|it| !it.is_add).count() as u64
                 }
                 Act::Settings(set) if slot.has_verdict => {
                     survey.chosen.captures = set.captures.or(survey.chosen.captures);
                     survey.chosen.keep_captures = set.keep_captures.or(survey.chosen.keep_captures);
+                }
+                Act::Upsert(it) if logged.is_promotion && !held_keys.contains(&Key::of(&it.id)) => {
+                    survey.promoted.push(it.id)
                 }
                 Act::Restore => survey.has_restore = true,
                 Act::Remove(_) => counts.deletes += one,

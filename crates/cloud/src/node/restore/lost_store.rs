@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_admin::Carried;
+use cellsync_admin::{Carried, Restore};
 use cellsync_protocol::Digest;
 use cellsync_region::Author;
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip};
@@ -16,6 +16,7 @@ use cellsync_store::{AUTHORITY, Format, overtaken};
 use object_store::path::Path;
 
 use super::Issued;
+use super::guards::SWAPPED;
 use super::lost_region::LostRegion;
 use super::parting::COPY_IS_AHEAD;
 use crate::audit::Copied;
@@ -142,7 +143,7 @@ impl Cloud {
         &self,
         lost: &Cloud,
         damage: &[String],
-        accepts_loss: bool,
+        Restore { accept_loss: accepts_loss, drill, .. }: Restore,
         author: Author,
         issued: &mut Issued,
     ) -> Result<(Carried, u64)> {
@@ -152,10 +153,15 @@ impl Cloud {
         damage
             .iter()
             .filter(|fault| !fault.contains(AUTHORITY) && !is_of_notes(fault))
+            // Only a rollback needs such a version, and each is checked.
+            .filter(|fault| !fault.contains(": in an earlier version, "))
             .try_for_each(|fault| report.note_loss("the backup's records", fault))?;
         let own = self.control.refresh().await?;
         let mut lost = self.examine_control(&own, lost, &mut report).await?;
         let mut regions = self.examine_regions(&own.state, &lost, &mut report).await?;
+        if drill && lost.is_behind(own.slot, &regions) && self.may_be_live().await? {
+            return Err(Error::Conflict(SWAPPED.into()));
+        }
         if self.is_copy_ahead(&own, &lost, &regions).await.map_err(overtaken)? {
             report.note_loss("the latest writes", COPY_IS_AHEAD)?;
             lost.restored = RestoredStore::Snapshot;
@@ -169,6 +175,8 @@ impl Cloud {
         if lost.restored == RestoredStore::Snapshot {
             self.close_for_restore().await?;
         }
+        // Or else what is salvaged would be as old as the backup, once a lost slot has shown the time.
+        self.context.clock.reach(lost.cloud.context.steady_unix_ms());
         // The control log comes last, as a name with no log passes for damage.
         self.context.store.note_format(Format::NEWEST);
         self.context.store.copy_missing(&lost.cloud.context.store, &"uploads".into()).await?;
@@ -193,6 +201,7 @@ impl Cloud {
         }
         authority::copy_marks(&lost.cloud.context.store, &self.context.store).await?;
         self.carry_notes(lost).await?;
+        Box::pin(self.adopt_audit(lost.cloud)).await?;
         let mut jobs = Vec::new();
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
             jobs.push((name.clone(), async move {

@@ -22,7 +22,11 @@ impl Cloud {
             let own =
                 BTreeSet::from_iter(store.list(&folder).await?.into_iter().map(|it| it.location));
             for path in lost.context.store.list(&folder).await?.into_iter().map(|it| it.location) {
-                if !own.contains(&path) && !has_unique_name(&path) && !is_hole(&path, &own) {
+                let is_wanted = own.contains(&path)
+                    || has_unique_name(&path)
+                    || is_hole(&path, &own)
+                    || lost.is_start_of_log(&path, &own).await?;
+                if !is_wanted {
                     continue;
                 }
                 let Some(theirs) = lost.context.store.get(&path).await? else { continue };
@@ -39,6 +43,27 @@ impl Cloud {
         }
         self.take_published_slots(lost).await?;
         self.replace_blamed(doubtful).await
+    }
+
+    /// Whether `path` is a checkpoint of one of the `other` store's slots, or a floor that keeps them all.
+    async fn is_start_of_log(&self, path: &Path, other: &BTreeSet<Path>) -> Result<bool> {
+        let [_, kind, log] = Vec::from_iter(path.as_ref().rsplitn(3, '/'))[..] else {
+            return Ok(false);
+        };
+        let slots = Path::from(format!("{log}/slots"));
+        Ok(match kind {
+            // Readers check that it is of that very slot.
+            "checkpoints" => {
+                leading_number(path).is_some_and(|it| other.contains(&numbered(&slots, it)))
+            }
+            "floors" => {
+                let first = other.range(numbered(&slots, 0)..).next();
+                let first = first.filter(|it| it.prefix_matches(&slots)).and_then(leading_number);
+                let floor = unless_damaged(self.context.store.get_value::<u64>(path).await)?;
+                floor.flatten().is_some_and(|floor| Some(floor) <= first)
+            }
+            _ => false,
+        })
     }
 
     /// A log's last slots are known to be missing if their region has published them.
@@ -83,7 +108,7 @@ fn blames(fault: &str, path: &Path) -> bool {
     slot.iter().chain([path]).any(|name| fault.contains(name.as_ref()))
 }
 
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(super) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(Error::Damaged(_)) => Ok(None),
         outcome => outcome.map(Some),

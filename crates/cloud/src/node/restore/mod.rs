@@ -22,8 +22,11 @@ use cellsync_admin::{Action, Restore, Restored};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, KeyId, Write};
 use cellsync_store::{Format, IDENTITY};
+use futures::FutureExt;
+use mend::unless_damaged;
 use object_store::path::Path;
 
+use super::backup::remove_late_writes;
 use super::side_by_side::all_at_once;
 use super::{Cloud, Command};
 use crate::control::{Control, Edit, TimeFloors};
@@ -74,7 +77,7 @@ impl Cloud {
     /// The same, for a caller that has checked the options, and holds the store's claim.
     pub async fn restore_claimed(
         &self,
-        Restore { above, accept_loss, drill }: Restore,
+        options @ Restore { above, accept_loss, drill }: Restore,
         lost: Option<&Cloud>,
         command: Command,
     ) -> Result<Restored> {
@@ -82,34 +85,35 @@ impl Cloud {
             return Err(Error::Invalid(format!("above must be less than {MAX_ABOVE}")));
         }
         let store = &self.context.store;
+        remove_late_writes(store).await?;
         self.remove_unfinished_grafts().await?;
         let mut damage = Vec::new();
         if let Some(lost) = lost {
             self.check_is_other_store_of_this_cloud(lost).await?;
             damage = Box::pin(self.mend_from(lost)).await?;
         }
-        Box::pin(self.check_whole()).await?;
         self.check_nodes_read(Format::NEWEST).await?;
+        let mut issued = Issued { version: above, ..Issued::default() };
+        let lost_ends = match accept_loss {
+            true => Box::pin(self.accept_lost_ends(&mut issued)).await?,
+            false => Vec::new(),
+        };
+        Box::pin(self.check_whole()).await?;
 
         let restore = async {
-            let mut issued = Issued {
-                version: above.max(self.doubted_history_version().await?),
-                ..Issued::default()
-            };
+            issued.version = issued.version.max(self.doubted_history_version().await?);
             let outcome = match lost {
                 Some(lost) => Some(
-                    Box::pin(self.carry_over(
-                        lost,
-                        &damage,
-                        accept_loss,
-                        command.author,
-                        &mut issued,
-                    ))
-                    .await?,
+                    Box::pin(self.carry_over(lost, &damage, options, command.author, &mut issued))
+                        .await?,
                 ),
                 None => None,
             };
             let (carried, merged_version) = outcome.unzip();
+            // The audit may have read slots that are lost, and would skip the next of their numbers.
+            if accept_loss {
+                self.update_audit_for_restore(Vec::new()).await?;
+            }
             self.require_history().await?;
             Box::pin(self.log_pending_revocations()).await?;
             let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
@@ -118,7 +122,9 @@ impl Cloud {
                 self.region(region).note_lost_reader().await?;
             }
             let faults = Box::pin(self.verify()).await?.faults;
-            if faults.len() > damage.len() && (lost.is_some() || !accept_loss) {
+            if faults.iter().any(|fault| !damage.contains(fault))
+                && (lost.is_some() || !accept_loss)
+            {
                 return Err(Error::Damaged(format!(
                     "the restored store is damaged, and stays closed: {}. Run this again with the \
                      lost store to mend it, or with --accept-loss",
@@ -139,6 +145,7 @@ impl Cloud {
                 edits.extend(accept_loss.then_some(Edit::MayLackTokens));
                 Ok(edits)
             };
+            store.mark_restore_ending().await?;
             self.begin_history(
                 command.author,
                 version,
@@ -149,7 +156,7 @@ impl Cloud {
             )
             .await?;
             store.mark_restored().await?;
-            Ok(Restored { versions, carried, faults })
+            Ok(Restored { versions, carried, faults: [lost_ends, faults].concat() })
         };
         self.begin_audit().await?;
         self.audited(command, None, Box::pin(restore)).await
@@ -176,6 +183,31 @@ impl Cloud {
             |name: String| async move { self.region(&name).log().remove_unfinished_graft().await };
         all_at_once(names.into_iter().map(remove).collect()).await?;
         self.control.remove_unfinished_graft().await
+    }
+
+    /// Takes back what regions have published from slots that are lost, and lists those regions.
+    async fn accept_lost_ends(&self, issued: &mut Issued) -> Result<Vec<String>> {
+        let control = &self.control.refresh().await?.state;
+        let take_back = |name: String| async move {
+            let served = self.served(control, &name)?;
+            let published = served.publication.published(u64::MAX).await?;
+            let end = served.log().head().await?.slot;
+            if published.slot <= end || !served.publication.take_back_to(end).await? {
+                return Ok(None);
+            }
+            let (first, last) = (end + 1, published.slot);
+            let loss = format!("{name} has lost the writes in its slots {first} to {last}");
+            Ok(Some((published.manifest.version, loss)))
+        };
+        let names = control.regions.iter().filter(|_| control.collection().is_some()).cloned();
+        // Other damage is for the next step to report.
+        let jobs = names.map(|name| take_back(name).map(unless_damaged)).collect();
+        let mut losses = Vec::new();
+        for (version, loss) in all_at_once(jobs).await?.into_iter().flatten().flatten() {
+            issued.version = issued.version.max(version);
+            losses.push(loss);
+        }
+        Ok(losses)
     }
 
     async fn check_whole(&self) -> Result<()> {

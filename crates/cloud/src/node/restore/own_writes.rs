@@ -365,6 +365,15 @@ impl OwnWrites {
         writes.filter(|it| it.is_new_to(lost)).filter_map(|it| it.feed_place).min()
     }
 
+    /// The device and the time of each held capture that is none of the `lost` ones.
+    pub fn new_held_captures(&self, lost: &WriteSet) -> Vec<(&str, u64)> {
+        let writes = self.by_key.values().flatten().filter(|it| it.is_held && it.is_new_to(lost));
+        Vec::from_iter(writes.filter_map(|write| match &write.name {
+            Some(WriteId::Device(device, _)) => Some((device.as_str(), write.time)),
+            _ => None,
+        }))
+    }
+
     /// Every id that has been written, but for those of imports.
     pub fn ids(&self) -> impl Iterator<Item = &String> {
         self.ids.values()

@@ -34,6 +34,15 @@ impl Cloud {
         if lost.context.store.is_unrestored().await? {
             report.note_loss(what, "the lost store is itself a backup")?;
         }
+        // Otherwise this store is the last that served, and only takes in an old one.
+        let own = &self.control.refresh().await?.state;
+        if own.restored_version() > theirs.restored_version()
+            && (self.context.store.has_copied_history().await? || self.has_gone_back(own).await?)
+        {
+            let cause =
+                "an earlier restore has replaced the lost store, so give the last that served";
+            report.note_loss(what, cause)?;
+        }
         Ok(())
     }
 
@@ -91,6 +100,13 @@ impl Cloud {
 }
 
 impl LostStore<'_> {
+    /// Whether the restored store, whose control log ends at `own_slot`, has all its slots and more.
+    pub fn is_behind(&self, own_slot: u64, regions: &[LostRegion]) -> bool {
+        self.common == Some(self.control.slot)
+            && regions.iter().all(|region| region.common == Some(region.head.slot))
+            && (own_slot > self.control.slot || regions.iter().any(|region| region.backup_goes_on))
+    }
+
     /// What it has decided after the slot `common`, if a restore has accepted a loss since. Otherwise
     /// it has taken in all that the history which it replaced had decided.
     async fn edited_since_loss(&self, common: u64) -> Result<Option<Edited>> {

@@ -163,11 +163,8 @@ async fn a_new_capture_under_a_deleted_key_survives_a_restore_beside_a_running_n
         *slow.link.write_delay.lock() = Duration::from_millis(100);
         let capture_anew = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            // The restore closes the snapshot until it ends.
-            while tablet.poll(&other, &Poll::default()).await == Err(503) {
-                wait(1).await;
-            }
-            tablet.upload(&other, &[], &[Tablet::frame((2, 1), None, &[add("1")])]).await
+            upload_through_closure(&tablet, &other, &[Tablet::frame((2, 1), None, &[add("1")])])
+                .await
         };
         tokio::join!(biased; restore(&slow, &lost, false), capture_anew).0.unwrap();
         promoted(&other, "t/1").await;

@@ -132,16 +132,24 @@ async fn a_write_to_a_snapshot_whose_restore_was_killed_outlasts_the_next_restor
     node.upsert("north", &["c"]).await;
     node.ok(CHANGE, json!({"delete": ["a"]})).await;
 
+    let mut taken = 0;
     for writes in 0..12 {
         let copy = snapshot.backup();
         let (killed, other) = (copy.start_idle().await, copy.start_idle().await);
         *killed.link.write_delay.lock() = seconds(1);
         _ = tokio::time::timeout(seconds(writes), restore(&killed, &lost, false)).await;
         copy.kill(&killed);
+        let is_closed = copy.stored("").await.contains_key("unrestored-backup");
         let is_taken = super::interrupted::is_taken(&other, CHANGE, upserts(&["d"])).await;
+        assert!(is_taken || is_closed, "an open snapshot refuses a write after {writes} writes");
+        taken += u32::from(is_taken);
         let expected = if is_taken { "b d" } else { "b" };
         restore(&other, &lost, false).await.unwrap();
         assert_eq!(present(&other, "a b c d").await, expected, "after {writes} writes");
         assert_eq!(other.get("/v1/verify").await["faults"], json!([]));
+        other.upsert("north", &["d"]).await;
+        restore(&other, &lost, false).await.unwrap();
+        assert_eq!(present(&other, "a b c d").await, "b d", "after {writes} writes");
     }
+    assert!((2..12).contains(&taken), "{taken} writes were taken");
 }

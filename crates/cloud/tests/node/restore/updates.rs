@@ -50,7 +50,10 @@ async fn an_update_writes_none_of_the_records_that_the_backup_has() {
             rewritten.push(&**name);
         }
     }
-    assert_eq!(rewritten, ["regions/north/acknowledged", "regions/north/read/latest"]);
+    assert_eq!(
+        rewritten,
+        ["last-update", "regions/north/acknowledged", "regions/north/read/latest"]
+    );
     check(&copy, 16).await;
 }
 

@@ -133,6 +133,24 @@ async fn a_capture_is_held_again_though_the_version_before_it_has_been_collected
     assert!(promoted(&snapshot, "t/1").await);
 }
 
+/// A known issue: see journal/bugs/open-record-under-a-shared-capture.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the older record is gone")]
+async fn the_record_under_a_wrongly_shared_capture_is_back_though_its_version_is_collected() {
+    let Tuning { collect_interval, publish, .. } = Tuning::tiny();
+    let lost = Cluster::new(Tuning { collect_interval, publish, ..Tuning::default() });
+    let node = lost.start_idle().await;
+    node.upsert("north", &["t/1"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let snapshot = lost.backup().start().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&snapshot, 1).await;
+    wait(900).await;
+    restore(&snapshot, &lost, false).await.unwrap();
+    assert_eq!(present(&snapshot, "t%2F1").await, "t%2F1", "the older record is gone");
+}
+
 /// A 0.2.0 tablet searches no capture that its receipts call shared.
 #[tokio::test(start_paused = true)]
 async fn an_old_tablets_receipts_call_a_capture_held_once_a_restore_has_held_it_again() {

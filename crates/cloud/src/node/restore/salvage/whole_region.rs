@@ -122,9 +122,16 @@ impl Salvage<'_> {
             }
             None => None,
         };
+        let mut held_until = deletion.timestamps.by_device().clone();
+        for (device, time) in self.own.new_held_captures(&progress.passed) {
+            if let Some(until) = held_until.get_mut(device) {
+                *until = time.saturating_sub(1).min(*until);
+            }
+        }
+        held_until.retain(|_, until| *until > 0);
         let origin = deletion.first_version();
         commit.remove(under_captures, origin);
-        commit.delete_older_part(ids, first_kept, deletion.timestamps.clone(), origin);
+        commit.delete_older_part(ids, first_kept, held_until, deletion.timestamps.clone(), origin);
         Ok(())
     }
 

@@ -31,6 +31,8 @@ pub use real::{
 };
 pub use reserve::ReserveFile;
 pub use team::{Standby, Team};
+/// A moment on the steady clock, which a simulator can move.
+pub use tokio::time::Instant;
 
 /// The calendar. It may jump either way, so no promise rests on it.
 pub trait Clock: Debug + Send + Sync {

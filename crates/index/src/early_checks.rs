@@ -23,7 +23,7 @@ pub(crate) fn step(snapshot: &Snapshot, store: &BlobStore) -> bool {
         return false;
     }
     records.unchecked_shard().is_some_and(|shard| {
-        let is_intact = records.is_shard_intact(shard);
+        let is_intact = records.is_shard_intact(shard, &[]);
         store.evict_unless_planned(BlobId { kind: kind::SHARD, number: shard.rows().start });
         is_intact
     })

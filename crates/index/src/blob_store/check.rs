@@ -1,7 +1,10 @@
-//! Checking a blob as searches first read it, so that damage can't hide a record from them.
+//! Checking a blob as searches read it, so that damage can't hide a record from them.
+//!
+//! A mapped page may be evicted, and come back wrong with no error. So a check soon lapses.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use cellsync_host::{fetch, unreadable_pages};
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,13 +13,15 @@ use super::FETCH_BYTES;
 
 /// The bits of a [`Check`] that say under which [`Trust`] it last passed. The rest are a checksum's.
 const PASSED: u32 = 0xff;
+/// The longest that a check holds.
+const LIFE_MS: u64 = 2000;
 
 /// Which earlier checks a search relies on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Trust(u32);
+pub(crate) struct Trust(Option<u64>);
 
 impl Trust {
-    pub const NONE: Trust = Trust(0);
+    pub const NONE: Trust = Trust(None);
 
     /// Those since the process last met a page that the disk couldn't read.
     pub fn current() -> Trust {
@@ -25,7 +30,20 @@ impl Trust {
 
     /// Those since a count of lost pages last changed.
     pub fn after(lost_pages: usize) -> Trust {
-        Trust(1 + lost_pages as u32 % PASSED)
+        Trust(Some(lost_pages as u64 * LIFE_MS))
+    }
+
+    /// Of those, only the ones that were made shortly before this `time`.
+    pub fn at(self, time: Duration) -> Trust {
+        Trust(self.0.map(|ms| ms + time.as_millis() as u64))
+    }
+
+    /// What a [`Check`] in this `state` has if it has passed. Each lapses at moments of its own, so
+    /// that no search of a busy tablet has to make them all.
+    #[inline]
+    fn mark(self, state: u32) -> Option<u32> {
+        let period = (self.0? + u64::from(state >> PASSED.count_ones())) / LIFE_MS;
+        Some(1 + (period % u64::from(PASSED)) as u32)
     }
 }
 
@@ -46,7 +64,8 @@ impl Check {
     /// Whether there was an earlier check that one may `trust`.
     #[inline]
     pub fn has_passed(&self, trust: Trust) -> bool {
-        trust != Trust::NONE && self.0.load(Relaxed) & PASSED == trust.0
+        let state = self.0.load(Relaxed);
+        trust.mark(state) == Some(state & PASSED)
     }
 
     /// Whether the blob's `bytes` are intact. It reads them unless it may `trust` an earlier check.
@@ -61,8 +80,8 @@ impl Check {
             fetch(bytes);
         }
         let is_intact = xxh3_64(bytes) as u32 & !PASSED == state & !PASSED;
-        if trust != Trust::NONE {
-            self.0.store(state & !PASSED | if is_intact { trust.0 } else { 0 }, Relaxed);
+        if let Some(mark) = trust.mark(state) {
+            self.0.store(state & !PASSED | if is_intact { mark } else { 0 }, Relaxed);
         }
         is_intact
     }

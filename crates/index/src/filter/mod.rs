@@ -64,7 +64,7 @@ impl Default for Expression {
 }
 
 impl Expression {
-    fn for_each_condition(&self, visit: &mut impl FnMut(&Condition)) {
+    fn for_each_condition<'a>(&'a self, visit: &mut impl FnMut(&'a Condition)) {
         match self {
             Expression::Condition(condition) => visit(condition),
             Expression::All(parts) | Expression::Any(parts) => {

@@ -51,8 +51,12 @@ impl Selection {
         let mut bits = if live.len() >= SPARE_WORDS { SPARE_BITS.take() } else { Vec::new() };
         // Any row that damage has put past the end is looked up in one more word.
         bits.resize(live.len() + 1, 0);
+        let mut fields = Vec::new();
+        filter.expression.for_each_condition(&mut |Condition { field, test }| {
+            fields.extend((!matches!(test, Test::Match(_))).then_some(field.as_str()));
+        });
         let (shards, damaged): (Vec<_>, Vec<_>) =
-            records.shards().partition(|shard| records.is_shard_intact(shard));
+            records.shards().partition(|shard| records.is_shard_intact(shard, &fields));
         let (mut pieces, mut workers) = (Piece::cut(&mut bits, &shards), Workers::default());
         if shards.len() >= SHARED_SHARDS {
             workers.share();

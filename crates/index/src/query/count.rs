@@ -78,7 +78,7 @@ impl<'a> Tally<'a> {
         self.records += selection.at_most() as u64;
         let Some(field) = self.by else { return };
         let (shards, damaged): (Vec<_>, Vec<_>) =
-            records.shards().partition(|shard| records.is_shard_intact(shard));
+            records.shards().partition(|shard| records.is_shard_intact(shard, &[field]));
         for shard in shards {
             self.groups.add_shard(records, shard, field, &selection);
         }

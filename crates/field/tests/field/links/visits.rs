@@ -162,3 +162,24 @@ async fn visits_a_month_apart_add_up_though_every_cell_changes_between_them() {
     }
     assert!(tablet.engine.status().versions["r"] >= version, "the delete never arrives");
 }
+
+/// See journal/bugs/open-visits-too-short-for-the-cells.md.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the delete never arrives"]
+async fn visits_a_month_apart_add_up_though_none_carries_the_list_of_cells() {
+    let mut site = Site::new("hold").await;
+    site.insert("r", 100..10_100).await;
+    site.call("POST", "retrain", json!({})).await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    let version = site.delete(&["r0"]).await;
+    for visit in 1..6 {
+        site.insert("r", 20_000 + visit * 100..20_100 + visit * 100).await;
+        site.keep_up_for(35 * DAY).await;
+        site.restart_node().await;
+        tablet = tablet.restart(|_, _| {});
+        let within = cellsync::SyncOptions::within(MINUTE);
+        _ = tablet.engine.sync(cellsync::SyncOptions { max_bytes: Some(10_000), ..within }).await;
+    }
+    assert!(tablet.engine.status().versions["r"] >= version, "the delete never arrives");
+}

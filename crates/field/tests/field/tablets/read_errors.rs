@@ -1,9 +1,10 @@
 //! Calls that meet a read error, which passes.
 
-use cellsync::{Error, List, MAX_K, Search};
+use cellsync::{CountRequest, Error, List, MAX_K, Search};
 use cellsync_host::Fault;
+use serde_json::json;
 
-use crate::site::{Site, Tablet, set, vector};
+use crate::site::{SECOND, Site, Tablet, set, vector};
 
 /// Has every page of the indexes fail once.
 fn blank_indexes(Tablet { disk, .. }: &Tablet) {
@@ -117,5 +118,43 @@ async fn a_list_has_each_record_once_or_fails_wherever_a_read_error_strikes() {
         tablet.disk.inject(u64::MAX, Fault::PassingReadError);
         tablet.finish_upkeep();
         assert_eq!(list_all(&tablet).unwrap(), all, "after {changes} changes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later() {
+    const COUNT: u64 = 6400;
+    let site = Site::new("hold").await;
+    let record = |n: u64| {
+        let payload = json!({"serial": format!("SN{n:06}"), "year": n % 50});
+        json!({"id": format!("r{n}"), "vector": vector(n, site.dim), "payload": payload})
+    };
+    let upsert = json!({"upsert": Vec::from_iter((0..COUNT).map(record))});
+    site.call("POST", "regions/r/changes", upsert).await;
+    let original = site.tablet().await;
+    original.sync().await;
+    original.finish_upkeep();
+    let check = |Tablet { engine, .. }: &Tablet| {
+        let counted = engine.count(CountRequest::default().by("year")).unwrap();
+        assert_eq!(Vec::from_iter(counted.groups.iter().map(|it| it.count)), [COUNT / 50; 50]);
+        let filter = json!({"serial": {"prefix": "SN003"}}).try_into().unwrap();
+        assert_eq!(engine.count(CountRequest::default().filter(&filter)).unwrap().count, 1000);
+        for n in (0..COUNT).step_by(64) {
+            let found = engine.search(Search::new(&vector(n, site.dim), 10)).unwrap();
+            assert_eq!(found.hits.first().map(|it| it.id.clone()), Some(format!("r{n}")));
+        }
+    };
+    for (extension, start) in [("leaves", 4096), ("filters", 64), ("filters", 4096)] {
+        let tablet = original.copy(1);
+        check(&tablet);
+        let mut files = tablet.disk.files();
+        files.retain(|(path, size)| path.extension() == Some(extension.as_ref()) && *size > start);
+        assert!(!files.is_empty());
+        for (path, size) in files {
+            let bits = (8 * start..8 * size).step_by(13);
+            bits.for_each(|bit| tablet.disk.flip_mapped_bit(&path, bit).unwrap());
+        }
+        tokio::time::sleep(2 * SECOND).await;
+        check(&tablet);
     }
 }

@@ -5,6 +5,7 @@
 //! Those are the last few, which wait until there are enough, and any whose shard can't be read,
 //! as an earlier release's can't, until upkeep has indexed them again.
 
+mod checks;
 mod dictionary;
 mod payload;
 mod places;
@@ -21,8 +22,9 @@ use bytes::Bytes;
 
 use super::{Records, Row, kind};
 use crate::Result;
-use crate::blob_store::{Blob, BlobId, BlobStore, Check, Trust};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::words::{PayloadTerms, TermCache};
+use checks::ShardChecks;
 pub(crate) use dictionary::{Dictionary, push_varint, take_varint};
 pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
@@ -33,15 +35,13 @@ pub(crate) use value::{Kind, Place, Value, json_of_key, with_value};
 
 /// Shards start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;
-/// A smaller shard takes so little to hash that no search relies on an earlier check.
-const ALWAYS_CHECKED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct FieldIndex {
     /// In order. Each one's first row is also its blob's number.
     shards: Vec<Shard>,
-    /// Each one's bytes, by its first row. Every commit that has the shard shares its check.
-    checks: BTreeMap<Row, Arc<(Bytes, Check)>>,
+    /// By its first row. Every commit that has the shard shares them.
+    checks: BTreeMap<Row, Arc<ShardChecks>>,
     /// Each one's [word index](super::word_index), by its first row.
     words: BTreeMap<Row, Bytes>,
     /// The rows from here on are not indexed.
@@ -66,7 +66,7 @@ impl FieldIndex {
 
     pub fn moved(&mut self, first: Row, blob: Blob) {
         let shard = Shard::new(first, blob.unchecked().clone());
-        self.checks.insert(first, Arc::new(blob.into_parts()));
+        self.checks.insert(first, Arc::new(ShardChecks::new(blob)));
         match self.shards.binary_search_by_key(&first, |shard| shard.rows().start) {
             Ok(position) => self.shards[position] = shard,
             Err(position) => self.shards.insert(position, shard),
@@ -95,11 +95,10 @@ impl Records {
         self.field_index.readable()
     }
 
-    /// Whether a search may go by one of the shards. If not, the damage is noted.
-    pub fn is_shard_intact(&self, shard: &Shard) -> bool {
-        let (bytes, check) = &*self.field_index.checks[&shard.rows().start];
-        let trust = if bytes.len() < ALWAYS_CHECKED_BYTES { Trust::NONE } else { self.trust() };
-        let is_intact = check.passes(bytes, trust);
+    /// Whether a search may go by these `fields` of a shard. If not, the damage is noted.
+    pub fn is_shard_intact(&self, shard: &Shard, fields: &[&str]) -> bool {
+        let checks = &self.field_index.checks[&shard.rows().start];
+        let is_intact = checks.pass(shard, fields, self.lasting_trust(), self.trust());
         if !is_intact {
             self.note_damage();
         }
@@ -108,10 +107,8 @@ impl Records {
 
     /// A long shard that [`Records::is_shard_intact`] would have to read.
     pub fn unchecked_shard(&self) -> Option<&Shard> {
-        self.shards().find(|shard| {
-            let (bytes, check) = &*self.field_index.checks[&shard.rows().start];
-            bytes.len() >= ALWAYS_CHECKED_BYTES && !check.has_passed(self.trust())
-        })
+        self.shards()
+            .find(|it| self.field_index.checks[&it.rows().start].is_due(self.lasting_trust()))
     }
 
     /// The unchecked bytes of a shard's word index.

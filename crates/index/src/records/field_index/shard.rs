@@ -128,15 +128,35 @@ impl Shard {
         set_bits(rows.sure.iter().copied()).map(|row| row as u16).collect()
     }
 
-    fn column(&self, kind: Kind, field: &str) -> Option<Sections<&[u8]>> {
-        let offsets = self.bytes.get(size_of::<Header>()..)?.as_chunks().0;
-        let offsets = offsets.get(..self.header.columns as usize)?;
-        let label = |offset: &[u8; 4]| {
-            postcard::from_bytes::<Label<'_>>(
-                self.bytes.get(u32::from_le_bytes(*offset) as usize..)?,
-            )
-            .ok()
+    /// Each column's field and bytes. All the other bytes are given as those of the empty field.
+    pub(super) fn parts(&self) -> Vec<(&[u8], Range<usize>)> {
+        let column = |offset| {
+            let Label { field, bytes_from_end, section_bytes: (postings, own), .. } =
+                self.label(offset)?;
+            let start = self.bytes.len().checked_sub(bytes_from_end as usize)?;
+            let len: usize = postings.iter().chain(&own).map(|&len| len as usize).sum();
+            Some((field, start..start + len))
         };
+        let mut parts =
+            Vec::from_iter(self.label_offsets().into_iter().flatten().filter_map(column));
+        parts.sort_by_key(|(_, range)| (range.start, range.end));
+        let ends = [0].into_iter().chain(parts.iter().map(|(_, range)| range.end));
+        let starts = parts.iter().map(|(_, range)| range.start).chain([self.bytes.len()]);
+        let gaps = Vec::from_iter(ends.zip(starts).filter(|(end, next)| end < next));
+        parts.extend(gaps.into_iter().map(|(end, next)| (&[][..], end..next)));
+        parts
+    }
+
+    fn label_offsets(&self) -> Option<&[[u8; 4]]> {
+        self.bytes.get(size_of::<Header>()..)?.as_chunks().0.get(..self.header.columns as usize)
+    }
+
+    fn label(&self, offset: &[u8; 4]) -> Option<Label<'_>> {
+        postcard::from_bytes(self.bytes.get(u32::from_le_bytes(*offset) as usize..)?).ok()
+    }
+
+    fn column(&self, kind: Kind, field: &str) -> Option<Sections<&[u8]>> {
+        let (offsets, label) = (self.label_offsets()?, |offset: &[u8; 4]| self.label(offset));
         let name = |offset| label(offset).map(|label| (label.kind, label.field));
         let at = offsets.binary_search_by_key(&Some((kind, field.as_bytes())), name).ok()?;
         let Label { bytes_from_end, section_bytes: (postings, own), .. } = label(&offsets[at])?;

@@ -1,5 +1,7 @@
 # Near-ties that no code of this size can part
 
+[The last section](#paying-for-the-kinds-that-can-be-mended) says which kinds have since been mended. The figures before it are of the codes of release 0.3.0.
+
 ## Problem
 
 Five kinds of query got a recall under 0.95: [crowded dimensions](bugs/crowded-dimensions.md), [weak directions](bugs/few-small-dimensions.md), [hidden hits and heavy weights](bugs/recall-behind-hidden-hits.md), and
@@ -7,7 +9,7 @@ Five kinds of query got a recall under 0.95: [crowded dimensions](bugs/crowded-d
 
 ## How bad they are
 
-The *shortfall* is how far the true score of the worst of the ten hits lies behind that of the true tenth. [The last section](#each-kind-of-query) has it for each kind. Its mean is 0.0015 at most, and the worst
+The *shortfall* is how far the true score of the worst of the ten hits lies behind that of the true tenth. [A later section](#each-kind-of-query) has it for each kind. Its mean is 0.0015 at most, and the worst
 single query's is 0.0037. Ordinary typed notes, with a recall of 0.99, have a worst of 0.0018.
 
 That is no accident. A hit displaces a better record only if their two errors outweigh the gap, so the shortfall is at most twice the largest error among the rivals, whatever the query. A code's error `e` is
@@ -116,3 +118,34 @@ There are 100 queries each of fault notes, questions, single words and random di
 | 100 | 0.85 | 0.0006 | 0.0052 |
 | 1,000 | 0.42 | 0.0009 | 0.0029 |
 | Half of the region | 0.005 | 0.0006 | 0.0011 |
+
+## Paying for the kinds that can be mended
+
+Recall comes before the targets of 350 bytes and 1.3 GB, so two things changed. Each figure is for 20,000 real texts by MiniLM, in a full tablet's codes, with every code scored and 200 or 300 queries.
+
+| Codes | Bytes | 100 hidden | 1,000 hidden | The ten weakest directions | A category with a weight of 20 | Near-duplicates in 16 regions, 0.06, 0.02 and 0.002 from their thing |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| Release 0.3.0's | 304 | 0.892 | 0.466 | 0.857 | 0.843 | 0.912, 0.781, 0.625 |
+| Two spare bits | 400 | 0.965 | 0.797 | 0.962 | 0.954 | 0.976, 0.934, 0.690 |
+| **… and an outstanding dimension kept** | 400 | 0.965 | 0.797 | 0.962 | 0.996 | 0.976, 0.934, 0.690 |
+| The same in a smaller region's codes | 422 | 0.975 | 0.838 | 0.977 | 0.998 | 0.986, 0.951, 0.729 |
+| A smaller region's, with one spare bit alone | 374 | 0.954 | 0.712 | 0.951 | 0.939 | 0.965, 0.907, 0.662 |
+| A smaller region's, with three alone | 470 | 0.988 | 0.913 | 0.986 | 0.981 | 0.996, 0.973, 0.807 |
+
+**Two spare bits.** Only new codes get them, and no code is replaced for lacking them. So an upgrade downloads nothing, and an old region keeps its old recall until its records are written anew.
+A probe for weak directions in the cloud's recall check would have made every region of text download again. The bits are the same widths that every release reads.
+One bit would not do for 2M texts, which lost 0.15 behind 100 hidden hits. Two should leave about 0.04 or 0.05 of that, but 2M were not measured again.
+Among 100,000 Gaussian records behind 100 hidden hits, 8 dimensions got 0.971 without the bits, 16 got 0.956 and 32 got 0.922. So vectors of under 12 do without.
+
+**An outstanding dimension.** If one of a vector's values is six times the root mean square of the others, the encoder moves a few levels to remove the error along that axis, as it does to keep a length. That takes no bytes.
+A weight of 100 went from 0.79 to 0.99 on generated data.
+
+**Cost.** An insert of 384 dimensions takes 96 more bytes on the link, and a full tablet's codes 192 MB more of disk and page cache. A first download is that much longer. No search was timed with them.
+
+**What is still open.** Each of these has a test that is expected to fail, and is no exception to the promise.
+
+| Kind | Recall | With three spare bits | Why more wasn't done |
+| --- | ---: | ---: | --- |
+| Directions that are fifty times weaker than the rest | 0.87 | 0.92 | They need the region's weakest directions in the encoder, or a probe that downloads old regions again. |
+| A weight of 100 on a category that is a tenth of a record's length | under 0.95 | not tried | One vector doesn't show which of its dimensions that is. |
+| One duplicate in each of 16 regions, at a cosine of 0.999996 | 0.77 | 0.84 | No encoder sees the other regions, and without that each halving of the distance costs every record a bit. |

@@ -60,8 +60,8 @@ Bounding a code's error by the gaps among its own nearest neighbours was not tri
 
 ## What is left
 
-The last row has under 32 members in any window, and `a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall` is expected to fail. A longer window, which was not tried, would only move that limit.
-[Rules that need no detection](scattered-shells.md) were tried later.
+The last row has under 32 members in any window, and `a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall` was expected to fail. A longer window, which was not tried, would only move that limit.
+[Rules that need no detection](scattered-shells.md) were tried later, and mended it.
 
 ## The two kinds
 

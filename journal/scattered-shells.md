@@ -79,3 +79,10 @@ No rule was added, and both detectors stay, since each saves recall that nothing
 
 This is no proof that the loss can't be mended: a shell that is found gets 0.98. One design was not tried. A shell that one cell shows could be kept in the region's metadata, so that its members in every other cell get finer codes.
 In the sibling, 73% or more of the members lay in cells that had 32 or more. That wouldn't depend on the share, and might replace the batch check, but it is detection, and stores something new.
+
+## What mended it later
+
+Recall has since been put before bytes, so every code gets [two spare bits](near-ties.md#paying-for-the-kinds-that-can-be-mended). Through the publisher that gave the test 0.974 to 0.988 on four seeds, and the sibling 0.928 to 0.982.
+So an *island*, which is a ball whose next point lies four times further out, now counts as a whole crowd however few it holds. The sibling then got 0.966 to 0.992 on eight seeds, and 20,000 real texts kept their bytes.
+
+Counting every ball so that is a quarter of its group's usual distance did as well, but cost data of few dimensions a bit. Codes of up to 256 values, which already have one more bit, are left as they were.

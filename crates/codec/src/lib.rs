@@ -18,7 +18,7 @@ mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
 pub use code::{CODE_HEADER_BYTES, fingerprint, fingerprint_in, set_fingerprint};
-pub use encode::{Budget, Encoded, encode_group, encode_group_within};
+pub use encode::{Budget, Encoded, encode_group, encode_group_within, likely_rivals};
 pub use probes::{OddPoints, Probes, odd_points, probes};
 pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};

@@ -3,6 +3,8 @@
 //! A code's error is spread evenly over the dimensions. A query that is zero in the huge ones ranks by
 //! the rest, which that error would drown.
 
+use cellsync_kernels::{Isa, dense};
+
 use super::Group;
 use crate::space::{ROUNDING, Space};
 
@@ -17,6 +19,22 @@ const DOMINANCE: f32 = 2.5;
 /// have one or two weak ones, which would cost all its codes a bit.
 const FEW: usize = 3;
 const DOMINANCE_OVER_FEWER: f32 = 16.0;
+/// A value stands out if its square is this many times the mean of the point's others, as no Gaussian one is.
+const OUTSTANDING: f32 = 36.0;
+
+/// The direction of the one dimension that stands out in a `point`, if any does. A category that is joined
+/// to a vector is such a one, and a query that gives it great weight multiplies the code's error there.
+pub(super) fn outstanding_axis(space: &Space, point: &[f32]) -> Option<Vec<f32>> {
+    let mut axis = point.to_vec();
+    let vector = space.unproject(&mut axis);
+    let largest = f32::from_bits(vector.iter().map(|value| value.abs().to_bits()).max()?);
+    let others = dense::dot(Isa::best(), point, point) - largest * largest;
+    if largest * largest <= OUTSTANDING * (others / (space.dim() - 1) as f32) {
+        return None;
+    }
+    let unit = Vec::from_iter(vector.iter().map(|it| f32::from(it.abs() == largest).copysign(*it)));
+    space.project(&unit, &mut axis).ok().map(|()| axis)
+}
 
 /// If some dimensions are huge, about how far apart the members would be were they like the rest.
 pub(super) fn distance_without_huge(space: &Space, group: &Group) -> Option<f32> {

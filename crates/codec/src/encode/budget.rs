@@ -1,7 +1,7 @@
 //! Spending more bits where they are cheap, and fewer where they are scarce.
 
 /// Up to this width a bit is cheap, and even a featureless crowd shows contrast: all get one more.
-const NARROW: usize = 256;
+pub(super) const NARROW: usize = 256;
 /// The bits that a group of fewer than so many points gets on top. These are a region's first: they
 /// cost little, each miss counts for much, and their nearest may lie in another index.
 const FEW: [(usize, u8); 3] = [(64, 4), (128, 2), (256, 1)];
@@ -14,6 +14,12 @@ const THRIFT: f32 = 1.085;
 /// The bits that codes get on top outside a region. No recall check gives them more where they need
 /// them, and they cross no link. Their originals, which lie beside them, take eight times as much as these.
 const SPARE_BITS: usize = 4;
+
+/// The bits that a region's codes get on top, for queries whose scores lie closer together than its records'
+/// own do. No code is replaced for lacking them: see journal/near-ties.md.
+const REGION_SPARE_BITS: u8 = 2;
+/// Shorter vectors need none, as most of their codes' error falls in the padding.
+const PADDED_DIM: usize = 12;
 
 /// What a group's region can afford, and what it needs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +34,12 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// That of a region with so many `records` of `dim` values, whose recall checks have called for `extra_bits`.
+    pub fn of_region(dim: usize, records: u64, extra_bits: u8) -> Budget {
+        let fresh_bits = if dim < PADDED_DIM { 0 } else { REGION_SPARE_BITS };
+        Budget { records, extra_bits, fresh_bits }
+    }
+
     /// What tolerances are divided by, in a group of `count` points.
     pub(super) fn fineness(self, width: usize, count: usize) -> f32 {
         let few = FEW.iter().find(|&&(limit, _)| count < limit).map_or(0, |&(_, bits)| bits);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
 
+use super::budget::NARROW;
 use super::{Group, Member, distance};
 
 /// The share of its true neighbours that a query in a featureless crowd may lose to one width's
@@ -18,6 +19,8 @@ const HALF_PRESSURE_COUNT: f32 = 24.0;
 /// Every ball counts for so many points at least. A pair seldom straddles the tenth place, but more of
 /// its kind may lie in another region, or among a tablet's captures.
 const LEAST_COUNT: f32 = 8.0;
+/// A ball is an island if the next point lies this many times further out.
+const ISLAND_GAP: f32 = 4.0;
 /// Huge dimensions make a tolerance no more than this many times smaller.
 const MOST_DOMINANCE: f32 = 256.0;
 /// The most that a top ten's standing out counts for. Queries far from all points see none of it.
@@ -98,6 +101,7 @@ pub(super) fn survey(
             batch.iter().zip(columns).zip(balls(&table, &group.members))
         {
             let tolerance = tolerance(&balls, group.length(position), group.distance_without_huge)
+                .min(tolerance_on_an_island(&balls, group.length(position), group.width))
                 / group.fineness_of(position);
             neighbourhoods.push(Neighbourhood {
                 balls,
@@ -142,11 +146,24 @@ pub(super) fn least_tolerance(distance: f32) -> f32 {
     LOSS * distance / MAX_PRESSURE
 }
 
+/// Below this error in a point of some `length`, rounding is all there is.
+fn floor(length: f32) -> f32 {
+    (length * f32::EPSILON / 8.0).max(1e-30)
+}
+
+/// However few points an island has, it may be the fringe of a crowd that lies in another cell. Narrow
+/// codes all have a bit to spare for that.
+fn tolerance_on_an_island(balls: &[Ball], length: f32, width: usize) -> f32 {
+    let island = balls[1..].windows(2).find(|pair| pair[1].radius > ISLAND_GAP * pair[0].radius);
+    let island = island.filter(|_| width > NARROW);
+    island.map_or(f32::INFINITY, |pair| least_tolerance(pair[0].radius).max(floor(length)))
+}
+
 /// Near the tenth hit, two points swap places if their errors outweigh the gap between their
 /// scores. Gaps shrink as a ball gets smaller or fuller, so the tightest ball decides.
 fn tolerance(balls: &[Ball], length: f32, distance_without_huge: Option<f32>) -> f32 {
-    // Users see scores, so these stay near the truth. Below the floor, rounding is all there is.
-    let (floor, ceiling) = ((length * f32::EPSILON / 8.0).max(1e-30), length / 32.0);
+    // Users see scores, so these stay near the truth.
+    let (floor, ceiling) = (floor(length), length / 32.0);
     let (copies, all) = (balls[0].count - 1, balls[balls.len() - 1].count);
     // So many copies fill a top ten, all of which is lost to any rival that another group holds. They
     // share an anchor, so they can be all but exact at little cost.

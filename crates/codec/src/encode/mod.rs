@@ -11,6 +11,7 @@ mod density;
 mod directions;
 mod length;
 mod placement;
+mod rivals;
 mod shells;
 mod viterbi;
 
@@ -28,6 +29,7 @@ use crate::{AnchorId, Anchors, Metric, Space};
 pub use budget::Budget;
 use copies::Copies;
 use density::Neighbourhood;
+pub use rivals::likely_rivals;
 
 /// The most pairs that are compared without cutting a group into parts.
 const MAX_PAIRS: usize = 1 << 22;
@@ -121,7 +123,7 @@ struct Group {
     fineness: f32,
     /// [`Budget::spare_bits`].
     spare_bits: usize,
-    /// Whether its codes are a region's. Others have spare bits, and need no search for odd members.
+    /// Whether its codes are a region's. Others have spare bits, and need no search for shells.
     is_in_region: bool,
     /// How far apart the members are for a query that lacks any huge dimensions or directions.
     distance_without_huge: Option<f32>,
@@ -192,7 +194,7 @@ impl Group {
             distance_without_huge: None,
         };
         let space = anchors.space();
-        let without_longest = (group.is_in_region && space.metric() == Metric::Dot)
+        let without_longest = (space.metric() == Metric::Dot)
             .then(|| directions::distance_without_longest(space, &group));
         let distances = [axes::distance_without_huge(space, &group), without_longest.flatten()];
         Group { distance_without_huge: distances.into_iter().flatten().reduce(f32::min), ..group }

@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use cellsync_kernels::trellis::{CURVE, Coded, position, subsets};
 
-use super::length::keep_length;
+use super::length::{Arm, keep_along};
 use crate::code::{ERROR_PER_LENGTH, SCALE_PER_DEVIATION, storable_scale};
 
 const STATES: usize = 8;
@@ -47,8 +47,14 @@ pub(super) struct Quantized {
 
 impl Quantized {
     /// Codes `residual`, which has the given `length`, in `bits` bits a value. If the `point` that
-    /// it is left of is given, the code keeps that point's length.
-    pub fn new(residual: &[f32], length: f32, bits: usize, point: Option<&[f32]>) -> Quantized {
+    /// it is left of is given, the code keeps that point's length, and likewise its value along an `axis`.
+    pub fn new(
+        residual: &[f32],
+        length: f32,
+        bits: usize,
+        point: Option<&[f32]>,
+        axis: Option<&[f32]>,
+    ) -> Quantized {
         let deviation = length / (residual.len() as f32).sqrt();
         if bits == 0 {
             let scale = storable_scale(SCALE_PER_DEVIATION * deviation);
@@ -58,8 +64,14 @@ impl Quantized {
             residual.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
         let scale = storable_scale((peak * SCALE_PER_PEAK).max(f32::MIN_POSITIVE));
         let mut levels = best_levels(residual, bits, scale);
-        if let Some(point) = point {
-            keep_length(levels.as_flattened_mut(), point, residual, bits, scale);
+        let (flat, own) = (levels.as_flattened_mut(), Arm::Radius(residual));
+        match (point.map(Arm::Radius), axis.map(Arm::Axis)) {
+            (Some(point), Some(axis)) => {
+                keep_along([point, own, axis], flat, residual, bits, scale)
+            }
+            (Some(point), None) => keep_along([point, own], flat, residual, bits, scale),
+            (None, Some(axis)) => keep_along([axis], flat, residual, bits, scale),
+            (None, None) => {}
         }
         let mut planes = vec![[0; 8]; levels.len() * bits];
         for (levels, planes) in levels.iter().zip(planes.chunks_mut(bits)) {

@@ -189,13 +189,19 @@ fn a_coarse_code_is_ranked_fairly_among_the_fine_codes_of_its_near_duplicates() 
 }
 
 /// Regions that each have so `many` near-duplicates of each thing, at some `distance`, and queries for those.
-pub fn over_regions(regions: usize, many: usize, distance: f32) -> (Region, Vec<Vec<f32>>) {
+pub fn over_regions(
+    fresh_bits: u8,
+    regions: usize,
+    many: usize,
+    distance: f32,
+) -> (Region, Vec<Vec<f32>>) {
     let mut random = seeded(5);
     let things = nested(&[0.0; DIM], &[(60, 1.0)], &mut random);
     let mut variants = |each| -> Vec<_> {
         things.iter().flat_map(|thing| nested(thing, &[(each, distance)], &mut random)).collect()
     };
     let mut whole = Region::new(DIM, Metric::Cosine);
+    whole.budget.fresh_bits = fresh_bits;
     for number in 0..regions {
         let others = nested(&[0.0; DIM], &[(300, 1.0)], &mut seeded(100 + number as u64));
         whole.take_in(&[variants(many), others].concat());
@@ -206,7 +212,7 @@ pub fn over_regions(regions: usize, many: usize, distance: f32) -> (Region, Vec<
 #[test]
 fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
     for distance in [0.02, 0.1, 0.14, 0.2] {
-        let (whole, queries) = over_regions(16, 2, distance);
+        let (whole, queries) = over_regions(0, 16, 2, distance);
         let recall = whole.recall(&queries);
         assert!(recall >= 0.96, "at {distance}: {recall}");
     }
@@ -352,4 +358,16 @@ fn records_whose_squares_underflow_are_ranked_under_dot() {
         assert!(recall >= 0.95, "recall is only {recall} at {size}");
         assert!(size > 1e-20 || region.mended == 0, "the finest codes were made again");
     }
+}
+
+#[test]
+fn captures_that_a_few_huge_directions_dominate_keep_recall_under_dot() {
+    let mut vectors = nested(&[0.0; DIM], &[(1100, 1.0)], &mut seeded(23));
+    vectors[100..].iter_mut().flat_map(|it| &mut it[..8]).for_each(|value| *value *= 3000.0);
+    vectors[..100].iter_mut().for_each(|query| query[..8].fill(0.0));
+    // Projecting turns the huge directions, so that they lie along none of the dimensions.
+    let turned = Region::new(DIM, Metric::Dot);
+    let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
+    let recall = Region::captured(Metric::Dot, &vectors[100..]).recall(&vectors[..100]);
+    assert!(recall >= 0.95, "recall is only {recall}");
 }

@@ -1,7 +1,7 @@
-//! Where scores lie closer together than codes can tell, a hit that isn't among the true ten is all but as
-//! good. `docs/promises.md` states the bound, and `journal/near-ties.md` says why recall can't be kept.
+//! Queries whose scores lie very close together around the tenth place. Where codes can't tell them apart, a
+//! hit that isn't among the true ten is all but as good: see `docs/promises.md` and `journal/near-ties.md`.
 
-use cellsync_codec::{Metric, kmeans};
+use cellsync_codec::{Budget, Metric, kmeans};
 use rand::seq::IndexedRandom;
 
 use crate::crowds::{DIM, over_regions};
@@ -13,9 +13,15 @@ const MOST_ON_AVERAGE: f32 = 0.002;
 const MOST_FOR_ANY_QUERY: f32 = 0.005;
 
 #[track_caller]
-fn assert_hits_nearly_tie_with_the_best(outcome: Outcome) {
+fn assert_hits_nearly_tie_with_the_best(outcome: &Outcome) {
     assert!(outcome.mean_shortfall <= MOST_ON_AVERAGE, "{outcome:?}");
     assert!(outcome.worst_shortfall <= MOST_FOR_ANY_QUERY, "{outcome:?}");
+}
+
+#[track_caller]
+fn assert_recall(outcome: &Outcome) {
+    assert_hits_nearly_tie_with_the_best(outcome);
+    assert!(outcome.recall >= 0.95, "recall is only {}", outcome.recall);
 }
 
 #[test]
@@ -26,44 +32,81 @@ fn hits_for_one_saturated_dimension_nearly_tie_with_the_best() {
     region.budget.extra_bits = 5;
     region.add(&vectors);
     let axis = |axis| Vec::from_iter((0..64).map(|at| f32::from(at == axis)));
-    assert_hits_nearly_tie_with_the_best(region.outcome(&Vec::from_iter((0..64).map(axis)), 0));
+    assert_hits_nearly_tie_with_the_best(&region.outcome(&Vec::from_iter((0..64).map(axis)), 0));
+}
+
+fn behind(hidden: usize, dim: usize) -> Outcome {
+    let vectors = nested(&vec![0.0; dim], &[(2100, 1.0)], &mut seeded(20));
+    let region = Region::published(Metric::Cosine, &vectors[100..]);
+    assert!(region.recall(&vectors[..100]) >= 0.95);
+    region.outcome(&vectors[..100], hidden)
 }
 
 #[test]
-fn hits_for_a_few_weak_directions_nearly_tie_with_the_best() {
-    let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
-    vectors[..1500].iter_mut().flat_map(|it| &mut it[10..]).for_each(|value| *value *= 8.0);
-    vectors[1500..].iter_mut().for_each(|query| query[10..].fill(0.0));
-    // Projecting turns the weak directions, so that they lie along none of the dimensions.
-    let turned = Region::new(DIM, Metric::Dot);
-    let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
-    let region = Region::of(Metric::Cosine, &vectors[..1500]);
-    assert_hits_nearly_tie_with_the_best(region.outcome(&vectors[1500..], 0));
+fn a_filter_that_hides_the_hundred_best_hits_keeps_recall() {
+    [8, 16, 64, 128, 256, DIM, 384, 768]
+        .into_iter()
+        .for_each(|dim| assert_recall(&behind(100, dim)));
 }
 
 #[test]
 fn hits_behind_a_filter_that_hides_the_best_nearly_tie_with_the_best_that_are_left() {
-    let vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(20));
-    let region = Region::of(Metric::Cosine, &vectors[100..]);
-    assert!(region.recall(&vectors[..100]) >= 0.95);
-    assert_hits_nearly_tie_with_the_best(region.outcome(&vectors[..100], 500));
+    assert_hits_nearly_tie_with_the_best(&behind(500, DIM));
+}
+
+/// Queries along ten directions in which the records vary so many times less than in the others.
+fn along_weak_directions(weakness: f32) -> Outcome {
+    let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
+    vectors[..1500].iter_mut().flat_map(|it| &mut it[10..]).for_each(|value| *value *= weakness);
+    vectors[1500..].iter_mut().for_each(|query| query[10..].fill(0.0));
+    // Projecting turns the weak directions, so that they lie along none of the dimensions.
+    let turned = Region::new(DIM, Metric::Dot);
+    let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
+    Region::published(Metric::Cosine, &vectors[..1500]).outcome(&vectors[1500..], 0)
 }
 
 #[test]
-fn hits_for_a_heavily_weighted_category_nearly_tie_with_the_best() {
+fn directions_as_weak_as_a_text_models_weakest_keep_recall() {
+    assert_recall(&along_weak_directions(8.0));
+}
+
+/// A known bug.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn directions_that_are_fifty_times_weaker_than_the_rest_keep_recall() {
+    assert_recall(&along_weak_directions(50.0));
+}
+
+/// A record's category is this `share` of its length.
+fn with_a_category(metric: Metric, share: f32, query_weight: f32) -> Outcome {
     let mut vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(21));
     let length = vectors[0].iter().map(|value| value * value).sum::<f32>().sqrt();
     for (row, vector) in vectors.iter_mut().enumerate() {
-        let weight = if row < 100 { 20.0 } else { 1.0 };
+        let weight = if row < 100 { query_weight } else { share };
         vector[..8].fill(0.0);
         vector[row % 8] = weight * length;
     }
-    let region = Region::of(Metric::Dot, &vectors[100..]);
-    assert_hits_nearly_tie_with_the_best(region.outcome(&vectors[..100], 0));
+    Region::published(metric, &vectors[100..]).outcome(&vectors[..100], 0)
 }
 
 #[test]
-fn hits_for_a_mean_of_thousands_of_unit_vectors_nearly_tie_with_the_best() {
+fn a_heavily_weighted_category_keeps_recall() {
+    for metric in [Metric::Dot, Metric::Cosine, Metric::L2] {
+        for (share, query_weight) in [(1.0, 20.0), (1.0, 100.0), (0.4, 20.0)] {
+            assert_recall(&with_a_category(metric, share, query_weight));
+        }
+    }
+}
+
+/// A known bug: its dimension doesn't stand out among the others.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn a_heavily_weighted_category_that_is_faint_in_the_records_keeps_recall() {
+    assert_recall(&with_a_category(Metric::Dot, 0.1, 100.0));
+}
+
+#[test]
+fn a_mean_of_thousands_of_unit_vectors_keeps_recall() {
     let mut random = seeded(22);
     let mut vectors = nested(&[0.0; DIM], &[(6000, 1.0)], &mut random);
     for vector in &mut vectors {
@@ -72,13 +115,19 @@ fn hits_for_a_mean_of_thousands_of_unit_vectors_nearly_tie_with_the_best() {
     }
     let mean = |_| kmeans::mean(vectors.sample(&mut random, 5000).map(Vec::as_slice));
     let queries = Vec::from_iter((0..50).map(mean));
-    assert_hits_nearly_tie_with_the_best(Region::of(Metric::L2, &vectors).outcome(&queries, 0));
+    assert_recall(&Region::published(Metric::L2, &vectors).outcome(&queries, 0));
 }
 
 #[test]
-fn hits_among_lone_near_duplicates_in_many_regions_nearly_tie_with_the_best() {
-    for distance in [0.02, 0.002] {
-        let (whole, queries) = over_regions(16, 1, distance);
-        assert_hits_nearly_tie_with_the_best(whole.outcome(&queries, 0));
-    }
+fn lone_near_duplicates_in_many_regions_keep_recall() {
+    let (whole, queries) = over_regions(Budget::of_region(DIM, 1, 0).fresh_bits, 16, 1, 0.02);
+    assert_recall(&whole.outcome(&queries, 0));
+}
+
+/// A known bug: no region's encoder sees the others' records.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall() {
+    let (whole, queries) = over_regions(Budget::of_region(DIM, 1, 0).fresh_bits, 16, 1, 0.002);
+    assert_recall(&whole.outcome(&queries, 0));
 }

@@ -35,6 +35,16 @@ impl Region {
         region
     }
 
+    /// The same, with the spare bits that the cloud gives. Without them, a test shows the rules of need alone.
+    pub fn published(metric: Metric, vectors: &[Vec<f32>]) -> Region {
+        let mut region = Region {
+            budget: Budget::of_region(vectors[0].len(), 1, 0),
+            ..Region::new(vectors[0].len(), metric)
+        };
+        region.add(vectors);
+        region
+    }
+
     /// The same, as a tablet encodes its own captures.
     pub fn captured(metric: Metric, vectors: &[Vec<f32>]) -> Region {
         let mut region =

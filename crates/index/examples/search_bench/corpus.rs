@@ -92,8 +92,11 @@ impl Corpus {
         let (none, mut next_anchor, mut spent) =
             (Anchors::new(self.space.clone()), 0, Duration::ZERO);
         let added: usize = cells.iter().map(|(_, rows)| rows.len()).sum();
-        let budget =
-            Budget { records: (index.snapshot().count() + added) as u64, ..Budget::default() };
+        let budget = Budget::of_region(
+            index.snapshot().anchors().space().dim(),
+            (index.snapshot().count() + added) as u64,
+            0,
+        );
         for cells in cells.chunks(cells.len().div_ceil(40).max(8)) {
             let encode = |rows| Ok(encode_group_within(&none, 0, &[], &self.points(rows)?, budget));
             let encoded =

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Anchors, Budget, Cell, Encoded, Record, encode_group_within};
+use cellsync_codec::{
+    AnchorId, Anchors, Budget, Cell, Encoded, Record, encode_group_within, likely_rivals,
+};
 use cellsync_store::context::PublishTuning;
 use cellsync_store::{Error, Result};
 use rayon::prelude::*;
@@ -79,11 +81,10 @@ impl Draft<'_> {
 
     /// Inserts those records with `fresh_bits` more bits a value than the rest of the region gets.
     pub(super) async fn encode_finer(&mut self, arrivals: Arrivals, fresh_bits: u8) -> Result<()> {
-        let budget = Budget {
-            records: self.metadata.count() + arrivals.count,
-            extra_bits: self.snapshot.codes.extra_bits,
-            fresh_bits,
-        };
+        let records = self.metadata.count() + arrivals.count;
+        let mut budget =
+            Budget::of_region(self.shared.space.dim(), records, self.snapshot.codes.extra_bits);
+        budget.fresh_bits += fresh_bits;
         let (blobs, router) = (self.blobs.clone(), self.router().await?);
         let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();
         let mut load_next = || load(&blobs, batches.next());
@@ -161,8 +162,6 @@ impl Draft<'_> {
                 groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
             }
         }
-        let most = most_settled(&self.shared.tuning, self.shared.space.width());
-        groups.iter_mut().for_each(|group| thin(&mut group.settled, most));
         Ok(groups)
     }
 
@@ -193,12 +192,13 @@ impl Draft<'_> {
     ) -> impl Future<Output = Result<Vec<Group>>> + use<> {
         let (shared, anchors) = (self.shared.clone(), self.metadata.anchors.clone());
         let first_free = self.snapshot.next_anchor;
+        let most = most_settled(&shared.tuning, shared.space.width());
         let work = move || {
             let mut due = Vec::from_iter(groups.iter_mut().filter(|group| group.encoded.is_none()));
             // The largest first, so that no core is left to finish one alone.
             due.sort_by_key(|group| Reverse(group.fresh.len()));
             let due = due.into_iter().par_bridge();
-            due.try_for_each(|group| group.encode(&anchors, first_free, budget))?;
+            due.try_for_each(|group| group.encode(&anchors, first_free, budget, most))?;
             Ok(groups)
         };
         async move { shared.offload(work).await }
@@ -234,10 +234,23 @@ impl Draft<'_> {
 }
 
 impl Group {
-    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId, budget: Budget) -> Result<()> {
+    fn encode(
+        &mut self,
+        anchors: &Anchors,
+        first_free: AnchorId,
+        budget: Budget,
+        most_settled: usize,
+    ) -> Result<()> {
         let space = anchors.space();
         let fresh =
             points(space.width(), &self.fresh, |one, point| project(space, &one.original, point))?;
+        if self.settled.len() > most_settled {
+            let codes =
+                self.settled.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record.code));
+            let kept =
+                likely_rivals(anchors, &codes.collect::<Result<Vec<_>>>()?, &fresh, most_settled);
+            self.settled = kept.into_iter().map(|at| self.settled[at].clone()).collect();
+        }
         let originals = self.fresh.iter().map(|one| decode(&one.original));
         let originals: Vec<Original> = originals.collect::<Result<_>>()?;
         let fingerprints =
@@ -259,15 +272,6 @@ impl Group {
 fn most_settled(tuning: &PublishTuning, width: usize) -> usize {
     let swollen = (SWOLLEN * tuning.cell_records) as usize;
     swollen.max(2 * tuning.batch_bytes / (width * size_of::<f32>()))
-}
-
-/// Keeps at most `most` of `entries`, evenly spread.
-fn thin<T>(entries: &mut Vec<T>, most: usize) {
-    let (count, mut at) = (entries.len(), 0);
-    entries.retain(|_| {
-        at += 1;
-        count <= most || at * most % count < most
-    });
 }
 
 async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
@@ -324,15 +328,18 @@ fn pool(
 
 #[cfg(test)]
 mod tests {
+    use cellsync_codec::{Metric, Space, encode_group};
+
     use super::*;
 
     #[test]
     fn a_swollen_cell_is_thinned_to_what_fits_in_memory_and_no_other() {
         let most = most_settled(&PublishTuning::default(), 4096);
+        let anchors = Anchors::new(Space::new(64, Metric::L2, 1).unwrap());
+        let code = &encode_group(&anchors, 0, &[], &[1.0; 64]).codes[0];
         for (count, kept) in [(20_000, 20_000), (700_000, 32_000)] {
-            let mut entries = Vec::from_iter(0..count);
-            thin(&mut entries, most);
-            assert_eq!((entries.len(), entries.last()), (kept, Some(&(count - 1))));
+            let rivals = likely_rivals(&anchors, &vec![&code[..]; count], &[2.0; 64], most);
+            assert!(rivals.len() == kept && rivals[kept - 1] >= count - 2 * count / kept - 1);
         }
     }
 }

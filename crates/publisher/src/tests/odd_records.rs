@@ -385,9 +385,8 @@ async fn a_shell_that_trickles_in_among_ordinary_records_under_l2_keeps_recall()
     assert!(recall >= 0.95, "recall is only {recall}");
 }
 
-/// A known bug: neither a cell nor a window has enough of the shell to show it.
+/// Neither a cell nor a window has enough of the shell to show it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "recall is only")]
 async fn a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall() {
     let outcome = shell_among(49, 20, AMONG_NARROW_CLUSTERS).await;
     outcome.assert_misses_are_near_ties();
@@ -395,10 +394,27 @@ async fn a_shell_that_is_one_in_fifty_of_the_new_records_under_l2_keeps_recall()
     assert!(recall >= 0.95, "recall is only {recall}");
 }
 
-/// A known bug: the few members that fall into other cells than the rest get codes that suit the wide clusters.
+/// A few members fall into other cells than the rest, where they see little but the wide clusters.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "recall is only")]
 async fn a_rare_shell_among_far_wider_clusters_under_l2_keeps_recall() {
     let recall = shell_among(49, 20, AMONG_WIDE_CLUSTERS).await.recall;
+    assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_that_come_one_at_a_time_into_a_swollen_cell_keep_recall() {
+    let tuning = PublishTuning { cell_records: 10, batch_bytes: 200_000, ..Default::default() };
+    // No check of the whole region makes up for the encoder, as none would for a few frames among millions.
+    let mut region =
+        WideRegion::new(Metric::Cosine, PublishTuning { most_code_loss: 9.0, ..tuning });
+    let ordinary = region.ordinary(8000);
+    region.write(&ordinary).await;
+    let mut frames =
+        || Vec::from_iter((0..20).flat_map(|it| region.cloud(&ordinary[400 * it], 1, 0.004)));
+    let (writes, queries) = ([(); 16].map(|()| frames()), [(); 5].map(|()| frames()).concat());
+    for frames in writes {
+        region.write(&frames).await;
+    }
+    let recall = region.recall(&queries).await;
     assert!(recall >= 0.95, "recall is only {recall}");
 }

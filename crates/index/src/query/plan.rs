@@ -114,10 +114,11 @@ impl<'a> Plan<'a> {
             self.cursor.has_shown_any(hash & !REGION_BITS..=hash | REGION_BITS)
                 && !self.regions.iter().any(|it| self.cursor.has_shown(own_hash(it, &record.id)))
         };
-        self.cursor.has_shown(hash) || (self.is_own(record) && has_moved())
+        let was_pinned = || self.cursor.has_shown(record_hash(&record.region, &record.id));
+        self.cursor.has_shown(hash) || (self.is_own(record) && (was_pinned() || has_moved()))
     }
 
-    fn is_own(&self, record: &Candidate) -> bool {
+    pub(super) fn is_own(&self, record: &Candidate) -> bool {
         record.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device)
     }
 }

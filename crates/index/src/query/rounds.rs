@@ -198,6 +198,16 @@ impl<'a> Rounds<'a> {
         Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()), left_out }
     }
 
+    /// Has the cursor know an own capture by its region too, if it `has_namesake` in another. That one
+    /// must not pass for the capture after a move.
+    pub(super) fn pin(&mut self, mut has_namesake: impl FnMut(&Candidate) -> bool) {
+        for hit in self.hits.iter().filter(|hit| self.plan.is_own(hit) && has_namesake(hit)) {
+            let movable = self.plan.cursor_hash(hit);
+            self.shown.retain(|&hash| hash != movable);
+            self.shown.push(record_hash(&hit.region, &hit.id));
+        }
+    }
+
     /// The page, once no round is left.
     pub fn finish(mut self) -> HitPage {
         // A later round may have found what an earlier one missed.

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use cellsync_codec::Key;
+
 use super::{Candidate, HitPage, Plan, Rank, Round, Rounds, text};
 use crate::filter::Selection;
 use crate::search::search_among;
@@ -34,6 +36,10 @@ impl Plan<'_> {
                 indexes.iter().map(|(_, index)| index.count_matches(filter)).sum()
             });
         }
+        rounds.pin(|hit| {
+            let mut others = indexes.iter().filter(|(region, _)| **region != hit.region);
+            others.any(|(_, index)| index.contains(Key::of(&hit.id)))
+        });
         rounds.finish()
     }
 

@@ -172,3 +172,19 @@ async fn pages_give_both_records_of_an_own_id_that_two_regions_have() {
     let shown = remaining_pages(&tablet, &mut json!({"vector": own.vector, "k": 1}));
     assert_eq!((shown.iter().filter(|hit| hit.id == own.id).count(), shown.len()), (2, 13));
 }
+
+#[tokio::test(start_paused = true)]
+async fn another_regions_record_of_an_own_id_is_shown_though_the_tablet_moves_between_pages() {
+    let (site, _) = synced(&assets(10)).await;
+    upsert(&site, "b", &[given(901, json!({}))]).await;
+    let tablet = site.tablet_of(&["a", "b"]).await;
+    let own = capture(&tablet, given(900, json!({})));
+    tablet.sync().await;
+    upsert(&site, "b", &[Given { id: own.id.clone(), ..given(902, json!({})) }]).await;
+    tablet.sync().await;
+    let mut request = json!({"vector": own.vector, "k": 1});
+    assert_eq!(&*turn_page(&tablet, &mut request)[0].region, "a");
+    site.call("PUT", "devices/t", json!({"regions": ["b"]})).await;
+    tablet.sync().await;
+    assert_eq!(remaining_pages(&tablet, &mut request).len(), 2);
+}

@@ -71,12 +71,19 @@ impl Collection {
 }
 
 impl Dtype {
+    /// A capture's vector, as the cloud gets it.
+    pub fn round(self, vector: &[f32]) -> Vec<f32> {
+        match self {
+            Dtype::F32 => vector.to_vec(),
+            Dtype::F16 => vector.iter().map(|&x| f16::from_f32(x).to_f32()).collect(),
+        }
+    }
+
     /// Checks that a capture's vector suits `space`, both as given and as the cloud will get it.
     pub fn check(self, space: &Space, vector: &[f32]) -> Result<(), RecordError> {
         space.check(vector)?;
         if self == Dtype::F16 {
-            let rounded: Vec<f32> = vector.iter().map(|&x| f16::from_f32(x).to_f32()).collect();
-            space.check(&rounded).map_err(RecordError::Rounded)?;
+            space.check(&self.round(vector)).map_err(RecordError::Rounded)?;
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> 
     };
     for other in found {
         let (other, content) = other?;
-        if !content.is_same_as(&first_content) {
+        if !content.is_same_as(&first_content, core.context.collection.dtype) {
             let regions = [&first, &other].map(|record| record.region.to_string());
             return Err(Error::Ambiguous { id: id.into(), regions });
         }
@@ -63,7 +63,10 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Cont
         }
         // Otherwise it has been deleted and has expired meanwhile.
         if vector.is_some() || state.adds().slot(slot.number).is_some_and(|it| !it.is_expired) {
-            content.fingerprint = vector.as_deref().map(fingerprint).or(content.fingerprint);
+            if let Some(vector) = &vector {
+                let uploaded = core.context.collection.dtype.round(vector);
+                content.fingerprints = vec![fingerprint(vector), fingerprint(&uploaded)];
+            }
             return Ok(Some((Record { vector, ..found }, content)));
         }
     }

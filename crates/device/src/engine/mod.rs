@@ -105,7 +105,12 @@ impl Engine {
     /// See [`crate::Device::search_with`].
     pub fn search<'a>(&self, search: impl Into<SearchRequest<'a>>) -> Result<Found> {
         let (started, context) = (Instant::now(), &self.core.context);
-        let found = context.view.load().search(&context.space, &context.device, search.into())?;
+        let found = context.view.load().search(
+            &context.space,
+            context.collection.dtype,
+            &context.device,
+            search.into(),
+        )?;
         Ok(Found { took_us: started.elapsed().as_micros() as u64, ..found })
     }
 

@@ -2,14 +2,25 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::{Space, fingerprint, fingerprint_in};
+use cellsync_codec::{Space, fingerprint_in};
 use cellsync_index::{Like, Plan, SearchRequest};
+use cellsync_protocol::Dtype;
 
 use super::{Held, RegionView, View};
 use crate::{Error, Found, Hit, Result, Scope};
 
+/// The share of its length by which rounding may move a point.
+const SINGLE_PRECISION: f64 = 1e-5;
+const HALF_PRECISION: f64 = 1e-3;
+
 impl View {
-    pub fn search(&self, space: &Space, device: &str, request: SearchRequest<'_>) -> Result<Found> {
+    pub fn search(
+        &self,
+        space: &Space,
+        dtype: Dtype,
+        device: &str,
+        request: SearchRequest<'_>,
+    ) -> Result<Found> {
         let regions =
             self.regions_in(Scope::of(request.region.as_deref(), request.own_captures)?)?;
         let mut plan = Plan::new(request, space, Some(device))?;
@@ -22,7 +33,7 @@ impl View {
                 .collect(),
         );
         if let Some(like) = plan.like() {
-            let (point, regions) = self.liked(like)?;
+            let (point, regions) = self.liked(like, dtype)?;
             plan.resolve_like(point, regions);
         }
         let indexes = Vec::from_iter(regions.iter().flat_map(|region| {
@@ -50,7 +61,11 @@ impl View {
     }
 
     /// The point of the record that `like` names, and all the regions that have that very record.
-    fn liked(&self, Like { id, region: named }: &Like<'_>) -> Result<(Vec<f32>, Vec<Arc<str>>)> {
+    fn liked(
+        &self,
+        Like { id, region: named }: &Like<'_>,
+        dtype: Dtype,
+    ) -> Result<(Vec<f32>, Vec<Arc<str>>)> {
         let possible = self.regions_in(named.as_deref().map_or(Scope::All, Scope::Region))?;
         let mut copies = Vec::new();
         for region in &self.regions {
@@ -66,7 +81,7 @@ impl View {
             });
         };
         let (same, others): (Vec<_>, Vec<_>) =
-            copies.iter().partition(|(_, copy)| copy.is_same_as(liked));
+            copies.iter().partition(|(_, copy)| copy.is_same_as(liked, dtype));
         if let (None, Some((other, _))) = (named, others.first()) {
             let regions = [region, other].map(ToString::to_string);
             return Err(Error::Ambiguous { id: id.to_string(), regions });
@@ -80,22 +95,23 @@ pub struct Content {
     point: Vec<f32>,
     /// Roughly how far the original is from `point`. Each region codes a vector in its own way.
     error: f32,
-    pub fingerprint: Option<u16>,
+    /// Those that a copy of it may have. A view knows none for an own capture, whose vector is in the log.
+    pub fingerprints: Vec<u16>,
     pub payload: String,
 }
 
 impl Content {
     /// One in 65,536 other vectors shares a fingerprint, so the points must agree too.
-    pub fn is_same_as(&self, other: &Content) -> bool {
-        /// The share of its length by which rounding may move a point.
-        const ROUNDING: f64 = 1e-5;
-        (self.fingerprint, &self.payload) == (other.fingerprint, &other.payload)
-            && self.is_near(&other.point, other.error, ROUNDING)
+    pub fn is_same_as(&self, other: &Content, dtype: Dtype) -> bool {
+        let rounding = if dtype == Dtype::F16 { HALF_PRECISION } else { SINGLE_PRECISION };
+        let (ours, theirs) = (&self.fingerprints, &other.fingerprints);
+        (ours.is_empty() || theirs.is_empty() || ours.iter().any(|it| theirs.contains(it)))
+            && self.payload == other.payload
+            && self.is_near(&other.point, other.error, rounding)
     }
 
     /// Whether a capture at `point` may have become this record, in an upload of any precision.
     pub fn may_be_upload_of(&self, point: &[f32]) -> bool {
-        const HALF_PRECISION: f64 = 1e-3;
         self.is_near(point, 0.0, HALF_PRECISION)
     }
 
@@ -117,7 +133,7 @@ impl RegionView {
         let Some(held) = self.find(id)? else { return Ok(None) };
         Ok(Some(match held {
             Held::Unindexed(capture) => Content {
-                fingerprint: Some(fingerprint(&capture.point)),
+                fingerprints: Vec::new(),
                 point: capture.point,
                 error: 0.0,
                 payload: capture.payload,
@@ -125,7 +141,9 @@ impl RegionView {
             Held::Indexed(index, record) => Content {
                 point: index.point_of(&record).ok_or_else(undecoded)?,
                 error: index.anchors().error_of(record.code).map_err(|_| undecoded())?,
-                fingerprint: fingerprint_in(record.code),
+                fingerprints: Vec::from_iter(
+                    fingerprint_in(record.code).filter(|_| !std::ptr::eq(index, &self.captures)),
+                ),
                 payload: record.payload,
             },
         }))

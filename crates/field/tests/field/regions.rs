@@ -304,7 +304,7 @@ async fn the_cloud_hears_how_far_a_first_download_has_got_when_a_sync_ends_on_it
     let site = Site::with_dim("hold", 384).await;
     site.insert("r", 50..8000).await;
     let tablet = site.tablet().await;
-    let options = cellsync::SyncOptions { max_bytes: Some(1_500_000), ..Default::default() };
+    let options = cellsync::SyncOptions { max_bytes: Some(1_900_000), ..Default::default() };
     tablet.engine.sync(options).await.unwrap_err();
     let device = &site.call("GET", "status", Value::Null).await["devices"][0];
     let records = device["downloads"]["r"]["records"].as_u64();

@@ -77,12 +77,17 @@ impl Site {
     }
 
     pub async fn with_dim(captures: &str, dim: usize) -> Site {
+        Site::with_collection(captures, json!({"dim": dim})).await
+    }
+
+    pub async fn with_collection(captures: &str, settings: Value) -> Site {
+        let dim = settings["dim"].as_u64().unwrap() as usize;
         let store = Arc::new(InMemory::new());
         let host = host(0);
         let (clock, node) = (host.clock.clone(), start_node(store.clone(), host).await);
         let router = Arc::new(Mutex::new(node.router()));
         let site = Site { dim, store, router, node, starts: 0, clock };
-        site.call("PUT", "collection", json!({"dim": dim})).await;
+        site.call("PUT", "collection", settings).await;
         site.call("PUT", "regions/r", json!({"captures": captures})).await;
         site.insert("r", 0..50).await;
         site

@@ -91,19 +91,19 @@ async fn two_regions_unrelated_vectors_are_two_records_though_their_fingerprints
 #[tokio::test(start_paused = true)]
 async fn an_own_capture_and_its_copy_in_another_region_are_one_record() {
     for (dtype, mode) in [("f32", "hold"), ("f16", "hold"), ("f16", "share")] {
-        let site = Site::with_dim(mode, DIM).await;
-        site.call("PUT", "collection", json!({"dim": DIM, "dtype": dtype, "captures": mode})).await;
-        let tablet = site.tablet_of(&["a", "b"]).await;
+        let site = Site::with_collection(mode, json!({"dim": DIM, "dtype": dtype})).await;
+        upsert(&site, "b", &[given(901, json!({}))]).await;
+        let tablet = site.tablet_of(&["r", "b"]).await;
         // The first is in an index, and the last in none yet.
         let own = Vec::from_iter((0..300).map(|n| capture(&tablet, given(n, json!("photo")))));
         tablet.sync().await;
-        let feed = site.call("GET", "regions/a/captures?limit=300", Value::Null).await;
+        let feed = site.call("GET", "regions/r/captures?limit=300", Value::Null).await;
         site.call("POST", "regions/b/changes", json!({"upsert": feed["captures"]})).await;
         upsert(&site, "b", &[Given { vector: frame(1, 0, 0.02), ..own[1].clone() }]).await;
         tablet.sync().await;
         for Given { id, .. } in [&own[0], &own[299]] {
             assert!(tablet.engine.get(id).unwrap().is_some());
-            for region in [None, Some("a"), Some("b")] {
+            for region in [None, Some("r"), Some("b")] {
                 assert!(!ids(&search(&tablet, &like(id, region))).contains(&id.as_str()));
             }
         }
@@ -119,10 +119,9 @@ async fn an_own_capture_and_its_copy_in_another_region_are_one_record() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "captures are lost")]
 async fn shared_captures_with_a_large_offset_are_found_by_their_own_vectors_in_half_precision() {
-    let site = Site::with_dim("share", DIM).await;
-    let settings = json!({"dim": DIM, "dtype": "f16", "metric": "l2", "captures": "share"});
-    site.call("PUT", "collection", settings).await;
-    let tablet = site.tablet_of(&["a"]).await;
+    let settings = json!({"dim": DIM, "dtype": "f16", "metric": "l2"});
+    let site = Site::with_collection("share", settings).await;
+    let tablet = site.tablet().await;
     let own = Vec::from_iter((0..200).map(|n| {
         let vector = vector(n, DIM).iter().map(|value| 300.0 + 0.05 * value).collect();
         capture(&tablet, Given { vector, ..given(n, json!(n)) })

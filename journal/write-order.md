@@ -64,14 +64,12 @@ calls confirmed. Most of the failures that remain are 0.2.0's own resending afte
 
 A write id is a random name, which the source calls a *stream*, and a number in that stream.
 
-A re-imaged or restored device whose calendar is in the past gives new writes lower times than its earlier ones. Nobody has seen the new times yet, so the device can still raise them:
+Lifts have since given way to [dates](dating-opens.md), and remain for the unsent writes of earlier releases:
 
-1. It makes a *survey*, which is an upload with no frames. The reply has the highest time of its logged writes.
-2. If an unsent write isn't above that time, and a calendar is in doubt, it *lifts* them all above it, in order. *Now* is the median of its calendar, the node's and the store's time.
-   There is doubt if its calendar is over a minute behind now, if the highest time is as far ahead, or if the write is dated before 2025. There also is if the calendar had gone back,
-   or was behind a time that the folder knew of, when the write was made. A folder's first survey always has doubt. Without doubt the write is [simply older](bugs/old-writes-lifted.md).
-3. Each upload *announces* the last write of each stream, which makes the times up to that write *final*. The cloud logs that, so an older copy of the folder can't lift an add above the delete that followed it.
-4. The writes of an earlier open that had made its survey are final. That open may still be writing in another copy of the folder.
+1. If such a write isn't above the highest time that a survey shows, and a calendar is in doubt, all unsent writes are lifted above it, in order.
+   There is doubt at a folder's first survey, if its calendar is over a minute behind, if the highest time is as far ahead, or if the write is dated before 2025.
+2. Each upload *announces* the last write of each stream, which makes the times up to that write *final*. The cloud logs that, so an older copy of the folder can't lift an add above the delete that followed it.
+3. The writes of an earlier open that had announced any are final. That open may still be writing in another copy of the folder.
 
 | Limit | Past it |
 | --- | --- |

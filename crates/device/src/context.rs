@@ -19,13 +19,15 @@ use crate::journal::Journal;
 use crate::pools::{WidePool, run_on};
 use crate::region_folders::RegionFolders;
 use crate::reserve::DiskReserve;
-use crate::table::Table;
+use crate::stopwatch::SteadyClock;
+use crate::table::{Reading, Table};
 use crate::view::ViewHandle;
 use crate::{Result, Tuning};
 
 #[derive(Debug)]
 pub struct Context {
     pub host: Host,
+    pub steady_clock: SteadyClock,
     pub folder: Folder,
     pub tuning: Tuning,
     pub collection: Collection,
@@ -51,6 +53,10 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn read_clocks(&self) -> Reading {
+        self.steady_clock.read(&self.host)
+    }
+
     /// Makes the table durable. On a full disk it borrows from `lender`, a replica's reserve.
     pub fn save_journal(&self, lender: &ReserveHandle) -> Result<()> {
         self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, &[]))

@@ -10,6 +10,9 @@ use crate::{Error, Result};
 
 /// The format of a folder with a journal. Releases up to 0.2.0 wrote 1 or 2, and refuse this one.
 pub const FORMAT: u8 = 3;
+/// That of a record of the journal which moves a write's time. Release 0.3.0 would miss that, and so
+/// must refuse it.
+pub const DATED_FORMAT: u8 = 4;
 const MAGIC: [u8; 3] = *b"CSD";
 const ENVELOPE: Envelope<4, CHECKSUM_BYTES> = Envelope { alignment: ALIGN, length_is_whole: true };
 pub const HEADER_BYTES: usize = ENVELOPE.header_bytes();
@@ -74,7 +77,7 @@ pub fn check(bytes: &[u8], salt: u64) -> Result<Option<Intact<'_>>> {
     let Some(bytes) = claimed_len(bytes).and_then(|len| bytes.get(..len)) else { return Ok(None) };
     let Some(body) = checked_body(bytes, salt) else { return Ok(None) };
     match bytes[MAGIC.len()] {
-        format @ 1..=FORMAT => Ok(Some(Intact { format, body, len: bytes.len() })),
+        format @ 1..=DATED_FORMAT => Ok(Some(Intact { format, body, len: bytes.len() })),
         newer => Err(Error::Format(newer.into())),
     }
 }

@@ -5,7 +5,6 @@ use anyhow::{Error, Result, bail};
 /// Each seed, and a part of its message.
 const OPEN_SEEDS: &[(u64, &str)] = &[
     (274, "the disk doesn't give some records for now"),
-    (631, "t1/k18 can't be Some(18)"),
     (1135, "after the store went back to a backup: t0 has become incomplete"),
 ];
 

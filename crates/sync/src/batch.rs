@@ -90,6 +90,7 @@ pub fn to_announce<'a>(
 pub struct BatchPlan {
     pub nonce: [u8; 8],
     pub can_wait: bool,
+    pub time_floor: u64,
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
@@ -119,6 +120,7 @@ impl BatchPlan {
         let mut head = UploadHead {
             nonce: self.nonce,
             can_wait: self.can_wait,
+            time_floor: Some(self.time_floor),
             announced: self.announced.iter().map(announce).collect(),
             ..UploadHead::default()
         };

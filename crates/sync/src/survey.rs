@@ -12,7 +12,7 @@ use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::{Date, HistoryId, Question, Standing, UploadHead};
 use tokio::time::Instant;
 
-use crate::batch::{WriteSet, question};
+use crate::batch::{WriteSet, question, question_bytes};
 use crate::budget::Budget;
 use crate::failure::Attempt;
 use crate::syncer::Activity;
@@ -138,7 +138,12 @@ impl<T: Tablet> Syncer<T> {
         uploads.survey.take_if(|survey| survey.basis.is_none());
         let survey = uploads.survey.get_or_insert_with(|| {
             let streams = self.tablet.streams();
-            let questions = streams.iter().map(|it| question(it.id, &it.home)).collect();
+            let mut questions = Vec::from_iter(streams.iter().map(|it| question(it.id, &it.home)));
+            // Asking again only spares some resending, and a small budget must have room for writes.
+            if !budget.allows(4 * questions.iter().map(question_bytes).sum::<usize>() as u64) {
+                let surveyed = self.tablet.surveyed_streams(None);
+                questions.retain(|question| !surveyed.contains(&question.stream));
+            }
             // The answer about one shows whether the device has any.
             let dates = self.tablet.dates_to_ask(None).into_iter().take(1).collect();
             Survey { questions, dates, findings: Findings::default(), basis: None }
@@ -166,13 +171,16 @@ impl<T: Tablet> Syncer<T> {
         findings.lacks_a_region = !reply.damaged_regions.is_empty();
         findings.is_floor_used = reply.is_floor_used == Some(true);
         findings.dates.take_reply(&std::mem::take(&mut survey.dates), reply.shifts);
-        if findings.statuses.len() < survey.questions.len() {
-            uploads.survey = Some(survey);
-            return Ok(());
-        }
         // A copy of the folder may have sent the writes of a newer stream, whose times then stand.
-        let asked = BTreeSet::from_iter(findings.statuses.iter().map(|(id, _)| *id));
-        if self.tablet.streams().iter().any(|stream| !asked.contains(&stream.id)) {
+        let mut asked = self.tablet.surveyed_streams(Some(&findings.standing));
+        asked.extend(findings.statuses.iter().map(|(id, _)| *id));
+        let goes_on = findings.statuses.len() < survey.questions.len();
+        if goes_on || self.tablet.streams().iter().any(|stream| !asked.contains(&stream.id)) {
+            let part = budget.left().map(|_| findings.clone());
+            uploads.survey = goes_on.then_some(survey);
+            if let Some(part) = part {
+                self.change_writes(move |tablet| tablet.take_part_of_survey(&part)).await?;
+            }
             return Ok(());
         }
         survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(MAX_DATES));
@@ -190,7 +198,7 @@ impl<T: Tablet> Syncer<T> {
         // Void until the device has taken it, also if this future is dropped.
         *self.surveyed.lock() = Surveyed::default();
         *self.set_aside.lock() = WriteSet::default();
-        uploads.start_from_survey(&findings.statuses);
+        uploads.start_from_survey(&findings);
         let basis = Some(Basis::of(&findings.standing));
         self.change_writes(move |tablet| tablet.take_survey(&findings)).await?;
         let due = Some(Instant::now() + SURVEY_INTERVAL);

@@ -3,6 +3,7 @@
 //! A call that may touch the disk is made through [`cellsync_host::Host::offload`], and runs to its
 //! end even if the sync is cancelled. The others are marked as quick.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -53,6 +54,17 @@ pub trait Tablet: Send + Sync + 'static {
     /// The dates that a survey has yet to look up or to record, after its `findings` so far. Quick.
     fn dates_to_ask(&self, _findings: Option<&Findings>) -> Vec<Date> {
         Vec::new()
+    }
+
+    /// The streams that some survey has asked about since their last writes. With a `standing`, only a
+    /// survey in its history and its write regions counts. Quick.
+    fn surveyed_streams(&self, _standing: Option<&Standing>) -> BTreeSet<StreamId> {
+        BTreeSet::new()
+    }
+
+    /// Takes the statuses of a survey that a later open may have to finish.
+    fn take_part_of_survey(&self, _findings: &Findings) -> Result<(), LocalError> {
+        Ok(())
     }
 
     /// Takes a whole survey: its statuses replace what the device believed, and each open gets its

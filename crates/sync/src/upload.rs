@@ -21,7 +21,7 @@ use crate::pace::Pace;
 use crate::queue::{Goal, Queue, Setbacks};
 use crate::survey::Survey;
 use crate::syncer::Activity;
-use crate::{Contact, Error, Region, Statuses, Stream, Syncer, Tablet};
+use crate::{Contact, Error, Findings, Region, Statuses, Stream, Syncer, Tablet};
 
 /// What uploads remember between requests.
 #[derive(Default)]
@@ -38,6 +38,8 @@ pub struct Uploads {
     pub backlog: Option<Backlog>,
     /// By stream, the last write that the cloud has heard of.
     announced: BTreeMap<StreamId, u64>,
+    /// As the last survey gave it.
+    time_floor: u64,
     setbacks: Setbacks,
     /// How often a request that any region takes has been turned down. It then tries the next region.
     detours: usize,
@@ -46,7 +48,8 @@ pub struct Uploads {
 }
 
 impl Uploads {
-    pub fn start_from_survey(&mut self, statuses: &Statuses) {
+    pub fn start_from_survey(&mut self, Findings { standing, statuses, .. }: &Findings) {
+        self.time_floor = standing.time_floor;
         (self.backlog, self.survey) = (None, None);
         self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
         self.note_arrivals(statuses);
@@ -373,6 +376,7 @@ impl<T: Tablet> Syncer<T> {
         let plan = BatchPlan {
             nonce: self.host.random(),
             can_wait: goal.can_wait,
+            time_floor: uploads.time_floor,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
             bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),

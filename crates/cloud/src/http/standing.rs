@@ -1,5 +1,7 @@
 //! What every reply in format 2 tells a device about the cloud and about itself.
 
+use std::cmp::Reverse;
+
 use axum::http::StatusCode;
 use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::{LogPosition, Standing, Witness, codes};
@@ -15,6 +17,8 @@ use crate::node::Cloud;
 const UPGRADE_RETRY_S: u32 = 30;
 /// A calendar that is this close to the store's time tells a device nothing more.
 const CLOCKS_AGREE_MS: u64 = 500;
+/// A survey must fit a small budget, so it has witnesses only of the former regions that were written last.
+const MAX_FORMER_WITNESSES: usize = 8;
 
 /// Gives the store the format that requests in format 2 need, unless a node of 0.2.0 is running.
 /// It comes before such a request is relayed, and after its token was found likely to be good.
@@ -63,9 +67,15 @@ pub(super) fn standing<'a>(
         node_ms: (node_ms.abs_diff(store_ms) > CLOCKS_AGREE_MS).then_some(node_ms),
         drop_first: access.control().drops_first(&access.device),
     };
-    for (region, position, highest_time) in regions {
+    let mut regions = Vec::from_iter(regions);
+    standing.highest_time = regions.iter().map(|&(.., time)| time).max().unwrap_or(0);
+    let most = device.regions.len() + MAX_FORMER_WITNESSES;
+    if regions.len() > most {
+        let is_assigned = |region| device.regions.iter().any(|it| it == region);
+        regions.sort_by_key(|&(region, _, time)| Reverse((is_assigned(region), time)));
+    }
+    for (region, position, _) in regions.into_iter().take(most) {
         standing.witnesses.extend(Control::witness(access.control_tip(), region, position));
-        standing.highest_time = standing.highest_time.max(highest_time);
     }
     Ok(standing)
 }

@@ -26,6 +26,7 @@ const CONTENTS: &[(&str, Kind)] = &[
     ("requests", Kind::Linked),
     ("tls", Kind::Linked),
     (REVOCATIONS, Kind::Notes),
+    ("dates", Kind::Notes),
     ("health", Kind::Notes),
     ("leaving", Kind::Notes),
     ("resent", Kind::Notes),

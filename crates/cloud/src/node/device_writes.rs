@@ -22,6 +22,9 @@ pub(crate) struct RegionReport {
     /// The end of the region's log.
     pub position: LogPosition,
     pub highest_own_time: u64,
+    /// The same with the back office's writes to its ids. Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub highest_time: u64,
     /// One for each stream that was asked about.
     pub streams: Vec<Stream>,
     /// The first write that was left out because its stream has too many ranges.
@@ -87,6 +90,7 @@ impl Cloud {
         Ok(RegionReport {
             position: LogPosition { slot: head.slot, digest: head.digest },
             highest_own_time: head.state.highest_own_time(&upload.device),
+            highest_time: head.state.highest_time(&upload.device),
             streams,
             left_out: upload.parts.iter().find_map(first_missing),
         })

@@ -1,6 +1,6 @@
 //! All that an open device holds, and how a sync reaches it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Frame, Health, Refusal, Standing, Witness};
+use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Standing, Witness};
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -119,14 +119,25 @@ impl Tablet for Core {
         Ok(uploads::read_frame(self, stream, seqs, bytes)?)
     }
 
+    fn steady_ms(&self) -> u64 {
+        self.context.read_clocks().steady.ms
+    }
+
+    fn dates_to_ask(&self, findings: Option<&Findings>) -> Vec<Date> {
+        self.context.table.lock().dates_to_ask(findings, self.context.read_clocks())
+    }
+
+    fn surveyed_streams(&self, standing: Option<&Standing>) -> BTreeSet<StreamId> {
+        self.context.table.lock().surveyed_streams(standing)
+    }
+
+    fn take_part_of_survey(&self, findings: &Findings) -> Result<(), LocalError> {
+        uploads::confirm(self, |it| it.take_statuses(findings, self.context.tuning.retention));
+        Ok(())
+    }
+
     fn take_survey(&self, findings: &Findings) -> Result<(), LocalError> {
-        let mut standing = findings.standing.clone();
-        if findings.lacks_a_region {
-            let now_ms = standing.store_ms.max(standing.node_ms.unwrap_or(0));
-            let now = now_ms.saturating_mul(cellsync_protocol::v2::TIME_UNITS_PER_MS);
-            standing.highest_time = standing.highest_time.max(now);
-        }
-        uploads::take_survey(self, &standing, &findings.statuses);
+        uploads::take_survey(self, findings);
         Ok(())
     }
 
@@ -139,7 +150,7 @@ impl Tablet for Core {
     }
 
     fn take_standing(&self, standing: &Standing) {
-        self.context.table.lock().take_standing(standing);
+        self.context.table.lock().take_standing(standing, self.context.read_clocks());
     }
 
     fn witnesses(&self) -> Vec<Witness> {

@@ -11,6 +11,7 @@ use cellsync_protocol::{Collection, StreamId, Token};
 use cellsync_sync::Regions;
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::recall::{Recalled, recall};
 use super::upkeep::TableUpkeep;
@@ -25,6 +26,7 @@ use crate::log::Stream;
 use crate::region::{Region, log_of};
 use crate::reserve::DiskReserve;
 use crate::saved_state::StateFile;
+use crate::stopwatch::SteadyClock;
 use crate::{Error, Options, Result, upgrade};
 
 pub const IDENTITY: &str = "identity";
@@ -113,6 +115,7 @@ pub fn open(
     }
     saved.old_write_regions.iter().for_each(|region| table.add_write_region(region));
     let delete_stream = Stream { id: StreamId(host.random()), base: table.last_delete() };
+    let open_name = xxh3_64(&delete_stream.id.0);
     let can_flush = host.disk.can_flush(dir);
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
@@ -120,6 +123,7 @@ pub fn open(
     let disk = Arc::new(DeviceDisk::new(host.disk.clone(), folder.all_indexes()));
     let context = Arc::new(Context {
         can_flush,
+        steady_clock: SteadyClock::start(&host, open_name),
         host: Host { disk, ..host },
         folder,
         tuning: options.tuning.clone(),
@@ -158,7 +162,7 @@ pub fn open(
         has_wiped: Mutex::default(),
         _lock,
     };
-    core.context.table.lock().finish_open(is_rebuilt);
+    core.context.table.lock().finish_open(open_name, core.context.read_clocks(), is_rebuilt);
     core.show_news();
     core.regions.load().all[0].save_journal_if_room()?;
     if core.context.journal.lock().is_on_disk() {

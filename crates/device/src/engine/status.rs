@@ -13,7 +13,7 @@ pub fn status(core: &Core) -> Status {
     let refused = Vec::from_iter(table.refusals().cloned());
     let (pending, damage) = (table.pending(), table.damage());
     let overruled_writes = table.heard.overruled_writes;
-    let clock_ahead_ms = table.clock.ahead_ms(context.host.clock.unix_ms());
+    let clock_ahead_ms = table.clock_ahead_ms(context.host.clock.unix_ms());
     drop(table);
     let saved = core.saved.lock().clone();
     let wipe_error = core.wipe_error.lock().clone().filter(|_| saved.access == Access::Wiped);

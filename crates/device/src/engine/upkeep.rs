@@ -41,9 +41,10 @@ impl TableUpkeep {
     fn step(&mut self, Core { context, saved, .. }: &Core) -> bool {
         let (passed, retention) = (self.stopwatch.lap(&context.host), context.tuning.retention);
         saved.lock().unchecked_ms += passed.as_millis() as u64;
-        let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
+        let (reading, is_short) = (context.read_clocks(), context.reserve.is_short());
         let mut table = context.table.lock();
-        table.age(calendar_ms, passed, retention);
+        table.age(reading.calendar_ms, passed, retention);
+        table.note_reading(reading);
         // An expiry reads the whole table, so it waits until it may free something.
         let pressure = is_short.then(|| (table.clock.time, table.pending()));
         let now = Some((table.confirmation_moment(retention), pressure));

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use cellsync_protocol::v2::{self, Frame, Scope, Standing, Write, WriteId};
+use cellsync_protocol::v2::{self, Frame, Scope, Write, WriteId};
 use cellsync_protocol::{MAX_FRAME_WRITES, PackedVectors, StreamId, capture_id};
-use cellsync_sync::Statuses;
+use cellsync_sync::{Findings, Statuses};
 
 use super::Core;
 use crate::log::Fault;
@@ -26,8 +26,8 @@ pub fn finalize(core: &Core) {
     _ = core.save_journal().or_else(|_| core.save_journal());
 }
 
-/// Other writes may be sent while the disk refuses the journal, but not lifted ones. A restart would
-/// give those their first times back, and the unsent ones would lose to earlier ones that were sent.
+/// Writes may be sent while the disk refuses the journal, but not with times that only memory has. After
+/// a restart the unsent ones would have others, and might lose to earlier ones that were sent.
 fn save_lifts(core: &Core) -> Result<()> {
     let table = core.context.table.lock();
     let (lifts, is_saved) = (table.lifts, table.lifts == table.saved_lifts);
@@ -59,7 +59,8 @@ pub fn read_frame(
         let deleted = writes.deleted_key(slot.number);
         taken += deleted.map_or(slot.location.bytes() as usize, |key| key.len() + DELETE_BYTES);
         let fits = number == start || taken <= bytes;
-        (fits && slot.number == number && !slot.is_expired).then_some(*slot)
+        (fits && slot.number == number && !slot.is_expired)
+            .then(|| Slot { time: writes.time_of(slot), ..*slot })
     });
     let run = Vec::from_iter(run);
     let scope = if log.home().is_some() { Scope::Home } else { Scope::WriteRegions };
@@ -100,13 +101,12 @@ fn read_adds(core: &Core, region: &str, run: &[Slot]) -> Result<(Vec<Write>, Vec
     Ok((writes, values))
 }
 
-/// Takes a survey, which may lift writes.
-pub fn take_survey(core: &Core, standing: &Standing, statuses: &Statuses) {
+/// Takes a survey, which dates writes.
+pub fn take_survey(core: &Core, findings: &Findings) {
     // An add that is under way has its time, and isn't in the table yet.
     let writing = core.writing.write();
     confirm(core, |table| {
-        let calendar_ms = core.context.host.clock.unix_ms();
-        table.take_survey(standing, statuses, calendar_ms, core.context.tuning.retention);
+        table.take_survey(findings, core.context.read_clocks(), core.context.tuning.retention);
         drop(writing);
     });
 }
@@ -132,7 +132,7 @@ pub fn take_confirmations(
 
 /// Makes a change that confirms writes. They stop being pending only once it has been saved, or the
 /// disk has refused that.
-fn confirm(core: &Core, change: impl FnOnce(&mut Table)) {
+pub fn confirm(core: &Core, change: impl FnOnce(&mut Table)) {
     let (context, lender) = (&core.context, core.replica_reserve());
     let _turn = core.confirming.lock();
     change(&mut context.table.lock());

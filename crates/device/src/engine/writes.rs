@@ -123,7 +123,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     if keys.is_empty() {
         return Ok(());
     }
-    let deletes = table.plan_deletes(&keys, context.host.clock.unix_ms());
+    let deletes = table.plan_deletes(&keys, context.read_clocks());
     let entries = table.entries_of_deletes(core.delete_stream, &deletes);
     drop(table);
     context.reserve.retry_borrowing(&lender, || {

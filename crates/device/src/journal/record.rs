@@ -4,7 +4,7 @@
 use cellsync_host::Host;
 use minicbor::{Decode, Decoder, Encode};
 
-use crate::sealed::{self, FORMAT};
+use crate::sealed::{self, DATED_FORMAT, FORMAT};
 use crate::table::Entry;
 use crate::{Error, Result};
 
@@ -52,12 +52,14 @@ pub(super) struct Batch {
     encoded: Vec<u8>,
     /// Where each entry ends.
     ends: Vec<usize>,
+    moves_times: bool,
 }
 
 impl Batch {
     pub fn push(&mut self, entry: &Entry) {
         minicbor::encode(entry, &mut self.encoded).expect("writing to memory can't fail");
         self.ends.push(self.encoded.len());
+        self.moves_times |= entry.moves_times();
     }
 
     /// The most that its records take.
@@ -69,12 +71,13 @@ impl Batch {
     pub fn seal(self, generation: Generation, batch_start: u64) -> Vec<u8> {
         let mut out = Vec::with_capacity(self.most_sealed_bytes() as usize);
         let (mut start, mut entries) = (0, 0);
+        let format = if self.moves_times { DATED_FORMAT } else { FORMAT };
         for &end in &self.ends {
             entries += 1;
             let ends_batch = end == self.encoded.len();
             if ends_batch || end - start >= RECORD_BYTES {
                 let header = Header { generation, batch_start, ends_batch, entries };
-                sealed::seal_body_onto(FORMAT, batch_start + out.len() as u64, &mut out, |out| {
+                sealed::seal_body_onto(format, batch_start + out.len() as u64, &mut out, |out| {
                     minicbor::encode(header, &mut *out).expect("writing to memory can't fail");
                     out.extend_from_slice(&self.encoded[start..end]);
                 });

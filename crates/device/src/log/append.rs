@@ -14,6 +14,7 @@ use crate::Result;
 pub struct Addition<'a> {
     pub add: Add<'a>,
     pub time: u64,
+    pub dating: super::Dating,
     /// The id of the earlier add that it stands for, whose entry can't be read.
     pub restores: Option<WriteId>,
 }
@@ -82,9 +83,10 @@ impl Appender {
         let mut writer = Writer::new(file, self.written.offset);
         let call_end = self.written.number + call.len() as u64;
         let (durable, region) = (self.synced.number, &*log.region);
-        let push = |(number, &Addition { add, time, restores })| {
+        let push = |(number, &Addition { add, time, dating, restores })| {
             let stream = restores.map_or(self.stream, |id| Stream::naming(number, id));
-            let entry = Entry { number, call_end, durable, stream, region, add, time: Some(time) };
+            let entry =
+                Entry { number, call_end, durable, stream, region, add, time: Some(time), dating };
             Ok(log.line(&entry, writer.push(&entry)?))
         };
         let lines: io::Result<_> = (self.written.number + 1..).zip(call).map(push).collect();

@@ -86,6 +86,24 @@ impl Stream {
     }
 }
 
+/// What an add says of the span of the folder's time that it lies in, in case the journal doesn't.
+/// The span began `since` before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dating {
+    /// An earlier release made it. An entry's padding reads as this.
+    #[default]
+    Unknown,
+    Undated {
+        since: u64,
+        #[serde(with = "postcard::fixint::le")]
+        open: u64,
+    },
+    Dated {
+        since: u64,
+        shift: i64,
+    },
+}
+
 /// One add on disk. It stands alone, so damage to its neighbours takes nothing from it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Entry<'a> {
@@ -101,13 +119,16 @@ pub(super) struct Entry<'a> {
     /// As the clock gave it. It follows the other fields, unless the entry is of an earlier release.
     #[serde(skip)]
     pub time: Option<u64>,
+    /// It follows the time.
+    #[serde(skip)]
+    pub dating: Dating,
 }
 
 impl<'a> Entry<'a> {
     /// Salted with its offset, an entry can't be mistaken for one inside another's vector.
     pub fn seal_onto(&self, offset: u64, out: &mut Vec<u8>) {
         match self.time {
-            Some(time) => sealed::seal_onto(FORMAT, &(self, time), offset, out),
+            Some(time) => sealed::seal_onto(FORMAT, &(self, time, self.dating), offset, out),
             None => sealed::seal_onto(TIMELESS_FORMAT, self, offset, out),
         }
     }
@@ -116,8 +137,12 @@ impl<'a> Entry<'a> {
     pub fn unseal(bytes: &'a [u8], offset: u64) -> Result<Option<(Entry<'a>, usize)>> {
         let decode = |Intact { format, body, len }| {
             let (entry, rest) = postcard::take_from_bytes::<Entry>(body).ok()?;
-            let time = (format == FORMAT).then(|| postcard::from_bytes(rest)).transpose().ok()?;
-            Some((Entry { time, ..entry }, len))
+            if format != FORMAT {
+                return Some((entry, len));
+            }
+            let (time, rest) = postcard::take_from_bytes(rest).ok()?;
+            let dating = postcard::from_bytes(rest).unwrap_or_default();
+            Some((Entry { time: Some(time), dating, ..entry }, len))
         };
         Ok(sealed::check(bytes, offset)?.and_then(decode))
     }
@@ -168,6 +193,7 @@ pub struct Line {
     pub number: u64,
     pub stream: Stream,
     pub time: u64,
+    pub dating: Dating,
     pub key: Key,
     pub content_hash: u64,
     pub location: Location,
@@ -182,11 +208,12 @@ impl Log {
     }
 
     pub(super) fn line(&self, entry: &Entry<'_>, location: Location) -> Line {
-        let Entry { number, stream, add, time, .. } = *entry;
+        let Entry { number, stream, add, time, dating, .. } = *entry;
         Line {
             number,
             stream,
             time: time.unwrap_or(number),
+            dating,
             key: self.key_of(add.key),
             content_hash: add.content_hash(),
             location,

@@ -19,7 +19,7 @@ use cellsync_protocol::capture_id;
 use minicbor::{Decode, Encode};
 
 pub use append::{Addition, Appender};
-pub use entry::{Add, Line, Location, Original, Stream};
+pub use entry::{Add, Dating, Line, Location, Original, Stream};
 pub use scan::{Gap, Scan};
 
 use self::entry::{Entry, entries};

@@ -110,7 +110,8 @@ impl Region {
             self.start_segment(&mut end)?;
         }
         let additions = self.give_times(&adds);
-        let needs_journal = self.needs_journal(&adds);
+        // An unseen add that comes back must find its retry in the journal.
+        let needs_journal = self.context.table.lock().has_unseen_adds();
         let lines = end.appender.append(&self.log, &additions)?;
         let outcome = Arc::new(OnceLock::new());
         end.unsynced_keys.extend(lines.iter().map(|line| line.key));
@@ -128,16 +129,6 @@ impl Region {
             _ = self.save_journal();
         }
         Ok(())
-    }
-
-    /// Whether these adds must never become unseen, since they may follow a write of their key whose
-    /// order isn't settled. An unseen add that comes back must find its retry in the journal, and a
-    /// lift must raise a correction together with its delete, and know of a calendar that was behind.
-    fn needs_journal(&self, adds: &[(NewAdd<'_>, Option<Restored>)]) -> bool {
-        let table = self.context.table.lock();
-        table.has_unseen_adds()
-            || table.has_unsaved_doubt()
-            || adds.iter().any(|(add, _)| table.may_lift_write_to(add.hash))
     }
 
     /// The adds to log, each with the write that it restores, if any.
@@ -159,12 +150,12 @@ impl Region {
     }
 
     fn give_times<'a>(&self, adds: &[(NewAdd<'a>, Option<Restored>)]) -> Vec<Addition<'a>> {
-        let calendar_ms = self.context.host.clock.unix_ms();
         let mut table = self.context.table.lock();
-        let timed = adds.iter().map(|(add, restored)| Addition {
-            add: add.to_log(),
-            time: restored.map_or_else(|| table.tick(calendar_ms), |restored| restored.time),
-            restores: restored.map(|restored| restored.id),
+        let reading = self.context.read_clocks();
+        let timed = adds.iter().map(|(add, restored)| {
+            let time = restored.map_or_else(|| table.tick(reading), |restored| restored.time);
+            let restores = restored.map(|restored| restored.id);
+            Addition { add: add.to_log(), time, dating: table.dating_of(time), restores }
         });
         timed.collect()
     }

@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use cellsync_protocol::v2::{Standing, TIME_UNITS_PER_MS};
+use cellsync_protocol::v2::TIME_UNITS_PER_MS;
 use minicbor::{Decode, Encode};
 
 /// A calendar counts as no later than this, which leaves room for any number of writes.
 const LATEST_CALENDAR_TIME: u64 = 1 << 61;
-/// The start of 2025. No right calendar is earlier than this code.
-const EARLIEST_CALENDAR_MS: u64 = 1_735_689_600_000;
-/// Calendars that are this close both count as right.
-const SLACK_MS: u64 = 60_000;
 
 /// A hybrid logical clock, and an age that no calendar can move by much.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Clock {
-    /// The highest time that the device has given out or heard of.
+    /// The highest time that the device has given out or heard of, in the [folder's time](super::spans).
     #[n(0)]
     pub time: u64,
     #[n(1)]
@@ -23,9 +19,25 @@ pub struct Clock {
     /// The calendar when the age last moved.
     #[n(2)]
     pub calendar_ms: u64,
-    /// What `time` was when the calendar was first seen to be behind, since the last survey.
+    /// The highest of the cloud's times that it knows to have passed. Earlier releases had only `time`.
     #[n(3)]
-    pub doubted_after: Option<u64>,
+    pub known: Option<u64>,
+}
+
+/// What the machine's clocks show at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    pub calendar_ms: u64,
+    pub steady: Steady,
+}
+
+/// The time by a clock that nobody can set. It compares only with others of the same `clock`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Steady {
+    #[n(0)]
+    pub clock: u64,
+    #[n(1)]
+    pub ms: u64,
 }
 
 /// A point in time, by two witnesses that a wrong calendar fools little or not at all.
@@ -43,7 +55,7 @@ pub(super) fn millis(time: Duration) -> u64 {
     time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
-fn time_of(calendar_ms: u64) -> u64 {
+pub(super) fn time_of(calendar_ms: u64) -> u64 {
     calendar_ms.saturating_mul(TIME_UNITS_PER_MS).min(LATEST_CALENDAR_TIME)
 }
 
@@ -57,33 +69,6 @@ impl Clock {
     /// Has every later write beat one of this time.
     pub fn observe(&mut self, time: u64) {
         self.time = self.time.max(time);
-    }
-
-    /// Whether the calendar is before a time that the device knows to have passed.
-    pub(super) fn is_behind(&self, calendar_ms: u64) -> bool {
-        calendar_ms.saturating_add(SLACK_MS) < self.now.store_ms.max(self.time / TIME_UNITS_PER_MS)
-    }
-
-    pub(super) fn is_stepped_back(&self, calendar_ms: u64) -> bool {
-        calendar_ms.saturating_add(SLACK_MS) < self.calendar_ms
-    }
-
-    /// Whether anything suggests that a wrong calendar has put a write's `time` under the highest
-    /// that a survey shows. Otherwise the write is simply older.
-    pub(super) fn doubts(&self, time: u64, standing: &Standing, calendar_ms: u64) -> bool {
-        let Standing { highest_time, store_ms, node_ms, .. } = *standing;
-        let mut clocks = [calendar_ms, store_ms, node_ms.unwrap_or(store_ms)];
-        clocks.sort_unstable();
-        let [_, now_ms, _] = clocks;
-        calendar_ms.saturating_add(SLACK_MS) < now_ms
-            || highest_time > time_of(now_ms.saturating_add(SLACK_MS))
-            || time < time_of(EARLIEST_CALENDAR_MS)
-            || self.doubted_after.is_some_and(|after| time > after)
-    }
-
-    /// How far the next write's time would be ahead of the calendar.
-    pub fn ahead_ms(&self, calendar_ms: u64) -> u64 {
-        self.time.saturating_sub(time_of(calendar_ms)) / TIME_UNITS_PER_MS
     }
 }
 

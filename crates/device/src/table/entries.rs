@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
 use super::home::HomeFacts;
+use super::spans::Span;
 use super::writes::runs;
 use super::{
     Clock, Heard, HiddenKeys, Home, Moment, NewDelete, Notes, Report, Slot, Staged, Table, Tracked,
@@ -20,6 +21,7 @@ use crate::upgrade::Remains;
 
 /// The most slots or vectors in one entry, which keeps a record within a sector or two.
 const ENTRY_ROWS: usize = 96;
+const ENTRY_SPANS: usize = 24;
 
 /// Names one of the device's logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -52,8 +54,9 @@ impl<Region> LogName<Region> {
 /// One part of the table.
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Entry {
+    /// With it come some spans by their starts, each unless it is gone. Release 0.3.0 skips those.
     #[n(0)]
-    Clock(#[n(0)] Clock),
+    Clock(#[n(0)] Clock, #[n(1)] Option<Vec<(u64, Option<Span>)>>),
     #[n(1)]
     Heard(#[n(0)] Heard),
     #[n(2)]
@@ -107,6 +110,19 @@ pub enum Entry {
     Vectors(#[n(0)] String, #[n(1)] Vec<(u64, Option<VectorHash>)>),
     #[n(11)]
     Remains(#[n(0)] String, #[n(1)] Remains),
+}
+
+impl Entry {
+    /// Whether it gives any write another time in the cloud than it has in the folder.
+    pub fn moves_times(&self) -> bool {
+        match self {
+            Entry::Clock(_, Some(spans)) => {
+                spans.iter().any(|(_, span)| span.is_some_and(|span| span.shift != 0))
+            }
+            Entry::Writes { notes, .. } => !notes.lifted.is_empty(),
+            _ => false,
+        }
+    }
 }
 
 /// Slots are nearly all of a journal, so they are packed in postcard, with each number and time as
@@ -269,6 +285,7 @@ impl Table {
                 || !home.unsaved_vectors.is_empty()
         };
         self.clock.is_due()
+            || self.spans.is_due()
             || self.heard.is_due()
             || self.reports.is_due()
             || self.logs().any(|(_, writes)| writes.is_unsaved())
@@ -286,8 +303,11 @@ impl Table {
     }
 
     fn take_entries(&mut self, all: bool, take: &mut dyn FnMut(Entry)) {
+        let spans = self.spans.take(all);
+        spans.chunks(ENTRY_SPANS).for_each(|it| take(Entry::Clock(*self.clock, Some(it.into()))));
+        let clock = self.clock.take(all).filter(|_| spans.is_empty());
         let whole = [
-            self.clock.take(all).map(Entry::Clock),
+            clock.map(|clock| Entry::Clock(clock, None)),
             self.heard.take(all).map(Entry::Heard),
             self.reports.take(all).map(Entry::Reports),
         ];
@@ -308,7 +328,10 @@ impl Table {
     /// Takes in an entry of the journal. [`Table::finish_replay`] must follow the last.
     pub fn replay(&mut self, entry: Entry) {
         match entry {
-            Entry::Clock(clock) => self.clock = Tracked::saved(clock),
+            Entry::Clock(clock, spans) => {
+                self.clock = Tracked::saved(clock);
+                self.spans.replay(spans.unwrap_or_default());
+            }
             Entry::Heard(heard) => self.heard = Tracked::saved(heard),
             Entry::Reports(reports) => self.reports = Tracked::saved(reports),
             Entry::Writes { log, stream, confirmed, slots, notes } => {
@@ -360,6 +383,7 @@ impl Table {
             latest = writes.slots.iter().map(|slot| slot.time).fold(latest, u64::max);
         }
         self.clock.edit_lazily().observe(latest);
+        self.share_shifts();
         for home in self.homes.values_mut() {
             home.adds.last = home.adds.last.max(home.deletes.last);
             for slot in &home.adds.slots {

@@ -148,9 +148,6 @@ impl Table {
                 || writes.slots.iter().any(|slot| !slot.is_live() && !slot.is_expired)
         };
         let is_due = has_moved && (!self.reports.is_empty() || self.logs().any(is_waiting));
-        if before.is_stepped_back(calendar_ms) {
-            self.doubt_calendar();
-        }
         let clock = if is_due { self.clock.edit() } else { self.clock.edit_lazily() };
         (clock.now.age_ms, clock.calendar_ms) = (age_ms, calendar_ms);
         self.drop_old_reports();

@@ -5,14 +5,17 @@
 //! the device's deletes. For each key, the write with the highest time decides what is searched.
 
 mod clock;
+mod dating;
 mod entries;
 mod expiry;
 mod faults;
 mod held;
 mod home;
+mod lifts;
 mod overruled;
 mod receipts;
 mod segments;
+mod spans;
 mod surveys;
 mod tracked;
 mod uploads;
@@ -24,7 +27,7 @@ use std::sync::Arc;
 use cellsync_codec::Key;
 use cellsync_protocol::v2::WriteId;
 
-pub use clock::{Clock, Moment};
+pub use clock::{Clock, Moment, Reading, Steady};
 pub use entries::{Entry, LogName};
 pub use expiry::Urgency;
 pub use faults::{Report, Retry};
@@ -45,10 +48,12 @@ pub struct Table {
     pub heard: Tracked<Heard>,
     /// Losses that were found lately.
     pub reports: Tracked<Vec<Report>>,
+    spans: spans::Spans,
     homes: BTreeMap<Arc<str>, Home>,
     /// The deletes, which belong in every write region.
     deletes: Writes,
-    /// How many surveys have lifted writes in this open, and how many of those the journal is known to have.
+    /// How often this open has given writes times that the cloud has no record of, and how many of those
+    /// changes the journal is known to have.
     pub lifts: u64,
     pub saved_lifts: u64,
     /// The keys of deletes that have failed, and that the journal may have all the same.
@@ -81,6 +86,7 @@ impl Table {
     pub fn add_home(&mut self, region: &str) {
         if !self.homes.contains_key(region) {
             self.homes.entry(region.into()).or_default().facts.edit();
+            self.share_shifts();
         }
     }
 
@@ -145,15 +151,6 @@ impl Table {
         self.deletes.slots.iter().rev().map(|slot| slot.key)
     }
 
-    /// The time for a new write.
-    pub fn tick(&mut self, calendar_ms: u64) -> u64 {
-        if self.clock.is_behind(calendar_ms) {
-            self.doubt_calendar();
-        }
-        // The write's own entry saves its time.
-        self.clock.edit_lazily().tick(calendar_ms)
-    }
-
     /// Takes in an add that has become durable in the log of `region`.
     pub fn push_add(&mut self, region: &str, line: &Line) {
         self.insert_add(region, line, Arrival::New);
@@ -161,8 +158,12 @@ impl Table {
 
     fn insert_add(&mut self, region: &str, line: &Line, arrival: Arrival) {
         let &Line { number, stream, time, key, content_hash, location, .. } = line;
+        self.recall_span(line, arrival);
         let (state, is_expired) = (WriteState::Live, false);
         let mut slot = Slot { number, key, time, content_hash, location, state, is_expired };
+        if arrival == Arrival::Found && time > 0 && !self.is_plain {
+            self.place_found_add(region, &slot);
+        }
         let home = self.home(region);
         let (adds, is_converted) = (&home.adds, home.is_converted(&slot));
         let (mut confirmed, mut is_final) = (None, arrival == Arrival::Found && !is_converted);
@@ -174,6 +175,9 @@ impl Table {
             slot.state = if old.state == WriteState::Unreadable { state } else { old.state };
             confirmed = adds.confirmed_at.get(&old.number).copied();
             is_final = !adds.provisional.contains(&old.number);
+            if let Some(&lifted) = adds.notes.lifted.get(&old.number) {
+                self.home_mut(region).adds.set_time(number, lifted);
+            }
             self.home_mut(region).set_state(at, WriteState::Replaced);
             self.home_mut(region).adds.expire(at);
         } else if time == 0 || self.has_later_write(region, &slot) {
@@ -202,10 +206,10 @@ impl Table {
 
     /// Gives deletes their numbers and times. They take effect with [`Table::push_deletes`], once
     /// the journal has [their entries](Table::entries_of_deletes).
-    pub fn plan_deletes(&mut self, keys: &[(Key, &str)], calendar_ms: u64) -> Vec<NewDelete> {
+    pub fn plan_deletes(&mut self, keys: &[(Key, &str)], reading: Reading) -> Vec<NewDelete> {
         let numbers = self.deletes.last + 1..;
         let plan = |(number, &(key, name)): (u64, &(Key, &str))| NewDelete {
-            slot: Slot::of_delete(number, key, self.tick(calendar_ms)),
+            slot: Slot::of_delete(number, key, self.tick(reading)),
             deletion: (!self.is_plain).then(|| Deletion { key: name.into(), ..Default::default() }),
         };
         numbers.zip(keys).map(plan).collect()

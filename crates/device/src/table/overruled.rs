@@ -11,7 +11,7 @@ use super::{LogName, Slot, Table, WriteState, Writes};
 impl Writes {
     /// Whether `timestamp` is this write's. A later copy of the folder may have lifted it.
     pub(super) fn is_timestamp_of(&self, slot: &Slot, timestamp: Timestamp) -> bool {
-        timestamp.time >= slot.time
+        timestamp.time >= self.time_of(slot)
             && timestamp == Timestamp::of_device(timestamp.time, self.write_id(slot).stream)
     }
 }

@@ -198,7 +198,7 @@ impl Table {
         }
         let Some(staged) = self.home_mut(region).staged.edit().take() else { return };
         for receipt in &staged.receipts.receipts {
-            self.clock.edit_lazily().observe(receipt.timestamp().time);
+            self.observe(receipt.timestamp().time);
         }
         self.count_overruled(region, &staged.receipts.receipts);
 
@@ -243,9 +243,11 @@ mod tests {
 
     use cellsync_protocol::StreamId;
     use cellsync_protocol::v2::{Standing, Timestamp};
+    use cellsync_sync::Findings;
 
     use super::*;
     use crate::log::{Line, Stream};
+    use crate::table::Reading;
 
     const KEY: Key = Key(7);
 
@@ -253,17 +255,22 @@ mod tests {
         Stream { id: StreamId([byte; 12]), base: 0 }
     }
 
+    fn reading() -> Reading {
+        Reading { calendar_ms: 1000, ..Reading::default() }
+    }
+
     /// A device that has added a key. Gives the add's timestamp.
     fn with_add() -> (Table, Timestamp) {
         let mut table = Table::default();
         table.add_home("r");
         table.add_write_region("r");
-        let (time, location) = (table.tick(1000), Default::default());
+        let (time, location) = (table.tick(reading()), Default::default());
         let (stream_of_adds, content_hash, deleted_key) = (stream(1), 0, None);
         let add = Line {
             number: 1,
             stream: stream_of_adds,
             time,
+            dating: Default::default(),
             key: KEY,
             content_hash,
             location,
@@ -276,7 +283,7 @@ mod tests {
     /// A device that has added a key and deleted it, and has sent neither. Gives the delete's timestamp.
     fn with_unsent_delete() -> (Table, Timestamp) {
         let (mut table, _) = with_add();
-        let deletes = table.plan_deletes(&[(KEY, "k")], 1000);
+        let deletes = table.plan_deletes(&[(KEY, "k")], reading());
         table.push_deletes(stream(2), &deletes);
         let timestamp = Timestamp::of_device(table.clock.time, stream(2).id);
         (table, timestamp)
@@ -340,7 +347,13 @@ mod tests {
         let later = of_another_copy_after(delete);
         install(&mut table, vec![winner(later)]);
         let standing = Standing { highest_time: later.time, ..Standing::default() };
-        table.take_survey(&standing, &[], 1000, Duration::from_secs(60));
-        assert!(table.home("r").adds.all()[0].time < table.deletes.all()[0].time);
+        table.take_survey(
+            &Findings { standing, ..Findings::default() },
+            reading(),
+            Duration::from_secs(60),
+        );
+        let [add, delete] =
+            [&table.home("r").adds, &table.deletes].map(|it| it.time_of(&it.all()[0]));
+        assert!(add < delete);
     }
 }

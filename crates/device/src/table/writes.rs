@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Moment;
 use super::held::Confirmations;
+use super::spans::Shifts;
 use crate::Refused;
 use crate::log::{Fault, Location, Stream};
 
@@ -56,6 +57,7 @@ pub struct Slot {
     pub number: u64,
     /// The hash of its id.
     pub key: Key,
+    /// In the folder's own order. The cloud gets [`Writes::time_of`].
     pub time: u64,
     /// An add's [content hash](crate::log::Add::content_hash).
     #[serde(with = "postcard::fixint::le")]
@@ -110,6 +112,9 @@ pub struct Notes {
     /// The writes that have been counted as overruled.
     #[n(3)]
     pub overruled: BTreeSet<u64>,
+    /// The times of the writes that were [lifted](super::lifts).
+    #[cbor(n(4), default)]
+    pub lifted: BTreeMap<u64, u64>,
 }
 
 impl Notes {
@@ -121,6 +126,7 @@ impl Notes {
             deletions: part(&self.deletions, &numbers),
             failures: part(&self.failures, &numbers),
             refusals: part(&self.refusals, &numbers),
+            lifted: part(&self.lifted, &numbers),
             overruled: self.overruled.range(numbers).copied().collect(),
         }
     }
@@ -130,6 +136,7 @@ impl Notes {
         self.failures.extend(other.failures);
         self.refusals.extend(other.refusals);
         self.overruled.extend(other.overruled);
+        self.lifted.extend(other.lifted);
     }
 }
 
@@ -145,6 +152,8 @@ pub struct Writes {
     /// What `last` was when the device was opened.
     pub(super) last_at_open: u64,
     pub(super) streams: RangeMap<u64, Stream>,
+    /// The same in each of a table's logs.
+    pub(super) shifts: Shifts,
     /// The writes whose times aren't final, and may still be lifted.
     pub(super) provisional: RangeSet<u64>,
     /// Exactly the unexpired writes that the cloud isn't known to have.
@@ -235,8 +244,13 @@ impl Writes {
         self.streams.get(&slot.number).expect("each write has a stream").write_id(slot.number)
     }
 
+    /// The time that a write has in the cloud.
+    pub fn time_of(&self, slot: &Slot) -> u64 {
+        self.notes.lifted.get(&slot.number).copied().unwrap_or_else(|| self.shifts.apply(slot.time))
+    }
+
     pub fn timestamp(&self, slot: &Slot) -> Timestamp {
-        Timestamp::of_device(slot.time, self.write_id(slot).stream)
+        Timestamp::of_device(self.time_of(slot), self.write_id(slot).stream)
     }
 
     /// Why the last read of an add failed, if it did.
@@ -354,6 +368,7 @@ impl Writes {
         for slot in self.slots.extract_if(.., |slot| slot.state == WriteState::Forgotten) {
             self.notes.deletions.remove(&slot.number);
             self.notes.overruled.remove(&slot.number);
+            self.notes.lifted.remove(&slot.number);
         }
         self.slots.shrink_to_fit();
         let is_used = |numbers: &Range<u64>| !self.within(numbers.clone()).is_empty();

@@ -148,6 +148,7 @@ fn summarized_adds(bytes: &[u8]) -> Result<Vec<Line>> {
     let add = |(number, key, location, is_delete): (u64, Key, Location, bool)| {
         let stream = *streams.iter().rfind(|stream| stream.base < number).filter(|_| !is_delete)?;
         Some(Line {
+            dating: Default::default(),
             number,
             stream,
             time: number,

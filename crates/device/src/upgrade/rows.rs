@@ -99,7 +99,7 @@ impl Converter<'_> {
     }
 
     fn push(&mut self, line: Line, state: WriteState, is_confirmed: bool, is_covered: bool) {
-        let Line { number, stream, time, key, content_hash, location, deleted_key } = line;
+        let Line { number, stream, time, key, content_hash, location, deleted_key, .. } = line;
         let region = self.region.to_owned();
         let log = match deleted_key {
             Some(_) => LogName::Deletes(Some(region.clone())),

@@ -7,6 +7,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::v1::{Position, Receipt, Receipts};
 use cellsync_protocol::v2::{self, Standing, StreamStatus, Timestamp};
 use cellsync_protocol::{StreamId, seal};
+use cellsync_sync::Findings;
 
 use super::files::OldLog;
 use super::ledger::{Ledger, Skip, State};
@@ -24,6 +25,7 @@ fn add(number: u64, key: u64) -> Line {
         number,
         stream,
         time: number,
+        dating: Default::default(),
         key: Key(key),
         content_hash: number,
         location,
@@ -70,16 +72,18 @@ fn survey(table: &mut Table, marks: [u64; 2], highest_time: u64, former_regions:
     let former_regions = former_regions.iter().map(|&name| name.into()).collect();
     let standing =
         Standing { regions: vec!["r".into()], former_regions, highest_time, ..Standing::default() };
-    table.take_survey(&standing, &Vec::from_iter(statuses), 0, Duration::from_secs(60));
+    let findings = Findings { standing, statuses: statuses.collect(), ..Findings::default() };
+    table.take_survey(&findings, Default::default(), Duration::from_secs(60));
 }
 
 /// The number and time of each write to `r` that is yet to be sent.
 fn unsent(table: &Table) -> Vec<(u64, u64)> {
     let home = table.home("r");
-    let unsent = [&home.adds, &home.deletes]
-        .into_iter()
-        .flat_map(|writes| writes.all().iter().filter(|slot| !writes.is_confirmed(slot.number)));
-    Vec::from_iter(BTreeMap::from_iter(unsent.map(|slot| (slot.number, slot.time))))
+    let unsent = [&home.adds, &home.deletes].into_iter().flat_map(|writes| {
+        let unsent = writes.all().iter().filter(|slot| !writes.is_confirmed(slot.number));
+        unsent.map(|slot| (slot.number, writes.time_of(slot)))
+    });
+    Vec::from_iter(BTreeMap::from_iter(unsent))
 }
 
 fn install(table: &mut Table, old: &[Receipt], receipts: &[v2::Receipt], restart: bool) {
@@ -158,6 +162,18 @@ fn a_delete_that_is_unsent_at_the_upgrade_is_lifted_above_an_add_that_got_a_rest
         converted(ledger(&[(3, Some(State::Live))], 1), [add(1, 1), delete(2, 1), add(3, 1)]);
     survey(&mut table, [1, 0], FLOOR, &[]);
     assert_eq!(unsent(&table), [(2, FLOOR + 1), (3, FLOOR + 2)]);
+}
+
+#[test]
+fn a_converted_write_that_a_restore_has_lost_passes_its_original_but_not_the_floor() {
+    let mut table =
+        converted(ledger(&[(3, Some(State::Live))], 3), [add(1, 1), delete(2, 1), add(3, 1)]);
+    survey(&mut table, [3, 0], FLOOR, &[]);
+    let standing = Standing { highest_time: FLOOR, time_floor: 2 * FLOOR, ..Standing::default() };
+    let status = StreamStatus { logged: std::iter::once(1..2).collect(), announced: 1 };
+    let findings = Findings { standing, statuses: vec![(FIRST.id, status)], ..Findings::default() };
+    table.take_survey(&findings, Default::default(), Duration::from_secs(60));
+    assert_eq!(unsent(&table), [(2, FLOOR + 2), (3, FLOOR + 3)]);
 }
 
 #[test]

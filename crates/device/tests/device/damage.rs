@@ -183,7 +183,7 @@ fn a_lost_segment_is_reported_and_its_writes_stay_pending() {
     let disk = busy_device();
     disk.remove_file(&files(&disk, ".log")[2].0).unwrap();
     let status = open(&disk, &enrolled(tiny())).unwrap().status();
-    assert!(status.last_error.as_ref().unwrap().contains("lost 15 writes"), "{status:?}");
+    assert!(status.last_error.as_ref().unwrap().contains("lost 10 writes"), "{status:?}");
     assert_eq!(status.pending, 72);
 }
 

@@ -36,6 +36,10 @@ pub struct UploadHead {
     /// Dates to record, unless their opens have one. One with no shift only asks.
     #[n(6)]
     pub dates: Option<Vec<Date>>,
+    /// The [`Standing::time_floor`] that the frames' times were settled under. If a restore has moved
+    /// it since, they are not logged, as they may have to pass it.
+    #[n(7)]
+    pub time_floor: Option<u64>,
 }
 
 /// How far the writes that an open made before its survey were moved, since its calendar was wrong.

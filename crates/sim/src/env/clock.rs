@@ -23,9 +23,9 @@ impl WallClock {
         Arc::new(WallClock { sim: sim.clone(), offset_ms: Mutex::new(WallClock::START_MS) })
     }
 
-    /// How it compares with a right calendar.
-    pub fn error(&self) -> std::cmp::Ordering {
-        self.offset_ms.lock().cmp(&WallClock::START_MS)
+    /// How far it is ahead of a right calendar.
+    pub fn error_ms(&self) -> i64 {
+        self.offset_ms.lock().wrapping_sub(WallClock::START_MS) as i64
     }
 
     pub fn skip_days(&self, days: u64) {

@@ -16,10 +16,8 @@ struct Write {
     tag: Option<Tag>,
     /// The writes that it must beat.
     beats: WriteSet,
-    /// The writes that it must also beat where it is logged with its lifted time.
-    lifted_over: WriteSet,
-    /// The regions that have logged it, each with whether that was with its lifted time.
-    regions: BTreeMap<&'static str, bool>,
+    /// The regions that have logged it.
+    regions: BTreeSet<&'static str>,
 }
 
 /// All writes to a cloud whose regions share their captures.
@@ -29,13 +27,7 @@ pub(crate) struct Order(Vec<Write>);
 impl Order {
     /// Records a write whose writer knew of those that it `beats`, and returns its number.
     pub fn write(&mut self, id: &str, tag: Option<Tag>, beats: WriteSet) -> usize {
-        self.0.push(Write {
-            id: id.into(),
-            tag,
-            beats,
-            lifted_over: WriteSet::new(),
-            regions: BTreeMap::new(),
-        });
+        self.0.push(Write { id: id.into(), tag, beats, regions: BTreeSet::new() });
         self.0.len() - 1
     }
 
@@ -43,30 +35,13 @@ impl Order {
         (&self.0[write].id, self.0[write].tag)
     }
 
-    /// Has a write beat those `others` too, with any of its times.
+    /// Has a write beat those `others` too.
     pub fn put_above(&mut self, write: usize, others: impl IntoIterator<Item = usize>) {
         self.0[write].beats.extend(others);
     }
 
-    /// Has a write that no region has logged beat those `others` too.
-    pub fn lift(&mut self, write: usize, others: &WriteSet) {
-        self.0[write].lifted_over.extend(others);
-    }
-
-    /// Says whether the write is new to the region, which keeps the time that it came with first.
-    pub fn log(&mut self, write: usize, region: &'static str, is_lifted: bool) -> bool {
-        let regions = &mut self.0[write].regions;
-        let is_new = !regions.contains_key(region);
-        regions.entry(region).or_insert(is_lifted);
-        is_new
-    }
-
-    /// Whether a region's record `tag` is one that `write` must beat with its lifted time.
-    pub fn is_lifted_over(&self, write: usize, region: &str, tag: Tag) -> bool {
-        let writes = self.0.iter().enumerate();
-        let mut shown =
-            writes.filter(|(_, it)| it.tag == Some(tag) && it.regions.contains_key(region));
-        shown.all(|(number, _)| self.0[write].lifted_over.contains(&number))
+    pub fn log(&mut self, write: usize, region: &'static str) {
+        self.0[write].regions.insert(region);
     }
 
     /// The writes that any region has logged.
@@ -76,7 +51,7 @@ impl Order {
 
     /// The writes that any of these `regions` has logged.
     pub fn logged_in(&self, regions: &[&str]) -> WriteSet {
-        let is_in = |write: &Write| regions.iter().any(|it| write.regions.contains_key(it));
+        let is_in = |write: &Write| regions.iter().any(|it| write.regions.contains(it));
         (0..self.0.len()).filter(|&write| is_in(&self.0[write])).collect()
     }
 
@@ -91,14 +66,9 @@ impl Order {
         for id in BTreeSet::from_iter(self.0.iter().map(|write| &write.id).chain(records.keys())) {
             let writes = self.0.iter().enumerate();
             let writes = Vec::from_iter(
-                writes.filter(|(_, it)| it.id == *id && it.regions.contains_key(region)),
+                writes.filter(|(_, it)| it.id == *id && it.regions.contains(region)),
             );
-            let is_beaten = |number| {
-                writes.iter().any(|(_, other)| {
-                    other.beats.contains(&number)
-                        || (other.regions[region] && other.lifted_over.contains(&number))
-                })
-            };
+            let is_beaten = |number| writes.iter().any(|(_, other)| other.beats.contains(&number));
             let winners = writes.iter().filter(|(number, _)| !is_beaten(*number));
             let winners = Vec::from_iter(winners.map(|(_, write)| write.tag));
             let seen = records.get(id).copied();

@@ -4,6 +4,8 @@
 //! A tablet is offline between its syncs. So it is known what each writer knew, and the regions
 //! must follow the [`Order`] that this gives.
 
+mod times;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use cellsync_cloud::api::Written;
 use cellsync_host::MemoryDisk;
 use serde_json::json;
 
+use self::times::{Open, Times};
 use super::Run;
 use crate::faults::Fault;
 use crate::model::{Order, Tag, WriteSet};
@@ -33,11 +36,10 @@ struct Folder {
     write_regions: BTreeSet<&'static str>,
     /// Whether it has synced since it was opened, and so has made a survey.
     has_surveyed: bool,
-    /// Its writes that came before their open's survey. Each must beat all that is logged and was made
-    /// before it, and all that is logged if its calendar is seen to be behind.
-    provisional: WriteSet,
-    /// The writes that it has lifted. An older copy has them with their first times.
-    lifted: WriteSet,
+    /// There is none while the app is closed.
+    open: Option<Open>,
+    /// Its writes since its last sync.
+    unsynced: WriteSet,
     /// How many writes its status counted as overruled at its last sync.
     overruled: u64,
 }
@@ -50,12 +52,7 @@ struct Race<'a> {
     backups: Vec<(Arc<MemoryDisk>, Folder)>,
     /// The regions that are or have been the tablet's first.
     write_regions: BTreeSet<&'static str>,
-    /// Each write's place in time. The back office's follow the tablet's last write that was logged.
-    places: BTreeMap<usize, Option<usize>>,
-    /// The writes that were made while the calendar was behind.
-    too_early: WriteSet,
-    /// Whether every calendar has been right so far, so that writes take effect in the order of time.
-    are_calendars_right: bool,
+    times: Times,
 }
 
 impl Run {
@@ -77,9 +74,7 @@ impl Run {
             folders,
             backups: Vec::new(),
             write_regions,
-            places: BTreeMap::new(),
-            too_early: WriteSet::new(),
-            are_calendars_right: true,
+            times: Times::default(),
         };
         for _ in 0..sim.range(30..90) {
             race.step().await?;
@@ -97,7 +92,6 @@ impl Race<'_> {
         let sim = self.run.world.sim.clone();
         // Calendars can't order two writes of one millisecond.
         tokio::time::sleep(Duration::from_millis(1)).await;
-        self.are_calendars_right &= self.run.tablets.iter().all(|it| it.calendar_error().is_eq());
         let copy = sim.range(0..self.folders.len() as u64) as usize;
         let (tablet, folder) = (&mut self.run.tablets[copy], &mut self.folders[copy]);
         match sim.range(0..26) {
@@ -107,7 +101,7 @@ impl Race<'_> {
             19 => self.reassign().await?,
             20 => {
                 sim.trace(format_args!("copy {copy} is backed up as {}", self.backups.len()));
-                let folder = Folder { has_surveyed: false, ..folder.clone() };
+                let folder = Folder { has_surveyed: false, open: None, ..folder.clone() };
                 self.backups.push((tablet.copy_disk(), folder));
             }
             21 | 22 => {
@@ -124,14 +118,23 @@ impl Race<'_> {
             24 => tablet.skip_days(),
             _ => {
                 tablet.stop();
-                folder.has_surveyed = false;
+                (folder.has_surveyed, folder.open) = (false, None);
             }
         }
         Ok(())
     }
 
+    /// The present open of a copy, which begins now if it was closed.
+    fn open(&mut self, copy: usize) -> Open {
+        let calendar_error_ms = self.run.tablets[copy].calendar_error_ms();
+        let began = self.run.world.sim.elapsed();
+        *self.folders[copy].open.get_or_insert(Open { began, calendar_error_ms })
+    }
+
     /// Adds a key, or deletes one whether or not the tablet shows it.
     fn write_on_tablet(&mut self, copy: usize) -> Result<()> {
+        let (open, has_never_synced) =
+            (self.open(copy), self.folders[copy].write_regions.is_empty());
         let (world, tablet) = (self.run.world.clone(), &mut self.run.tablets[copy]);
         let (engine, key) = (tablet.healthy_engine()?, format!("k{}", world.sim.range(0..KEYS)));
         let (id, (before, status)) = (format!("t0/{key}"), tablet.contents(&engine)?);
@@ -152,10 +155,10 @@ impl Race<'_> {
                 ensure!(!before[home].contains_key(&id), "a delete is refused: {error}");
                 return Ok(());
             }
-            // Until a region is downloaded, the tablet goes by the captures that it has shared there.
-            Err(error) if error.kind() == ErrorKind::Conflict && !status.complete => return Ok(()),
-            // Nor does it guess at a record that it lacks, or at its write regions before a survey.
-            Err(error) if error.to_string().contains("only a sync") && !status.complete => {
+            // Before its first survey it doesn't guess at its write regions.
+            Err(error)
+                if error.to_string().contains("only a sync") && has_never_synced && is_shown =>
+            {
                 return Ok(());
             }
             outcome => outcome?,
@@ -165,10 +168,9 @@ impl Race<'_> {
         let folder = &mut self.folders[copy];
         let write = self.order.write(&id, tag, folder.known.clone());
         folder.writes.insert(write, tag.map(|_| home));
-        self.places.insert(write, Some(write));
-        self.too_early.extend(tablet.calendar_error().is_lt().then_some(write));
+        self.times.note_write(write, world.sim.elapsed(), (!folder.has_surveyed).then_some(open));
         folder.known.insert(write);
-        folder.provisional.extend((!folder.has_surveyed).then_some(write));
+        folder.unsynced.insert(write);
         Ok(())
     }
 
@@ -195,9 +197,8 @@ impl Race<'_> {
             .await
             .required()?;
         let write = self.order.write(&id, tag, self.order.logged());
-        let place = self.order.logged().iter().filter_map(|it| self.places[it]).max();
-        self.places.insert(write, place);
-        self.order.log(write, region, false);
+        self.times.note_office_write(write, &self.order.logged());
+        self.order.log(write, region);
         self.check_cloud().await.map(drop)
     }
 
@@ -211,6 +212,7 @@ impl Race<'_> {
 
     /// Syncs a copy. It then shows what the cloud has, and has counted each new write that lost.
     async fn sync(&mut self, copy: usize) -> Result<()> {
+        let (open, began) = (self.open(copy), self.run.world.sim.elapsed());
         let (sim, tablet) = (self.run.world.sim.clone(), &mut self.run.tablets[copy]);
         let engine = tablet.healthy_engine()?;
         let overruled_before = engine.status().overruled_writes.min(self.folders[copy].overruled);
@@ -228,33 +230,16 @@ impl Race<'_> {
                 if self.order.has_rival(write) {
                     sim.record(Fault::WritersRaced);
                 }
-                let (earlier, later): (WriteSet, WriteSet) =
-                    logged.iter().partition(|it| self.places[it] < Some(write));
-                // A folder's first sync can't tell its older writes from a calendar that was behind.
-                let is_new_image = folder.write_regions.is_empty();
-                self.are_calendars_right &= !is_new_image || later.is_empty();
-                self.too_early.extend(is_new_image.then_some(write));
-                if self.are_calendars_right {
-                    self.order.put_above(write, earlier);
-                    later.into_iter().for_each(|it| self.order.put_above(it, [write]));
-                } else if folder.provisional.contains(&write) {
-                    let is_behind =
-                        tablet.calendar_error().is_lt() || self.too_early.contains(&write);
-                    self.order.lift(write, if is_behind { &logged } else { &earlier });
-                    folder.lifted.insert(write);
-                }
                 last_new.insert(self.order.get(write).0.to_owned(), (write, home));
             }
         }
-        let mut arrivals = Vec::new();
+        let present = Open { calendar_error_ms: tablet.calendar_error_ms(), ..open };
+        let unsynced = std::mem::take(&mut folder.unsynced);
+        self.times.note_sync(&mut self.order, unsynced, present, began..=sim.elapsed());
         for (&write, home) in &folder.writes {
             let regions =
                 self.write_regions.iter().filter(|&it| home.is_none_or(|home| home == *it));
-            for &region in regions {
-                if self.order.log(write, region, folder.lifted.contains(&write)) {
-                    arrivals.push((write, region));
-                }
-            }
+            regions.for_each(|region| self.order.log(write, region));
         }
         let surveys = !folder.has_surveyed || folder.write_regions != self.write_regions;
         folder.known.extend(self.order.logged_in(if surveys { &REGIONS } else { &tablet.regions }));
@@ -269,16 +254,6 @@ impl Race<'_> {
                 if belongs && cloud[region].get(id).copied() != self.order.get(write).1 {
                     sim.record(Fault::WriteOverruled);
                     lost.insert(id.as_str());
-                }
-            }
-            // A write that another copy has lifted may lose with the time that this copy has for it.
-            for &(write, _) in arrivals.iter().filter(|arrival| arrival.1 == region) {
-                let id = self.order.get(write).0;
-                if cloud[region]
-                    .get(id)
-                    .is_some_and(|&tag| self.order.is_lifted_over(write, region, tag))
-                {
-                    lost.insert(id);
                 }
             }
         }

@@ -22,9 +22,9 @@ impl Tablet {
         }
     }
 
-    /// How its calendar compares with a right one.
-    pub fn calendar_error(&self) -> std::cmp::Ordering {
-        self.clock.error()
+    /// How far its calendar is ahead of a right one.
+    pub fn calendar_error_ms(&self) -> i64 {
+        self.clock.error_ms()
     }
 
     /// Sets its calendar ahead by up to a year.

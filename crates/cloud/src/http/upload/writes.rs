@@ -110,8 +110,12 @@ async fn log_in_regions(
     chunk: &Chunk<'_>,
     access: &Access,
     head: &UploadHead,
-    (upload, refused): Checked,
+    (mut upload, refused): Checked,
 ) -> Answer<UploadReply> {
+    let time_floor = access.control().history().map(|it| it.time_floor_of(&access.device));
+    if head.time_floor.is_some() && head.time_floor != time_floor {
+        upload = Upload::of(&access.device);
+    }
     let has_home_writes = upload.parts.iter().any(|part| !part.is_for_all_regions);
     if has_home_writes && !access.enrolment().writes(chunk.region) {
         let status = StatusCode::FORBIDDEN;
@@ -150,14 +154,17 @@ async fn log_in_regions(
     let status = |(at, question)| stream_status(question, at, access, &reports);
     let ends =
         reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
+    let standing = standing::standing(chunk.cloud, access, ends)?;
+    let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor;
+    let is_floor_used = head.survey && standing.time_floor > 0 && reports.values().any(is_at_floor);
     Ok(UploadReply {
         nonce: head.nonce,
-        standing: standing::standing(chunk.cloud, access, ends)?,
+        standing,
         streams: head.questions.iter().enumerate().map(status).collect(),
         refused: left_out.or(refused),
         damaged_regions,
         shifts: shifts.transpose()?,
-        is_floor_used: None,
+        is_floor_used: is_floor_used.then_some(true),
     })
 }
 

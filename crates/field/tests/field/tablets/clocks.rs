@@ -204,14 +204,14 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
         behind.add([99]);
         behind.sync().await;
         let (ahead, _) = start_on(behind.copy(1), TODAY + 1);
-        ahead.try_add("k", 101).unwrap();
-        ahead.sync().await;
-        site.call("POST", "regions/r/promote", json!({"ids": ["t/k"]})).await;
         match deletes {
             true => behind.engine.delete(&["t/k"]).unwrap(),
             false => drop(behind.try_add("k", 100).unwrap()),
         }
-        // Its last survey is recent, so nothing lifts the write.
+        tokio::time::advance(SECOND).await;
+        ahead.try_add("k", 101).unwrap();
+        ahead.sync().await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/k"]})).await;
         _ = tokio::time::timeout(30 * SECOND, behind.engine.upload_forever()).await;
         for _ in 0..2 {
             assert_eq!(behind.sync().await.overruled_writes, 1, "{mode}, {deletes}");
@@ -239,7 +239,6 @@ async fn writes_that_the_tablet_or_the_back_office_replaces_later_are_not_counte
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the held capture is no longer searched")]
 async fn a_backup_from_before_a_lift_keeps_a_held_capture_that_followed_a_delete_of_its_key() {
     let site = Site::new("hold").await;
     let (first_image, _) = start_on(site.tablet().await, TODAY);
@@ -260,7 +259,6 @@ async fn a_backup_from_before_a_lift_keeps_a_held_capture_that_followed_a_delete
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost delete isn't counted")]
 async fn a_delete_that_loses_in_a_region_that_was_left_counts_as_overruled() {
     let site = Site::new("share").await;
     site.insert("s", [500]).await;

@@ -114,15 +114,21 @@ async fn a_wipe_reaches_a_tablet_that_sends_all_its_witnesses_as_release_0_3_0_d
     assert!(tablet.found().is_empty());
 }
 
-/// An open bug: how far a survey has come is forgotten at a close.
 #[tokio::test(start_paused = true)]
-#[should_panic = "the survey never ends"]
 async fn one_small_sync_in_each_open_gets_through_after_many_opens() {
-    let site = Site::new("hold").await;
-    let mut tablet = often_opened_tablet(&site, true).await;
-    for _ in 0..20 {
-        _ = small_sync(&tablet).await;
-        tablet = tablet.restart(|_, _| {});
+    for (has_synced_since, moves, opens) in
+        [(true, false, 1), (true, true, 20), (false, false, 100)]
+    {
+        let site = Site::new("hold").await;
+        let mut tablet = often_opened_tablet(&site, has_synced_since).await;
+        if moves {
+            site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+        }
+        for _ in 0..opens {
+            _ = small_sync(&tablet).await;
+            tablet = tablet.restart(|_, _| {});
+        }
+        assert_eq!(tablet.engine.status().pending, 0, "{has_synced_since}, {moves}");
+        assert_eq!(site.feed(&long_name(0)).await.len(), 300);
     }
-    assert_eq!(tablet.engine.status().pending, 0, "the survey never ends");
 }

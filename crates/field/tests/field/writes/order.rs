@@ -1,4 +1,6 @@
-//! Only writes that a wrong calendar has dated are lifted above another folder's.
+//! One name's writes take effect in the order in which they were made, whatever its folders' calendars say.
+
+mod dates;
 
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::advance;
@@ -43,9 +45,11 @@ async fn a_delete_beats_an_earlier_folders_add_whichever_calendar_was_wrong() {
         first.sync().await;
         advance(MINUTE).await;
 
-        let second = with_calendar(second, hours[1]);
+        // Across a reboot, this is just what a tablet looks like that was lost two days ago.
+        let reboots = is_backup || hours != [0, -48, 0];
+        let second = dates::reopen(second, hours[1] * 3600, reboots);
         second.engine.delete(&["t/100"]).unwrap();
-        let second = with_calendar(second, hours[2]);
+        let second = dates::reopen(second, hours[2] * 3600, reboots);
         assert_eq!(second.sync().await.overruled_writes, 0, "{is_backup}, {hours:?}");
         assert_eq!(own(&second), set([99]));
     }

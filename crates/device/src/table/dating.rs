@@ -1,0 +1,262 @@
+//! Finding out when an open really began, by measuring its clocks against the cloud's.
+//!
+//! A write has one time for good, in every copy of its folder. So the cloud records each date that
+//! moves writes, before any of them is sent. Writes that it has heard of with no date were never moved.
+
+use std::collections::BTreeMap;
+
+use cellsync_protocol::v2::{Date, Standing, TIME_UNITS_PER_MS};
+use cellsync_sync::Findings;
+
+use super::clock::time_of;
+use super::spans::{Evidence, Span};
+use super::{Reading, Reread, Table};
+
+const SECOND: u64 = 1000 * TIME_UNITS_PER_MS;
+/// The start of 2025. No right calendar is earlier than this code.
+pub(super) const EARLIEST_TIME: u64 = 1_735_689_600 * SECOND;
+/// A calendar that is off by no more than this isn't worth a record.
+const TOLERANCE: u64 = 2 * SECOND;
+/// A calendar that is off by no more than this still says roughly when something happened.
+pub(super) const SLACK: u64 = 60 * SECOND;
+
+/// The kept writes of one span.
+#[derive(Clone, Copy, Debug)]
+struct Extent {
+    first: u64,
+    last: u64,
+    /// Whether the cloud has heard of any, with the time that some copy of the folder gave it.
+    is_announced: bool,
+}
+
+/// What the later spans say of one.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    /// It can't have begun after this.
+    latest: u64,
+    /// Nor after this, if their calendars are to be believed.
+    likely: u64,
+    /// The cloud's time of the next write that has one.
+    next_dated: u64,
+}
+
+/// By the starts of their spans. An earlier release's writes are under 0.
+type Extents = BTreeMap<u64, Extent>;
+
+/// The median of the calendar, the node's and the store's time, so that one wrong clock is outvoted.
+pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
+    let Findings { standing: Standing { store_ms, node_ms, .. }, exchange_ms, .. } = findings;
+    let calendar = time_of(reading.calendar_ms);
+    let vote = |ms: u64| {
+        // The cloud read its clock at some point of the exchange.
+        let [least, most] = [exchange_ms.end, exchange_ms.start]
+            .map(|then| time_of(ms.saturating_add(reading.steady.ms.saturating_sub(then))));
+        match (least.saturating_sub(TOLERANCE)..=most + TOLERANCE).contains(&calendar) {
+            true => calendar.max(least),
+            // Too early a time could lose to the write that it corrects.
+            false => most.min(least + TOLERANCE),
+        }
+    };
+    let mut votes = [calendar, vote(*store_ms), vote(node_ms.unwrap_or(*store_ms))];
+    votes.sort_unstable();
+    votes[1]
+}
+
+fn difference(to: u64, from: u64) -> i64 {
+    to.wrapping_sub(from) as i64
+}
+
+/// What one survey dates opens by.
+struct Dater<'a> {
+    findings: &'a Findings,
+    reading: Reading,
+    now: u64,
+    /// Whether a restore may have lost the date that another copy of the folder gave an open.
+    may_have_lost_dates: bool,
+}
+
+impl Dater<'_> {
+    /// When an open began, if the steady clock has run ever since.
+    fn measure(&self, evidence: &Evidence) -> Option<u64> {
+        let began = evidence.steady.filter(|began| began.clock == self.reading.steady.clock)?;
+        Some(self.now.saturating_sub(time_of(self.reading.steady.ms.checked_sub(began.ms)?)))
+    }
+
+    /// When it began by its calendar, as that was or with the error that it has now. Of the readings
+    /// that are possible, the latest loses no correction.
+    fn estimate(&self, evidence: &Evidence, earliest: u64, latest: u64) -> Option<u64> {
+        let error = difference(self.now, time_of(self.reading.calendar_ms));
+        let readings = evidence.calendars_ms.map(time_of).into_iter();
+        let readings = readings.flat_map(|time| [time, time.saturating_add_signed(error)]);
+        let possible = earliest.max(EARLIEST_TIME) - SLACK..=latest.saturating_add(SLACK);
+        let estimate = readings.filter(|time| possible.contains(time)).max();
+        self.measure(evidence).or(estimate.map(|time| time.min(latest)))
+    }
+
+    /// The cloud's time of the moment at which an open began.
+    fn date(&self, evidence: &Evidence, earliest: u64, bounds: Bounds) -> u64 {
+        let guess = if self.may_have_lost_dates { earliest } else { bounds.likely };
+        let mut date = self.estimate(evidence, earliest, bounds.latest).unwrap_or(guess);
+        // An earlier release has logged a fast calendar's times, which don't say when it wrote.
+        let highest = self.findings.standing.highest_time;
+        let ahead = highest.saturating_sub(self.now);
+        let must_pass = ahead > SLACK || (ahead >= TIME_UNITS_PER_MS && date + SLACK > highest);
+        let earliest = if must_pass { earliest.max(highest + 1) } else { earliest };
+        date = date.max(earliest);
+
+        let origin = evidence.origin;
+        let has_rival = highest >= origin || self.findings.lacks_a_region;
+        let may_lag = if has_rival { TIME_UNITS_PER_MS } else { TOLERANCE };
+        // A copy that never learnt of the date would take its writes for later than the cloud has them.
+        let may_lead = if self.findings.dates.is_unsupported { u64::MAX } else { TOLERANCE };
+        let near = earliest.max(date.saturating_sub(may_lag))..=date.saturating_add(may_lead);
+        if near.contains(&origin) { origin } else { date }
+    }
+}
+
+impl Table {
+    /// The opens whose dates have to be looked up, or once all have been, the dates to record.
+    pub fn dates_to_ask(&self, findings: Option<&Findings>, reading: Reading) -> Vec<Date> {
+        let recorded = |open| findings.and_then(|findings| findings.dates.shift_of(open));
+        let open_to_agree_on = |start: u64, span: Span| {
+            span.open.filter(|_| !span.is_agreed && start <= self.clock.time)
+        };
+        let opens =
+            Vec::from_iter(self.spans.iter().filter_map(|(at, it)| open_to_agree_on(at, it)));
+        let unknown = opens.iter().filter(|&&open| recorded(open).is_none());
+        let unknown = Vec::from_iter(unknown.map(|&open| Date { open, shift: 0 }));
+        let Some(findings) = findings.filter(|_| unknown.is_empty() && !opens.is_empty()) else {
+            return unknown;
+        };
+        let dated = self.plan_dates(&self.extents(findings), findings, reading).into_iter();
+        let dates = dated
+            .filter_map(|(at, it)| Some(Date { open: open_to_agree_on(at, it)?, shift: it.shift }));
+        dates.filter(|date| date.shift != 0).collect()
+    }
+
+    /// Dates each span, and sets the clock for the writes to come.
+    pub(super) fn take_dates(&mut self, findings: &Findings, reading: Reading) {
+        let Standing { history, highest_time, time_floor, .. } = findings.standing;
+        let is_new_history = self.heard.history.is_some_and(|known| known != history);
+        let (extents, mut known) = (self.extents(findings), highest_time.max(time_floor));
+        for (start, mut span) in self.plan_dates(&extents, findings, reading) {
+            let (_, before) = self.spans.at(start).expect("it has been planned");
+            // A restore may have lost the date, so the next survey records it again.
+            span.is_agreed &= !(is_new_history && before.is_agreed);
+            if let Some(extent) = extents.get(&start) {
+                known = known.max(extent.last.saturating_add_signed(span.shift));
+                self.lifts += u64::from(span.shift != before.shift && !span.is_agreed);
+            }
+            if span.shift != before.shift && before.evidence.is_none() {
+                self.homes.values_mut().for_each(|home| home.reread(Reread::Due));
+            }
+            self.spans.set(start, Some(span));
+        }
+        let clock = self.clock.edit_lazily();
+        clock.known = Some(known.max(clock.known.unwrap_or(clock.time)));
+        self.set_clock(agreed_time(findings, reading), reading);
+        self.drop_spent_spans(&extents);
+        self.share_shifts();
+    }
+
+    fn extents(&self, findings: &Findings) -> Extents {
+        let announced =
+            BTreeMap::from_iter(findings.statuses.iter().map(|(id, it)| (*id, it.announced)));
+        let (start_of, mut extents) =
+            (|time| self.spans.at(time).map_or(0, |(start, _)| start), Extents::new());
+        for (_, writes) in self.logs() {
+            // An earlier survey has made final what was announced of the streams that this one left out.
+            let left_out = writes.streams.iter().filter(|(_, it)| !announced.contains_key(&it.id));
+            let left_out = left_out.flat_map(|(numbers, _)| writes.within(numbers.clone()));
+            let left_out = left_out.filter(|slot| !writes.is_provisional(slot.number));
+            let announced = writes.announced(&announced).into_iter();
+            let announced = announced.flat_map(|numbers| writes.within(numbers)).chain(left_out);
+            let all = writes.slots.iter().map(|slot| (slot.time, false));
+            for (time, is_announced) in all.chain(announced.map(|slot| (slot.time, true))) {
+                let new = Extent { first: time, last: time, is_announced };
+                let extent = extents.entry(start_of(time)).or_insert(new);
+                (extent.first, extent.last) = (time.min(extent.first), time.max(extent.last));
+                extent.is_announced |= is_announced;
+            }
+        }
+        extents
+    }
+
+    /// Each span after its start, as a survey leaves it.
+    fn plan_dates(
+        &self,
+        extents: &Extents,
+        findings: &Findings,
+        reading: Reading,
+    ) -> Vec<(u64, Span)> {
+        let may_have_lost_dates =
+            self.heard.history.is_some() && self.heard.time_floor != findings.standing.time_floor;
+        let now = agreed_time(findings, reading);
+        let dater = Dater { findings, reading, now, may_have_lost_dates };
+
+        // Each open had ended when the next began.
+        let (mut bounded, mut bounds) =
+            (Vec::new(), Bounds { latest: now, likely: now, next_dated: u64::MAX });
+        for (start, mut span) in self.spans.iter().rev() {
+            let extent = extents.get(&start).copied();
+            if let Some(evidence) = &mut span.evidence {
+                evidence.origin = evidence.origin.min(extent.map_or(u64::MAX, |it| it.first));
+                let wrote_for = extent.map_or(0, |it| it.last - evidence.origin);
+                let ran = wrote_for.max(time_of(evidence.ran_ms));
+                let [latest, likely] =
+                    [bounds.latest, bounds.likely].map(|it| it.saturating_sub(ran));
+                bounds.latest = dater.measure(evidence).unwrap_or(latest);
+                bounds.likely = dater.estimate(evidence, evidence.known, latest).unwrap_or(likely);
+            } else if let Some(extent) = extent {
+                let next_dated = extent.first.saturating_add_signed(span.shift);
+                let latest = bounds.latest.min(next_dated);
+                bounds = Bounds { latest, likely: latest, next_dated };
+            }
+            bounded.push((start, span, extent, bounds));
+        }
+
+        let mut previous = extents.get(&0).map_or(0, |extent| extent.last);
+        let plan = |(start, span, extent, bounds): (u64, Span, Option<Extent>, Bounds)| {
+            let recorded = span.open.and_then(|open| findings.dates.shift_of(open));
+            let is_announced = extent.is_some_and(|extent| extent.is_announced);
+            let shift = match (recorded, span.evidence, extent) {
+                (Some(shift), ..) if shift != 0 => shift,
+                _ if is_announced => span.shift,
+                (_, Some(evidence), _) => {
+                    let date = dater.date(&evidence, previous.max(evidence.known) + 1, bounds);
+                    let wrote_for = extent.map_or(0, |it| it.last - evidence.origin);
+                    difference(
+                        date.min(bounds.next_dated.saturating_sub(wrote_for + 1)),
+                        evidence.origin,
+                    )
+                }
+                // Another copy's date for an earlier open may be later than this one's was.
+                (_, None, Some(extent)) => span.shift.max(difference(previous + 1, extent.first)),
+                (_, None, None) => span.shift,
+            };
+            previous = previous.max(extent.map_or(0, |it| it.last.saturating_add_signed(shift)));
+            let is_agreed =
+                span.is_agreed || (recorded == Some(shift) && (shift != 0 || is_announced));
+            (start, Span { shift, is_agreed, evidence: None, ..span })
+        };
+        bounded.into_iter().rev().map(plan).collect()
+    }
+
+    /// Drops the spans that have no writes left, or that say nothing which the one before doesn't.
+    fn drop_spent_spans(&mut self, extents: &Extents) {
+        if self.has_unseen_adds() {
+            return;
+        }
+        let mut spans = Vec::from_iter(self.spans.iter());
+        spans.pop();
+        let mut plain_before = None;
+        for (start, span) in spans {
+            let open = span.open.filter(|_| span.shift != 0 || !span.is_agreed);
+            let plain = open.is_none().then_some(span.shift);
+            let is_kept =
+                extents.contains_key(&start) && (plain.is_none() || plain != plain_before);
+            self.spans.set(start, is_kept.then_some(Span { open, ..span }));
+            plain_before = if is_kept { plain } else { plain_before };
+        }
+    }
+}

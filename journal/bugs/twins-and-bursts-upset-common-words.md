@@ -10,3 +10,6 @@ The quarter alone lifted too few records in 16 dimensions for an older test. So 
 **Test.** `twins_and_bursts_of_any_size_neither_bring_far_records_in_nor_turn_common_words_off`.
 
 **Cost.** Beside a twin, a record with all the words can still pass one whose squared distance is a quarter less.
+
+**A sibling.** An independent test of the clients found the same wherever the ten nearest lie far apart: under dot with lengths that vary, 220 of 300 hits were of other topics. The first and the tenth can't tell that from data of few dimensions.
+A right angle can, so words now also add at most a half to a record's product with the query. The test is `a_common_word_brings_in_no_other_topic_however_far_apart_the_nearest_lie`.

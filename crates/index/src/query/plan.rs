@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cursor::Cursor;
 use super::{Candidate, DEFAULT_K, Like, RequestError, SearchRequest};
+use crate::words::Landmarks;
 use crate::{Filter, TextQuery};
 
 /// A search that is ready to run, once any [`Plan::like`] has been [resolved](Plan::resolve_like).
@@ -16,8 +17,7 @@ pub struct Plan<'a> {
     pub(super) space: Space,
     /// The projected vector.
     pub(super) point: Option<Vec<f32>>,
-    /// Its distance from itself, which under dot isn't 0.
-    pub(super) own_distance: f32,
+    pub(super) landmarks: Landmarks,
     pub(super) text: Option<TextQuery>,
     pub(super) k: usize,
     pub(super) filter: Option<Cow<'a, Filter>>,
@@ -56,7 +56,7 @@ impl<'a> Plan<'a> {
         }
         let (space, k, liked_in) = (space.clone(), k.unwrap_or(DEFAULT_K), Vec::new());
         Ok(Plan {
-            own_distance: point.as_ref().map_or(0.0, |point| space.distance(point, point)),
+            landmarks: point.as_ref().map(|point| Landmarks::of(&space, point)).unwrap_or_default(),
             space,
             point,
             text,
@@ -78,7 +78,7 @@ impl<'a> Plan<'a> {
 
     /// Takes the point of [`Plan::like`], and the regions in which that record is to be left out.
     pub fn resolve_like(&mut self, point: Vec<f32>, regions: Vec<Arc<str>>) {
-        self.own_distance = self.space.distance(&point, &point);
+        self.landmarks = Landmarks::of(&self.space, &point);
         (self.point, self.liked_in) = (Some(point), regions);
     }
 

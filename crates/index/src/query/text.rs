@@ -157,7 +157,7 @@ impl Plan<'_> {
     pub(super) fn learn_scale(&self, nearest: &[Candidate]) {
         let others = nearest.iter().filter(|it| !self.is_liked(&it.region, &it.id));
         let distances = Vec::from_iter(others.map(|candidate| candidate.rank.distance));
-        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances, self.own_distance));
+        self.cursor.scale.get_or_init(|| DistanceScale::of(&distances, self.landmarks.itself));
     }
 
     /// Ranks each index's best `rows`. It reads their codes, and none of their payloads.
@@ -217,7 +217,7 @@ impl Plan<'_> {
     }
 
     fn rank_by_words(&self, ranker: &Ranker<'_>, words: WordScore, distance: f32) -> Rank {
-        let placed = self.cursor.scale.get().map(|scale| scale.place(distance, self.own_distance));
+        let placed = self.cursor.scale.get().map(|scale| scale.place(distance, self.landmarks));
         Rank { relevance: ranker.relevance(words, placed), distance }
     }
 }

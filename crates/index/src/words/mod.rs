@@ -19,6 +19,7 @@ mod typos;
 mod weights;
 
 pub(crate) use all_words::AllWords;
+pub(crate) use nearness::Landmarks;
 pub use nearness::{DistanceScale, Placed};
 pub use payload_terms::{PayloadTerms, TermCache};
 pub use query::{MAX_TEXT_BYTES, TextError, TextQuery, WordCounts};

@@ -1,5 +1,6 @@
 //! Puts distances on a scale that words' scores can be added to.
 
+use cellsync_codec::{Metric, Space};
 use serde::{Deserialize, Serialize};
 
 /// The rank of the hit whose nearness is a quarter of the first's.
@@ -10,6 +11,27 @@ const LIFT_TO_NEAREST: f32 = 7.0 / 8.0;
 /// or this share of the way to the query and so many spreads more, if that is less.
 const LIFT_TO_QUERY: f32 = 0.25;
 const LIFT_SPREADS: f32 = 3.0;
+/// And they add at most this share to its product with the query.
+const LIFT_OF_PRODUCT: f32 = 0.5;
+
+/// The distances that a query's vector fixes by itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Landmarks {
+    /// From itself, which under dot isn't 0.
+    pub itself: f32,
+    /// From a vector of its length at right angles to it.
+    unrelated: f32,
+}
+
+impl Landmarks {
+    pub fn of(space: &Space, point: &[f32]) -> Landmarks {
+        let square: f32 = point.iter().map(|value| value * value).sum();
+        match space.metric() {
+            Metric::Dot => Landmarks { itself: -square, unrelated: 0.0 },
+            _ => Landmarks { itself: 0.0, unrelated: 2.0 * square },
+        }
+    }
+}
 
 /// What counts as near for one query. Distances have no scale of their own: it differs with the
 /// metric, the model and the query.
@@ -36,13 +58,17 @@ impl DistanceScale {
         1.0 / ((1.0 + spreads) * (1.0 + spreads))
     }
 
-    /// Where a record at `distance` stands, for a query with this distance from `itself`.
-    pub fn place(self, distance: f32, itself: f32) -> Placed {
+    /// Where a record at `distance` stands.
+    pub(crate) fn place(self, distance: f32, Landmarks { itself, unrelated }: Landmarks) -> Placed {
         let behind = (distance - self.nearest).max(0.0);
         let gap = gap(self.nearest, itself);
         // A twin of the query stretches the spread over the whole space, but leaves no gap.
         let most = LIFT_TO_QUERY * (behind + gap) + gap.min(LIFT_SPREADS * self.spread);
-        let lift = (LIFT_TO_NEAREST * behind).min(most);
+        let mut lift = (LIFT_TO_NEAREST * behind).min(most);
+        // A right angle says nothing if even the nearest lie past it, as around a short query under l2.
+        if self.nearest + self.spread < unrelated {
+            lift = lift.min(LIFT_OF_PRODUCT * (unrelated - distance).max(0.0));
+        }
         Placed { scale: self, distance, lift }
     }
 }

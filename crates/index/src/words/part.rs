@@ -61,32 +61,48 @@ impl<'a> Part<'a> {
         rest
     }
 
-    /// Finds and counts the live rows that have a run, once its pieces have been looked up.
+    /// The live rows of sound shards that have all of a run's pieces, but no term for the run itself.
+    /// It may stop once it has over `most`.
+    pub fn rows_with_pieces(&self, query: &TextQuery, run: &CodeRun, most: usize) -> Vec<Row> {
+        let pieces = BTreeSet::from_iter(run.pieces.iter().map(|piece| query.clue_of(piece)));
+        let (mut found, scratch) = (Vec::new(), &mut *no_rows());
+        for (shard, postings) in self.lookup.sound_shards() {
+            let of = |clue: &usize| {
+                let [start, end] =
+                    [*clue, clue + 1].map(|at| postings.partition_point(|it| it.term < at));
+                &postings[start..end]
+            };
+            if found.len() > most || pieces.iter().any(|piece| of(piece).is_empty()) {
+                continue;
+            }
+            let mut rows = shard.bits_in(self.records.live_words()).to_vec();
+            let forms = run.forms.iter().map(|form| (form, u64::MAX));
+            for (clue, negation) in pieces.iter().map(|piece| (piece, 0)).chain(forms) {
+                unite(of(clue), scratch);
+                rows.iter_mut().zip(&*scratch).for_each(|(rows, own)| *rows &= own ^ negation);
+            }
+            found.extend(set_bits(rows.into_iter()).map(|row| shard.rows().start + row));
+        }
+        found
+    }
+
+    /// Reads those `rows`, and counts the ones that have the run with this clue.
     pub fn count_run(
         &mut self,
-        query: &TextQuery,
         (clue, run): (usize, &CodeRun),
+        rows: Vec<Row>,
         counts: &mut WordCounts,
     ) {
-        let pieces = BTreeSet::from_iter(run.pieces.iter().map(|piece| query.clue_of(piece)));
-        let Part { records, lookup, passing, rows_with_runs } = self;
-        for (shard, postings) in lookup.sound_shards() {
-            let Some(mut rows) = with_all_in_one_field(postings, &pieces) else { continue };
-            let known = &mut *no_rows();
-            let forms = postings.iter().filter(|one| run.forms.contains(&one.term));
-            forms.for_each(|one| one.rows.mark(known));
-            rows.iter_mut().zip(known).for_each(|(rows, known)| *rows &= !*known);
-            let live = rows.iter().zip(shard.bits_in(records.live_words())).map(|(a, b)| a & b);
-            records.visit(set_bits(live).map(|row| shard.rows().start + row), |row, record| {
-                if records.terms_of(row, record.payload).has_run(&run.pieces) {
-                    rows_with_runs.insert(row);
-                    counts.add(clue, 1);
-                    counts
-                        .found
-                        .extend(passing.as_ref().is_none_or(|it| it.contains(row)).then_some(clue));
+        let Part { records, passing, rows_with_runs, .. } = self;
+        records.visit(rows.into_iter(), |row, record| {
+            if records.terms_of(row, record.payload).has_run(&run.pieces) {
+                rows_with_runs.insert(row);
+                counts.add(clue, 1);
+                if passing.as_ref().is_none_or(|it| it.contains(row)) {
+                    counts.found.insert(clue);
                 }
-            });
-        }
+            }
+        });
     }
 
     /// The live rows whose payloads must be read.
@@ -174,23 +190,6 @@ impl<'a> Part<'a> {
         }
         above
     }
-}
-
-/// A bit for each row of a shard that has all of some `clues` in one field, unless no field has them.
-fn with_all_in_one_field(postings: &[Postings<'_>], clues: &BTreeSet<usize>) -> Option<Vec<u64>> {
-    let wanted = postings.iter().filter(|one| clues.contains(&one.term));
-    let wanted = Vec::from_iter(wanted.sorted_by_key(|one| one.field));
-    let fields = wanted.chunk_by(|a, b| a.field == b.field).filter(|it| it.len() == clues.len());
-    let bits = |one: &&Postings<'_>| {
-        let mut rows = no_rows();
-        one.rows.mark(&mut rows);
-        rows.to_vec()
-    };
-    let combine = |operator: fn(u64, u64) -> u64| {
-        move |a: Vec<u64>, b: Vec<u64>| a.into_iter().zip(b).map(|(a, b)| operator(a, b)).collect()
-    };
-    let with_all = fields.filter_map(|field| field.iter().map(bits).reduce(combine(|a, b| a & b)));
-    with_all.reduce(combine(|a, b| a | b))
 }
 
 /// How many `live` rows have any of some `postings`.

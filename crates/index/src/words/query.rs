@@ -50,7 +50,7 @@ pub(super) struct CodeRun {
 /// Words and codes to find.
 ///
 /// Its *clues* are what a record may have or lack: each of its terms, then a correction of each of
-/// its suspects, and last each of its runs.
+/// its suspects, then each of its runs, and last the mere pieces of each.
 #[derive(Clone, Debug)]
 pub struct TextQuery {
     /// Rising.
@@ -164,7 +164,12 @@ impl TextQuery {
     }
 
     pub(super) fn clues(&self) -> usize {
-        self.terms.len() + self.suspects.len() + self.runs.len()
+        self.terms.len() + self.suspects.len() + 2 * self.runs.len()
+    }
+
+    /// The clue of a record that must be read to tell whether it has the run with this `clue`.
+    pub(super) fn pieces_of(&self, clue: usize) -> usize {
+        clue + self.runs.len()
     }
 
     /// The clue that is one of its own terms.
@@ -189,9 +194,9 @@ impl TextQuery {
         for (clue, CodeRun { pieces, forms, .. }) in self.runs() {
             if !forms.iter().any(|form| clues.contains(form))
                 && pieces.iter().all(|piece| clues.contains(&self.clue_of(piece)))
-                && payload.has_run(pieces)
             {
-                clues.insert(clue);
+                clues.insert(self.pieces_of(clue));
+                clues.extend(payload.has_run(pieces).then_some(clue));
             }
         }
         (clues, brevity(terms))
@@ -253,6 +258,7 @@ impl WordCounts {
 
     pub(super) fn forget(&mut self, clue: usize) {
         self.holders.get_mut(clue).map(std::mem::take);
+        self.found.remove(&clue);
     }
 
     pub(super) fn holders(&self, clue: usize) -> usize {

@@ -10,7 +10,7 @@ use super::part::Part;
 use super::payload_terms::PayloadTerms;
 use super::query::{TextQuery, WordCounts};
 use super::term::{BREVITY_BITS, Term};
-use super::weights::{Weights, is_sought};
+use super::weights::{Weights, is_rare, most_rare_holders};
 use crate::filter::Selection;
 use crate::records::Row;
 use crate::search::Workers;
@@ -171,8 +171,19 @@ fn count(
     let terms = Vec::from_iter(query.terms.iter().copied().zip(0..));
     parts.iter_mut().for_each(|part| part.count_clues(&terms, &mut counts, workers));
     for (clue, run) in query.runs() {
-        if is_sought(query, &counts, run) {
-            parts.iter_mut().for_each(|part| part.count_run(query, (clue, run), &mut counts));
+        let is_rare_code = is_rare(query, &counts, run.forms[0]);
+        let most = most_rare_holders(&counts);
+        let searched = parts.iter().filter(|_| is_rare_code);
+        let rows = Vec::from_iter(searched.map(|part| part.rows_with_pieces(query, run, most)));
+        counts.add(query.pieces_of(clue), rows.iter().map(Vec::len).sum());
+        // If too many payloads would have to be read, the pieces count by themselves, in every record alike.
+        if is_rare_code && is_rare(query, &counts, query.pieces_of(clue)) {
+            parts
+                .iter_mut()
+                .zip(rows)
+                .for_each(|(part, rows)| part.count_run((clue, run), rows, &mut counts));
+        } else {
+            counts.forget(clue);
         }
     }
     let in_runs = query.runs().filter(|(clue, _)| counts.found.contains(clue));

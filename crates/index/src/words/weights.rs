@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::query::{CodeRun, Role, TextQuery, WordCounts};
+use super::query::{Role, TextQuery, WordCounts};
 use super::term::BREVITY_BITS;
 
 /// A weight counts in these parts of a nat.
@@ -115,19 +115,18 @@ fn weight(holders: usize, records: usize) -> u32 {
 /// False for a piece that only stands in for a code which has been found. Once `ARR-7613` has,
 /// records with just `ARR` are beside the point.
 fn is_needed(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
-    let Some(Role::PartOf(word)) = query.roles.get(clue) else { return true };
+    let Some(Role::PartOf(word)) = query.roles.get(clue) else {
+        return !query.runs().any(|(run, _)| clue == query.pieces_of(run));
+    };
     let code = query.clue_of(word);
     let mut runs = query.runs().filter(|(_, run)| run.forms[0] == code);
     bonus(query, counts, code) != CODE_BONUS
         || !counts.found.contains(&code)
-        || runs.any(|(_, run)| !is_sought(query, counts, run))
+        || runs.any(|(run, _)| !is_rare(query, counts, query.pieces_of(run)))
 }
 
-/// Whether few payloads need be read to find a run. Otherwise its pieces count by themselves.
-pub(super) fn is_sought(query: &TextQuery, counts: &WordCounts, run: &CodeRun) -> bool {
-    let rare = most_rare_holders(counts);
-    frequency(query, counts, run.forms[0]) <= rare
-        && run.pieces.iter().any(|piece| counts.holders(query.clue_of(piece)) <= rare)
+pub(super) fn is_rare(query: &TextQuery, counts: &WordCounts, clue: usize) -> bool {
+    frequency(query, counts, clue) <= most_rare_holders(counts)
 }
 
 /// How many records have a clue, in either of its forms.
@@ -139,7 +138,7 @@ fn frequency(query: &TextQuery, counts: &WordCounts, clue: usize) -> usize {
     counts.holders(clue) + in_other_forms
 }
 
-fn most_rare_holders(counts: &WordCounts) -> usize {
+pub(super) fn most_rare_holders(counts: &WordCounts) -> usize {
     RARE_RECORDS.max(counts.records / RARE_ONE_IN)
 }
 

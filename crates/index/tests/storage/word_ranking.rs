@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_codec::{Record, encode_group};
+use cellsync_codec::{Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
 use cellsync_index::{Index, MAX_TEXT_BYTES, Plan};
+use rand::RngExt;
+use rand_distr::StandardNormal;
 use serde_json::{Value, json};
 
-use crate::model::{open, space};
-use crate::words::{index_of, notes, run, search};
+use crate::model::{DIR, open, rng, space};
+use crate::words::{index_of, insert, notes, run, search};
 
 /// The hits for the origin and the word "leak", among records at these squared distances from it.
 fn lifted(records: &[(f32, bool)], k: usize) -> Vec<(f32, bool)> {
@@ -43,6 +45,72 @@ fn twins_and_bursts_of_any_size_neither_bring_far_records_in_nor_turn_common_wor
             assert!(hits.iter().all(|hit| hit.0 < 1.0), "{hits:?}");
             assert!(leaks >= 7 || !leaks_nearby, "{hits:?}");
         }
+    }
+}
+
+#[test]
+fn a_common_word_brings_in_no_other_topic_however_far_apart_the_nearest_lie() {
+    const DIM: usize = 384;
+    let rng = &mut rng(1);
+    let mut near = |centre: &[f32], noise: f32, length: f32| {
+        let mut value =
+            |at: &f32| at + noise / (DIM as f32).sqrt() * rng.sample::<f32, _>(StandardNormal);
+        let vector = Vec::from_iter(centre.iter().map(&mut value));
+        let scale = length / vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        Vec::from_iter(vector.iter().map(|value| value * scale))
+    };
+    for (metric, longest) in [(Metric::Dot, 2.0f32), (Metric::Cosine, 1.0), (Metric::L2, 1.0)] {
+        let space = Space::new(DIM, metric, 1).unwrap();
+        let topics = [(); 30].map(|()| near(&[0.0; DIM], 1.0, 1.0));
+        let mut points = vec![0.0; 15 * topics.len() * DIM];
+        for (number, point) in points.chunks_mut(DIM).enumerate() {
+            let step = (number % 15) as f32 / 14.0;
+            let vector = near(&topics[number / 15], 1.0 - 0.6 * step, longest.powf(step));
+            space.project(&vector, point).unwrap();
+        }
+        let mut index = Index::open(MemoryDisk::new(0), DIR.as_ref(), space.clone()).unwrap();
+        let mut change = index.begin();
+        let encoded = encode_group(change.anchors(), 0, &[], &points);
+        encoded.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+        for (number, code) in encoded.codes.iter().enumerate() {
+            let payload = if number < 15 { r#""dry""# } else { r#""oil""# };
+            change.insert(0, Record { id: &number.to_string(), payload, code }).unwrap();
+        }
+        change.commit(b"").unwrap();
+        for length in [1.0 / longest, 1.0, longest, longest.powi(8)] {
+            let request = json!({"vector": near(&topics[0], 0.6, length), "text": "oil"});
+            let plan = Plan::new(serde_json::from_value(request).unwrap(), &space, None).unwrap();
+            let page = plan.search(&[(&Arc::from("r"), &index.snapshot())], |_| {});
+            assert!(
+                page.hits.iter().all(|hit| hit.1.payload.contains("dry")),
+                "{metric}, {length}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_code_whose_pieces_are_common_gets_one_answer_from_payloads_and_from_the_word_index() {
+    for both_pieces in [0, 150] {
+        let mut notes = vec!["photos/101-TX.jpg".to_owned()];
+        notes.extend((200..400).map(|number| format!("{number}-TX")));
+        notes.extend(vec!["TX beside 101".to_owned(); both_pieces]);
+        notes.resize(512, "room 101".into());
+        let payloads = Vec::from_iter(notes.iter().map(|note| json!(note)).enumerate());
+        // An index of under 64 records has no shard.
+        let [indexed, read] = [512, 63].map(|size| {
+            let parts = Vec::from_iter(payloads.chunks(size).map(|payloads| {
+                let mut index = open(&MemoryDisk::new(0));
+                insert(&mut index, payloads.to_vec());
+                index.snapshot()
+            }));
+            search(&Vec::from_iter(&parts), "101-TX", json!({}), 5)
+        });
+        assert_eq!(indexed, read);
+        assert!(
+            both_pieces > 0 || (read[0].0 == 0 && read[1..].iter().all(|hit| hit.1 < 1.0)),
+            "{read:?}"
+        );
     }
 }
 

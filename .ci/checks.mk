@@ -11,8 +11,9 @@ SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-i
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
-# The release before, 0.2.0: the only one whose nodes and tablets run beside today's.
-LAST_RELEASE := ac708722
+# The releases whose nodes and tablets run beside today's.
+RELEASE_0_2_0 := ac708722
+RELEASE_0_3_0 := 72b5460f
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
 # Heads a step's log, and adds its outcome and time to the summary.
@@ -76,14 +77,17 @@ nginx: debug-build packages
 # From the history, so the clone must not be shallow.
 earlier-build:
 	$(begin)
-	mkdir -p $(target)/releases/$(LAST_RELEASE)
-	git archive $(LAST_RELEASE) | tar -x -C $(target)/releases/$(LAST_RELEASE)
-	nice cargo build --locked --manifest-path $(target)/releases/$(LAST_RELEASE)/Cargo.toml \
-	    --target-dir $(target)/releases/target -p cellsync-cli
+	for commit in $(RELEASE_0_2_0) $(RELEASE_0_3_0); do
+	    folder=$(target)/releases/$$commit
+	    mkdir -p $$folder
+	    git archive $$commit | tar -x -C $$folder
+	    nice cargo build --locked --manifest-path $$folder/Cargo.toml --target-dir $(target)/releases/target -p cellsync-cli
+	    cp $(target)/releases/target/debug/cellsync $$folder/cellsync
+	done
 
 releases: debug-build earlier-build
 	$(begin)
-	CELLSYNC_EARLIER=$(target)/releases/target/debug/cellsync \
+	CELLSYNC_EARLIER=$(target)/releases/$(RELEASE_0_2_0)/cellsync \
 	    tools/test-some.sh --test commands -- --ignored releases
 
 # These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
@@ -124,7 +128,8 @@ python: release-build packages
 # After Python, for its virtual environment.
 faults: python c earlier-build
 	$(begin)
-	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/target/debug/cellsync \
+	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/$(RELEASE_0_2_0)/cellsync \
+	    CELLSYNC_0_3_0_BIN=$(target)/releases/$(RELEASE_0_3_0)/cellsync \
 	    CELLSYNC_C_LIB=$(target)/debug/deps/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
 # After Python, since both have pip build in one folder.

@@ -9,11 +9,10 @@ With CONTROL=1 the name ends in .jsonl.
 """
 
 import os
-import subprocess
-from pathlib import Path
 
 from bucket import staged, vectors
-from rig import binary
+
+import cellsync
 
 ENDINGS = ["jsonl"] if os.environ.get("CONTROL") else ["pq", "csv", "npy", "jsonl.gz", "zip"]
 
@@ -22,13 +21,16 @@ def main(rig, _):
     _, tablet = rig.pair(vectors(10))
     tablet.add(vectors(3, seed=1))
     tablet.kill()
-    program, wrong = Path(binary()).with_name("cellsync-device"), []
+    wrong = []
     for ending in ENDINGS:
         out = rig.dir / f"captures.{ending}"
-        done = subprocess.run([program, "export", rig.dir / "t", out], capture_output=True)
-        if ending == "jsonl":
-            assert done.returncode == 0, done.stderr
-        elif done.returncode == 0 and out.read_bytes().startswith(b'{"id"'):
+        try:
+            cellsync.Device.export(rig.dir / "t", out)
+        except cellsync.InvalidError:
+            if ending == "jsonl":
+                raise
+            continue
+        if ending != "jsonl" and out.read_bytes().startswith(b'{"id"'):
             wrong.append(out.name)
     print(f"plain JSON Lines were written to {wrong}")
     return bool(wrong)

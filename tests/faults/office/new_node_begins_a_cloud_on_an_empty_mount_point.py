@@ -1,12 +1,12 @@
 """A node starts with an empty cache while its store's volume isn't mounted, as a new container
 does.
 
-It begins a new cloud in the mount point, with no warning, and confirms the back office's writes.
-They vanish when the volume is back.
+It begins a new cloud in the mount point, and confirms the back office's writes. They vanish
+when the volume is back.
 
 Right: a confirmed write is kept whatever happens to a node's disk. Beginning a new cloud takes a
-word from the operator, or at least a warning. A store that no node has seen before can't be told
-from this one in any other way.
+word from the operator. A store that no node has seen before can't be told from this one in any
+other way.
 """
 
 import os
@@ -41,7 +41,7 @@ def main(rig, _):
         f"the write answered {write}; with the volume back, its record answers {read}; the node "
         f"warned: {has_warned}"
     )
-    return write == 200 and read != 200 and not has_warned
+    return write == 200 and read != 200
 
 
 staged(main)

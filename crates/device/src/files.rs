@@ -41,3 +41,11 @@ pub fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn F
     }
     Ok(file)
 }
+
+/// What the files under `path` take, as far as the disk says.
+pub fn bytes_under(disk: &dyn Disk, path: &Path) -> u64 {
+    match disk.list(path) {
+        Ok(names) => names.iter().map(|name| bytes_under(disk, &path.join(name))).sum(),
+        Err(_) => disk.open(path).and_then(|file| file.size()).unwrap_or(0),
+    }
+}

@@ -52,11 +52,19 @@ impl<R: Region> Turn<R> {
     }
 }
 
+/// The cloud's newest version of a region.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub version: u64,
+    /// A time of the calendar that is no later than the cloud's naming it.
+    pub named_ms: u64,
+}
+
 /// What one turn at a region found out.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     /// The cloud's head, if this turn asked for it.
-    pub head: Option<u64>,
+    pub head: Option<Head>,
     /// If the region has reached it, the reply's [`PollReply::settings_tag`].
     pub in_step: Option<String>,
     /// Whether the cloud had no step ready.
@@ -82,6 +90,7 @@ pub struct HeldReply<R> {
     regions: Arc<Regions<R>>,
     cursor: Cursor,
     answer: Answer,
+    named_ms: u64,
 }
 
 impl<T: Tablet> Syncer<T> {
@@ -97,6 +106,7 @@ impl<T: Tablet> Syncer<T> {
         let budget = Budget::default();
         let (cursor, poll) = self.next_poll(region, &budget).await.ok()?;
         let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
+        let sent_ms = self.host.clock.unix_ms();
         let reply = tokio::select! {
             biased;
             () = interrupted => return None,
@@ -104,7 +114,9 @@ impl<T: Tablet> Syncer<T> {
             reply = self.poll(region, &poll, PollKind::Held { hold, settings }, &budget) => reply,
         };
         let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
-        Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()? })
+        // The reply may have waited while the tablet slept.
+        let named_ms = sent_ms + sent.elapsed().min(hold).as_millis() as u64;
+        Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()?, named_ms })
     }
 
     /// Resolves when a held poll no longer tells the truth about the device, or holds it back.
@@ -233,16 +245,20 @@ impl<T: Tablet> Syncer<T> {
         let still_fits = |held: &HeldReply<_>| {
             Arc::ptr_eq(&held.regions, &self.tablet.regions()) && cursor.is_where(&held.cursor)
         };
-        let (cursor, asked_ms, answer) = match held.filter(still_fits) {
-            Some(held) => (held.cursor, None, held.answer),
+        let (cursor, named_ms, asked_ms, answer) = match held.filter(still_fits) {
+            Some(held) => (held.cursor, held.named_ms, None, held.answer),
             None => {
                 let poll = self.poll_from(region, &cursor, &turn.budget).await?;
                 let asked_ms = Some(self.tablet.steady_ms());
-                (cursor, asked_ms, self.poll(region, &poll, PollKind::Plain, &turn.budget).await?)
+                let named_ms = self.host.clock.unix_ms();
+                let answer = self.poll(region, &poll, PollKind::Plain, &turn.budget).await?;
+                (cursor, named_ms, asked_ms, answer)
             }
         };
         match answer {
-            Answer::Reply(reply) => self.take_reply(turn, region, &cursor, reply, asked_ms).await,
+            Answer::Reply(reply) => {
+                self.take_reply(turn, region, &cursor, reply, named_ms, asked_ms).await
+            }
             Answer::Wipe => self.obey(turn, region, Order::Wipe).await.map(|()| Outcome::default()),
         }
     }
@@ -286,6 +302,7 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         cursor: &Cursor,
         reply: PollReply,
+        named_ms: u64,
         asked_ms: Option<u64>,
     ) -> Attempt<Outcome> {
         let exchange_ms = asked_ms.map(|asked_ms| asked_ms..self.tablet.steady_ms());
@@ -318,6 +335,7 @@ impl<T: Tablet> Syncer<T> {
                 self.take_step(turn, region, step, None).await? && reaches_head
             }
             Decision::Wait { head } => {
+                let head = head.map(|version| Head { version, named_ms });
                 return Ok(Outcome { head, in_step: None, must_wait: true });
             }
             Decision::Forked => {
@@ -328,9 +346,10 @@ impl<T: Tablet> Syncer<T> {
         };
         if is_in_step {
             region.settle(head, cursor.confirmed, keep_captures);
-            self.tablet.note(Contact::InStep(region.name()));
+            self.tablet.note(Contact::InStep(region.name(), named_ms));
         }
-        Ok(Outcome { head: Some(head), in_step: is_in_step.then_some(settings), must_wait: false })
+        let head = Some(Head { version: head, named_ms });
+        Ok(Outcome { head, in_step: is_in_step.then_some(settings), must_wait: false })
     }
 
     async fn reassign(

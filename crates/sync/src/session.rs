@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::backoff::{Backoff, jitter};
 use crate::budget::{Budget, MESSAGE_BYTES};
-use crate::download::Outcome;
+use crate::download::{Head, Outcome};
 use crate::link::Polls;
 use crate::queue::Goal;
 use crate::syncer::{Activity, WAIT_PAUSE};
@@ -223,7 +223,8 @@ impl<T: Tablet> Session<'_, T> {
                     }
                     if in_step.is_none() && has_reached(&**region, &heads) {
                         // A step that took several turns has got there, with no poll to say so.
-                        syncer.tablet.note(Contact::InStep(region.name()));
+                        let named_ms = heads[region.name()].named_ms;
+                        syncer.tablet.note(Contact::InStep(region.name(), named_ms));
                     }
                     let needs_repair = in_step.is_some() && !has_reached(&**region, &heads);
                     if needs_repair {
@@ -278,6 +279,6 @@ impl<T: Tablet> Session<'_, T> {
     }
 }
 
-fn has_reached(region: &impl Region, heads: &BTreeMap<Arc<str>, u64>) -> bool {
-    heads.get(region.name()).is_some_and(|&head| region.version() >= Some(head))
+fn has_reached(region: &impl Region, heads: &BTreeMap<Arc<str>, Head>) -> bool {
+    heads.get(region.name()).is_some_and(|head| region.version() >= Some(head.version))
 }

@@ -143,8 +143,8 @@ pub enum Contact<'a> {
     Accepted,
     /// The cloud has said that it doesn't.
     Refused,
-    /// This region has reached the cloud's newest version.
-    InStep(&'a str),
+    /// This region has reached the version that was the cloud's newest at this time of the calendar.
+    InStep(&'a str, u64),
 }
 
 /// A device's regions.

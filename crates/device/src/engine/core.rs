@@ -214,8 +214,8 @@ impl Tablet for Core {
     fn note(&self, contact: Contact<'_>) {
         let saved = &mut *self.saved.lock();
         match (contact, saved.access) {
-            (Contact::InStep(region), _) => {
-                saved.in_step_ms.insert(region.into(), self.context.host.clock.unix_ms());
+            (Contact::InStep(region, unix_ms), _) => {
+                saved.in_step_ms.insert(region.into(), unix_ms);
                 *self.seed_error.lock() = None;
             }
             (Contact::Accepted, Access::Revoked | Access::Wiped) => saved.access = Access::Granted,

@@ -2,6 +2,7 @@
 
 mod closed;
 mod core;
+mod first_journal;
 mod get;
 mod list;
 mod open;

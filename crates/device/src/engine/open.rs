@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use cellsync_codec::Space;
+use cellsync_host::files::sync_outer_dir;
 use cellsync_host::{Host, Lock};
 use cellsync_protocol::{Collection, StreamId, Token};
 use cellsync_sync::Regions;
@@ -13,13 +14,14 @@ use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::first_journal;
 use super::recall::{Recalled, recall};
 use super::upkeep::TableUpkeep;
 use super::{Core, wipe};
 use crate::context::{Context, Folder};
 use crate::disk::DeviceDisk;
 use crate::double_write::DoubleWriteFile;
-use crate::files::if_found;
+use crate::files::{if_found, if_writable};
 use crate::identity::Identity;
 use crate::journal::Journal;
 use crate::log::Stream;
@@ -51,17 +53,13 @@ fn make_captures_folder(
     journal: &Journal,
 ) -> Result<()> {
     let make = || {
+        sync_outer_dir(&*host.disk, &folder.0.join(".."))?;
         host.disk.create_dir_all(&folder.logs())?;
         host.disk.sync_dir(&folder.0)?;
-        // This one isn't the device's, and a sandbox may hide it.
-        _ = host.disk.sync_dir(&folder.0.join(".."));
         journal.create()
     };
-    match reserve.retry_if_full(make) {
-        // Searches can't wait for room, and no add is taken without it.
-        Err(Error::DiskFull) => Ok(()),
-        outcome => outcome,
-    }
+    // Searches can't wait for room, and no add is taken without it.
+    if_writable(reserve.retry_if_full(make))
 }
 
 /// Opens a device's folder, or creates it.
@@ -100,7 +98,7 @@ pub fn open(
         match reserve.retry_if_full(|| file.save(&identity)) {
             // A second copy or a new token's regions can wait for room, and searches can't.
             // But the copy that was read may be all that a failed open left, and never synced.
-            Err(Error::DiskFull) if stored.is_some() => file.make_durable()?,
+            Err(error) if error.is_unwritable() && stored.is_some() => file.make_durable()?,
             outcome => outcome?,
         }
     }
@@ -164,6 +162,9 @@ pub fn open(
     };
     core.context.table.lock().finish_open(open_name, core.context.read_clocks(), is_rebuilt);
     core.show_news();
+    if is_converted || is_rebuilt {
+        if_writable(first_journal::make_room(&core))?;
+    }
     core.regions.load().all[0].save_journal_if_room()?;
     if core.context.journal.lock().is_on_disk() {
         for name in &names {

@@ -182,6 +182,17 @@ impl Journal {
         Ok(())
     }
 
+    /// The least that its files must grow by to hold a first snapshot.
+    pub fn lacking_bytes(&self, table: &Mutex<Table>) -> u64 {
+        if self.is_on_disk() {
+            return 0;
+        }
+        let mut batch = Batch::default();
+        table.lock().take_snapshot(&mut |entry| batch.push(&entry));
+        let size = 2 * batch.most_sealed_bytes().next_multiple_of(PAGE_BYTES);
+        self.paths.iter().map(|path| size.saturating_sub(self.size(path))).sum()
+    }
+
     /// The capacity for a snapshot of `len` bytes, and whether the disk is short.
     fn plan(&self, len: u64) -> (u64, bool) {
         let free = self.host.disk.free_bytes(&self.dir).unwrap_or(u64::MAX);

@@ -4,17 +4,16 @@
 //! fits the reserve is downloaded into memory, and is then given as little of the reserve as will do:
 //! another app may take whatever is freed.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use cellsync_host::Disk;
 use cellsync_index::OwnersRoom;
 use cellsync_protocol::{Route, Step};
 use cellsync_replica::{Download, Part, Replica};
 
 use super::Region;
 use super::install::opened;
+use crate::files::bytes_under;
 use crate::{Error, Result};
 
 /// A download lies on the disk while it is staged, and again as records and leaves.
@@ -77,14 +76,6 @@ impl Admission {
 
 fn pack_bytes(step: &Step) -> u64 {
     if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 }
-}
-
-/// What the files under `path` take, as far as the disk says.
-fn bytes_under(disk: &dyn Disk, path: &Path) -> u64 {
-    match disk.list(path) {
-        Ok(names) => names.iter().map(|name| bytes_under(disk, &path.join(name))).sum(),
-        Err(_) => disk.open(path).and_then(|file| file.size()).unwrap_or(0),
-    }
 }
 
 impl Region {

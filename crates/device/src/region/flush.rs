@@ -202,8 +202,20 @@ impl Region {
 
     /// Replaces the index by a new one, so that its files keep nothing of captures that have ended.
     pub(super) fn rebuild_index(&self) -> Result<()> {
+        let mut index = self.index.lock();
+        self.empty_index(&mut index)?;
+        let has_backlog = self.state().has_backlog();
+        if has_backlog { self.flush(&mut index) } else { Ok(()) }
+    }
+
+    /// Frees the index's room. Upkeep builds it again, as far as there is any.
+    pub fn give_up_index(&self) -> Result<()> {
+        self.empty_index(&mut self.index.lock())
+    }
+
+    fn empty_index(&self, index: &mut Index) -> Result<()> {
         let Context { host, folder, space, .. } = &*self.context;
-        let (mut index, dir) = (self.index.lock(), folder.captures_index(&self.name));
+        let dir = folder.captures_index(&self.name);
         let mut state = self.state();
         state.take_news();
         (state.captures.flushed, state.captures.is_behind) = (0, true);
@@ -217,9 +229,8 @@ impl Region {
         *index = self.context.compute(|| Index::open(host.disk.clone(), &dir, space.clone()))?;
         let mut state = self.state();
         state.compare_index(index.snapshot());
-        let has_backlog = state.has_backlog();
-        drop(state);
-        if has_backlog { self.flush(&mut index) } else { Ok(()) }
+        self.publish(&mut state);
+        Ok(())
     }
 
     /// Returns once every durable add is searchable. It brings the memtable within its limit, unless

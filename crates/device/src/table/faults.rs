@@ -43,6 +43,11 @@ impl Failure {
 }
 
 impl Writes {
+    /// Whether the last read of any add has failed.
+    pub fn has_faults(&self) -> bool {
+        !self.notes.failures.is_empty()
+    }
+
     /// Whether an add will be searched again once the disk gives it.
     pub(super) fn is_lacked(&self, add: &Slot) -> bool {
         add.state == WriteState::Unreadable && self.fault(add.number) == Some(Fault::Unreadable)

@@ -16,6 +16,7 @@ pub enum Call {
     Open,
     Write,
     List,
+    SyncFolder,
     /// Removing a file, or renaming another over it.
     Remove,
 }
@@ -98,6 +99,7 @@ impl Disk for Hooked<MemoryDisk> {
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.ask(Call::SyncFolder, dir)?;
         self.inner.sync_dir(dir)
     }
 

@@ -317,3 +317,33 @@ fn records_outlast_an_open_at_which_their_file_is_refused() {
     drop(open_hooked(&disk, &enrolled(tiny()), refuse).unwrap());
     assert!(kept.iter().all(|file| files(&disk, ".brief").contains(file)), "they were removed");
 }
+
+#[test]
+fn a_new_folder_takes_no_add_until_its_own_name_is_synced_unless_a_sandbox_forbids_that() {
+    let (disk, options) = (MemoryDisk::new(1), plain(tiny()));
+    let open_with = |error: fn() -> std::io::Error| {
+        open_hooked(&disk, &options, move |call, path| match call {
+            Call::SyncFolder if path.ends_with("..") || path == "/" => Err(error()),
+            _ => Ok(()),
+        })
+    };
+    (0..2).for_each(|_| drop(open_with(cellsync_host::unreadable).unwrap_err()));
+    add(&open_with(|| std::io::ErrorKind::PermissionDenied.into()).unwrap(), [1]).unwrap();
+}
+
+#[test]
+fn a_read_only_disk_opens_with_a_new_token_or_half_an_identity() {
+    for has_new_token in [false, true] {
+        let (disk, mut options) = (MemoryDisk::new(1), enrolled(tiny()));
+        add(&open(&disk, &options).unwrap(), 0..9).unwrap();
+        match has_new_token {
+            true => {
+                options.token =
+                    Some(cellsync_protocol::Token { secret: [8; 32], ..token() }.expose())
+            }
+            false => disk.remove_file(&files(&disk, "identity")[0].0).unwrap(),
+        }
+        disk.set_read_only(true);
+        assert_eq!(found(&open(&disk, &options).unwrap()), set(0..9));
+    }
+}

@@ -204,3 +204,28 @@ fn recall_holds_as_an_index_grows_onto_new_topics() {
         assert!(right >= 950, "{right} of 1000 at {size} records");
     }
 }
+
+/// A folder of 0.2.0 has no journal either.
+#[test]
+fn a_first_journal_that_is_larger_than_the_reserve_gets_the_room_of_the_captures_index() {
+    let options = enrolled(cellsync::Tuning {
+        reserve_bytes: 32 << 10,
+        segment_bytes: 32 << 10,
+        ..Default::default()
+    });
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &options).unwrap();
+    (0..50).for_each(|call| drop(add(&engine, 100 * call..100 * (call + 1)).unwrap()));
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    files(&disk, "@journal").iter().for_each(|(path, _)| disk.remove_file(path).unwrap());
+    disk.set_capacity(Some(disk.used_bytes()));
+    for number in 0..3 {
+        let engine = open(&disk, &options).unwrap();
+        (0..number * 5).for_each(|_| _ = engine.maintain());
+        delete(&engine, [number]).unwrap();
+        let counted = engine.count(Default::default()).unwrap();
+        assert_eq!(counted.count, 4999 - number);
+        disk.lose_power();
+    }
+}

@@ -35,7 +35,6 @@ async fn an_error_of_the_link_leaves_the_status_once_the_download_goes_on() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "last_sync_ms"]
 async fn the_time_of_the_last_sync_is_before_any_write_that_the_tablet_lacks() {
     for has_synced in [false, true] {
         let (site, tablet) = far_behind(has_synced).await;

@@ -12,4 +12,5 @@ The quarter alone lifted too few records in 16 dimensions for an older test. So 
 **Cost.** Beside a twin, a record with all the words can still pass one whose squared distance is a quarter less.
 
 **A sibling.** An independent test of the clients found the same wherever the ten nearest lie far apart: under dot with lengths that vary, 220 of 300 hits were of other topics. The first and the tenth can't tell that from data of few dimensions.
-A right angle can, so words now also add at most a half to a record's product with the query. The test is `a_common_word_brings_in_no_other_topic_however_far_apart_the_nearest_lie`.
+A right angle can, so words now also add at most a half to a record's product with the query. That alone lifted too little among random vectors of 32 dimensions, so they may always add 2.5 deviations of a chance product.
+The test is `a_common_word_brings_in_no_other_topic_however_far_apart_the_nearest_lie`.

@@ -11,8 +11,9 @@ const LIFT_TO_NEAREST: f32 = 7.0 / 8.0;
 /// or this share of the way to the query and so many spreads more, if that is less.
 const LIFT_TO_QUERY: f32 = 0.25;
 const LIFT_SPREADS: f32 = 3.0;
-/// And they add at most this share to its product with the query.
+/// And they add at most this share to its product with the query, or so many deviations of a chance product.
 const LIFT_OF_PRODUCT: f32 = 0.5;
+const LIFT_DEVIATIONS: f32 = 2.5;
 
 /// The distances that a query's vector fixes by itself.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,14 +22,17 @@ pub(crate) struct Landmarks {
     pub itself: f32,
     /// From a vector of its length at right angles to it.
     unrelated: f32,
+    /// The deviation of its cosine with a random vector.
+    chance: f32,
 }
 
 impl Landmarks {
     pub fn of(space: &Space, point: &[f32]) -> Landmarks {
         let square: f32 = point.iter().map(|value| value * value).sum();
+        let chance = (space.dim() as f32).sqrt().recip();
         match space.metric() {
-            Metric::Dot => Landmarks { itself: -square, unrelated: 0.0 },
-            _ => Landmarks { itself: 0.0, unrelated: 2.0 * square },
+            Metric::Dot => Landmarks { itself: -square, unrelated: 0.0, chance },
+            _ => Landmarks { itself: 0.0, unrelated: 2.0 * square, chance },
         }
     }
 }
@@ -59,7 +63,11 @@ impl DistanceScale {
     }
 
     /// Where a record at `distance` stands.
-    pub(crate) fn place(self, distance: f32, Landmarks { itself, unrelated }: Landmarks) -> Placed {
+    pub(crate) fn place(
+        self,
+        distance: f32,
+        Landmarks { itself, unrelated, chance }: Landmarks,
+    ) -> Placed {
         let behind = (distance - self.nearest).max(0.0);
         let gap = gap(self.nearest, itself);
         // A twin of the query stretches the spread over the whole space, but leaves no gap.
@@ -67,7 +75,10 @@ impl DistanceScale {
         let mut lift = (LIFT_TO_NEAREST * behind).min(most);
         // A right angle says nothing if even the nearest lie past it, as around a short query under l2.
         if self.nearest + self.spread < unrelated {
-            lift = lift.min(LIFT_OF_PRODUCT * (unrelated - distance).max(0.0));
+            // Under dot only the nearest record's product says how long the records are.
+            let whole_cosine = unrelated - self.nearest.min(0.0);
+            let by_chance = LIFT_DEVIATIONS * chance * whole_cosine;
+            lift = lift.min(by_chance.max(LIFT_OF_PRODUCT * (unrelated - distance)));
         }
         Placed { scale: self, distance, lift }
     }

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
 use cellsync_server::{Vector, parse_row};
-use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 use super::cells::{parse_list, with_nulls};
@@ -158,9 +158,37 @@ fn parse_usual(line: &str, fields: &Fields) -> Option<Parsed> {
     (place.as_ptr() == rest[start..].as_ptr()).then_some((vector, others))
 }
 
+/// An object that gives no name two values.
+#[derive(Default)]
+struct DistinctFields<'a>(BTreeMap<String, RawJson<'a>>);
+
+impl<'de> Deserialize<'de> for DistinctFields<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(DistinctFields::default())
+    }
+}
+
+impl<'de> Visitor<'de> for DistinctFields<'de> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut fields: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = fields.next_entry::<String, RawJson>()? {
+            if self.0.get(&name).is_some_and(|earlier| *earlier != value) {
+                return Err(de::Error::custom(format!("the field {name:?} has two values")));
+            }
+            self.0.insert(name, value);
+        }
+        Ok(self)
+    }
+}
+
 /// The text of the vector's field, and the other fields.
 fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(Cow<'a, str>, Object)> {
-    let mut object: BTreeMap<String, RawJson> = parse_row(line.as_bytes()).map_err(within_line)?;
+    let DistinctFields(mut object) = parse_row(line.as_bytes()).map_err(within_line)?;
     let name = fields.vector(object.keys().map(String::as_str))?.to_owned();
     let vector = object.remove(&name).map(|vector| vector.0).unwrap_or_default();
     let owned = |(name, RawJson(json))| (name, RawJson(json.into_owned().into()));

@@ -161,7 +161,7 @@ pub struct Input {
     fields: Fields,
     ids: Option<Ids>,
     payloads: Option<JsonValues>,
-    first_id: u64,
+    first_id: Option<u64>,
 }
 
 impl Input {
@@ -177,7 +177,7 @@ impl Input {
             fields,
             ids: ids.transpose()?,
             payloads: payloads.transpose()?,
-            first_id: first_id.unwrap_or(0).into(),
+            first_id: first_id.map(u64::from),
         })
     }
 
@@ -252,9 +252,10 @@ impl Reading<'_> {
             bail!("some rows have an id and others don't");
         }
         let first_id = self.input.first_id;
-        ensure!(id.is_none() || first_id == 0, "it has an id, so --first-id can't apply");
-        let (id, id_source) =
-            id.unwrap_or_else(|| ((first_id + self.number).to_string(), IdSource::RowNumber));
+        ensure!(id.is_none() || first_id.is_none(), "it has an id, so --first-id can't apply");
+        let (id, id_source) = id.unwrap_or_else(|| {
+            ((first_id.unwrap_or(0) + self.number).to_string(), IdSource::RowNumber)
+        });
         let row = Row {
             number: self.number,
             id,

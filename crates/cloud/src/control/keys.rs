@@ -81,6 +81,9 @@ fn check_key_name(name: &str) -> Result<()> {
             "a key's name has 1 to {MAX_NAME_CHARS} printable characters, and no space at either end"
         )));
     }
+    if matches!(name, "." | "..") {
+        return Err(Error::invalid("a key's name can't be one or two dots, which no URL can hold"));
+    }
     match name.parse::<KeyId>() {
         Ok(_) => Err(Error::invalid("a key's name can't look like a key's id")),
         Err(_) => Ok(()),

@@ -107,6 +107,16 @@ fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
                  with its own library, and save it as plain Parquet"
             ),
             "_temporary" => bail!("the job that writes it has not finished: it has _temporary"),
+            other
+                if other.starts_with('_')
+                    && other.ends_with(".parquet")
+                    && !other.contains('=') =>
+            {
+                bail!(
+                    "some readers skip {}, and others read it: rename it without the _, or move it away",
+                    name.display()
+                )
+            }
             // Marks of success, checksums and descriptions.
             other if other.starts_with(['.', '_']) && !other.contains('=') => {}
             _ if entry.path().is_dir() => find(folder, &name, found)?,

@@ -132,6 +132,7 @@ pub fn json(
         }
         Float32 => RawJson::of(&float32_json(array.as_primitive::<Float32Type>().value(row)))?,
         Float64 => RawJson::of(&array.as_primitive::<Float64Type>().value(row))?,
+        Int8 if extension == "arrow.bool8" => RawJson::of(&(text(array, row)? != "0"))?,
         // A decimal keeps all of its digits.
         other if other.is_numeric() || *other == Boolean => RawJson::parse(&text(array, row)?)?,
         other if other.is_string() && extension == "arrow.json" => parse_json(&text(array, row)?)?,

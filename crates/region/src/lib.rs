@@ -25,6 +25,7 @@ mod fences;
 mod frames;
 pub mod history;
 mod id_index;
+mod kept_commits;
 mod key_id;
 mod live_captures;
 mod lost_time;
@@ -46,9 +47,9 @@ mod versions;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 
 pub use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub use batch::{Batch, fault};
@@ -60,6 +61,7 @@ pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub use feed::{Cursor, FeedEntry};
 pub use frames::{from_format_1, open_frame};
 pub use id_index::{Fingerprint, spans};
+pub use kept_commits::KeptCommits;
 pub use key_id::{Author, KeyId};
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -98,6 +100,7 @@ pub struct Region {
     skipped_rollbacks: Mutex<Vec<u64>>,
     /// How far this node has kept up the [index of ids](id_index).
     indexed_slot: AtomicU64,
+    kept_commits: Mutex<Weak<KeptCommits>>,
 }
 
 impl Region {
@@ -118,6 +121,7 @@ impl Region {
             next_archives,
             skipped_rollbacks,
             indexed_slot: AtomicU64::new(0),
+            kept_commits: Mutex::default(),
         }
     }
 

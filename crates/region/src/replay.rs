@@ -80,16 +80,33 @@ impl History for Replay {
             ));
         }
         let (mut commits, mut bytes, mut next) = (Vec::new(), 0, slot + 1);
+        let kept = self.region.kept_commits();
         while next <= head.slot && bytes < MAX_BODY_BYTES && commits.len() < MAX_COMMITS {
-            let mut slots = self.region.log.read(next, head.slot.min(next + WINDOW - 1)).await?;
+            if let Some((commit, size)) = kept.as_ref().and_then(|kept| kept.get(next)) {
+                commits.push(commit);
+                (bytes, next) = (bytes + size, next + 1);
+                continue;
+            }
+            let window = WINDOW.min((MAX_COMMITS - commits.len()) as u64);
+            let mut slots = self.region.log.read(next, head.slot.min(next + window - 1)).await?;
             slots.retain(|slot| {
                 let fits = bytes < MAX_BODY_BYTES;
-                let stored = slot.entry.sources(false).iter().map(|source| source.piece.len).sum();
-                bytes += self.unpacked_bytes(&slot.entry).max(stored);
+                bytes += self.body_bytes(&slot.entry);
                 fits
             });
             next += slots.len() as u64;
-            commits.extend(try_join_all(slots.into_iter().map(|slot| self.commit(slot))).await?);
+            let read = try_join_all(slots.iter().map(|slot| self.commit(slot.clone()))).await?;
+            if let Some(kept) = &kept {
+                for (slot, commit) in slots.iter().zip(&read) {
+                    let size = self.body_bytes(&slot.entry);
+                    kept.offer(
+                        commit,
+                        size,
+                        size + CHANGE_BYTES * (1 + commit.changes.len() as u64),
+                    );
+                }
+            }
+            commits.extend(read);
         }
         for commit in commits.iter_mut().filter(|it| head.state.lost_times.has_slot(it.slot)) {
             commit.changes.retain(|logged| logged.change.outlasts_restore());
@@ -99,6 +116,11 @@ impl History for Replay {
 }
 
 impl Replay {
+    fn body_bytes(&self, entry: &Entry) -> u64 {
+        let stored = entry.sources(false).iter().map(|source| source.piece.len).sum();
+        self.unpacked_bytes(entry).max(stored)
+    }
+
     /// What a slot's shared captures take in memory, however well they were packed.
     fn unpacked_bytes(&self, entry: &Entry) -> u64 {
         let shared = entry.ops.iter().filter_map(Op::upload).filter(|upload| upload.shared);

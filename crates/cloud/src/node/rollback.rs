@@ -26,6 +26,7 @@ impl Cloud {
                 "{region} has no version {to}: its newest is {newest}"
             )));
         }
+        let _rehearsed = served.log().keep_commits();
         if head.state.answer_to(ticket.request).is_none() {
             if head.state.is_deleted() {
                 return Err(Error::no_region(region));

@@ -244,3 +244,54 @@ async fn a_region_that_damage_has_stopped_confirms_no_more_of_the_back_offices_w
     node.upsert("north", &["c"]).await;
     assert_eq!(node.region("north").await.1, 52);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_read_waits_for_a_rollback_to_read_a_long_log() {
+    check_reads_during_a_rollback(0).await;
+}
+
+/// A known issue: only the first 64 MiB that the rehearsal has read are kept.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a read waited")]
+async fn no_read_waits_for_a_rollback_to_read_a_long_and_large_log() {
+    check_reads_during_a_rollback(70).await;
+}
+
+/// Rolls back this many `megabytes` of upserts, and then 2,000 small slots.
+async fn check_reads_during_a_rollback(megabytes: usize) {
+    let cluster = Cluster::new(cellsync_cloud::Tuning::default());
+    let node = cluster.start_idle().await;
+    let good = node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let wide = |id| json!({"id": id, "vector": vector("a"), "payload": "p".repeat(4000)});
+    let ids = Vec::from_iter((0..250).map(|id| id.to_string()));
+    for _ in 0..megabytes {
+        for body in
+            [json!({"upsert": Vec::from_iter(ids.iter().map(wide))}), json!({"delete": ids})]
+        {
+            node.ok("POST /v1/regions/north/changes", body).await;
+        }
+    }
+    for seq in 1..=1000 {
+        node.upsert("north", &["mistake"]).await;
+        tablet.capture(&node, seq).await;
+    }
+    assert_eq!(node.region("north").await.1, 1002);
+    let read = std::time::Duration::from_millis(100);
+    *node.link.read_delay.lock() = read;
+    let mut longest = seconds(0);
+    let watch = async {
+        loop {
+            let began = tokio::time::Instant::now();
+            let count = node.region("north").await.1;
+            longest = longest.max(began.elapsed());
+            if count != 1002 {
+                return count;
+            }
+        }
+    };
+    let rollback = node.ok("POST /v1/regions/north/rollback", json!({"version": good}));
+    assert_eq!(tokio::join!(rollback, watch).1, 1001);
+    // One pass over the log takes 125 reads in a row, on the virtual clock.
+    assert!(longest < 60 * read, "a read waited {longest:?}");
+}

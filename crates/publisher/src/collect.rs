@@ -49,7 +49,7 @@ impl Publication {
     pub async fn sweep_collected(&self) -> Result<()> {
         let (blobs, floor) = (self.blobs.list().await?, self.chain.floor().await?);
         if self.refresh().await?.number > 0 {
-            self.sweep_blobs(blobs, &self.first_sound(floor).await?.entry).await?;
+            self.sweep_blobs(blobs, &self.first_ancestor(floor).await?).await?;
         }
         Ok(())
     }
@@ -116,7 +116,21 @@ impl Publication {
                 false => high = middle - 1,
             }
         }
-        Ok(if low == 0 { Snapshot::default() } else { self.first_sound(low).await?.entry.clone() })
+        Ok(if low == 0 { Snapshot::default() } else { self.first_ancestor(low).await? })
+    }
+
+    /// The first snapshot from this `number` on that the later ones descend from. One that was passed
+    /// over, and then put back, may do without blobs that they need.
+    async fn first_ancestor(&self, number: u64) -> Result<Snapshot> {
+        let mut slot = self.first_sound(number).await?;
+        while slot.number < self.covering(0).await?.number {
+            match self.chain.read(slot.number + 1, slot.number + 1).await {
+                Ok(mut next) if next[0].follows_stand_in() => slot = next.remove(0),
+                Ok(_) | Err(Error::Damaged(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(slot.entry.clone())
     }
 
     /// The slot with this `number`, or else the next that can be read.
@@ -167,6 +181,11 @@ impl Publication {
                 needed.extend(blobs.iter().filter(|blob| !blob.is_later_than(run.index.blob)));
             }
         }
+        for blob in &oldest.unreadable_blobs {
+            if blobs.contains(blob) && Box::pin(self.is_of_no_use(*blob, oldest)).await? {
+                needed.remove(blob);
+            }
+        }
         let (mut unneeded, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
         for blob in blobs.into_iter().filter(|blob| !needed.contains(blob)) {
             match blob {
@@ -186,6 +205,24 @@ impl Publication {
         store.delete_all(indexes).await?;
         store.delete_all(unneeded).await?;
         Ok(has_waiting_parts)
+    }
+
+    /// Whether all that `oldest` names in one of its unreadable blobs is still damaged. The rest of it
+    /// may hold removed records, and a backup's copy mends a missing blob as well as a damaged one.
+    async fn is_of_no_use(&self, blob: BlobId, oldest: &Snapshot) -> Result<bool> {
+        let stored = self.blobs.uncached();
+        for run in oldest.trees.originals.runs() {
+            let blocks = unless_damaged(run.blocks(&self.blobs).await)?;
+            let Some(blocks) = blocks.filter(|_| run.index.blob != blob) else { return Ok(false) };
+            for block in Vec::from_iter(blocks.iter().filter(|block| block.extent.blob == blob)) {
+                match stored.read_one(block.extent).await {
+                    Err(Error::Damaged(_)) => {}
+                    // A store that is away for a moment may say that a sound blob is missing.
+                    read => return unless_damaged(read).map(|_| false),
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Deletes the merged packs that were already there one `retention` ago. Any poll can make one
@@ -259,7 +296,8 @@ impl Publication {
         for tree in copy.every_tree_mut().into_values() {
             tree.rewrite(&mut writer).await?;
         }
-        copy.trees.originals = Box::pin(rewritten_originals(&earlier, &mut writer)).await?;
+        let (originals, unreadable) = Box::pin(rewritten_originals(&earlier, &mut writer)).await?;
+        copy.trees.originals = originals;
         writer.flush().await?;
         drop(turn);
 
@@ -275,6 +313,7 @@ impl Publication {
         // The pack that inserted a record holds its code until that pack expires too.
         snapshot.unerased = snapshot.unerased.filter(|&version| version > earlier.bridged_from);
         snapshot.rewritten_unix_ms = began_ms;
+        snapshot.unreadable_blobs = Vec::from_iter(unreadable);
         let is_same_version = parent.manifest.version == earlier.manifest.version;
         let missed = self.missed_erasure(&earlier, logged).filter(|_| is_same_version);
         if let Some(due_ms) = missed {
@@ -300,11 +339,15 @@ impl Publication {
     }
 }
 
-/// A copy of a snapshot's originals. It still names any that can't be read, so that a backup can mend them.
-async fn rewritten_originals(snapshot: &Snapshot, writer: &mut BlobWriter) -> Result<Tree> {
+/// A copy of a snapshot's originals. It still names any that can't be read, so that a backup can mend them,
+/// and comes with the blobs of those.
+async fn rewritten_originals(
+    snapshot: &Snapshot,
+    writer: &mut BlobWriter,
+) -> Result<(Tree, BTreeSet<BlobId>)> {
     let mut originals = snapshot.trees.originals.clone();
     if unless_damaged(originals.rewrite(writer).await)?.is_some() {
-        return Ok(originals);
+        return Ok((originals, BTreeSet::new()));
     }
     // What the failed copy has written goes to blobs that nothing needs.
     writer.close();

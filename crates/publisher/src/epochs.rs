@@ -157,7 +157,8 @@ impl Publisher {
 
     /// Reads every kept epoch back. The first fault is an [`Error::Damaged`].
     pub async fn verify_epochs(&self) -> Result<()> {
-        self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop)
+        let verified = self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop);
+        self.shared.epochs.passed_over(verified).await?.map(Error::Damaged).map_or(Ok(()), Err)
     }
 
     /// Reads the epochs from the slot `first` of their log on.

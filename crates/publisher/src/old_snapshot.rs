@@ -68,6 +68,7 @@ impl Layout for Snapshot {
             parts_from: old.parts_from,
             rewritten_unix_ms: old.rewritten_unix_ms,
             unerased: old.unerased,
+            unreadable_blobs: Vec::new(),
             late_rewrite: None,
             unshared_at: None,
             known_codes: old.known_codes,

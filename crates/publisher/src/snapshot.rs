@@ -10,7 +10,7 @@ use cellsync_store::Result;
 use cellsync_store::log::State;
 use serde::{Deserialize, Serialize};
 
-use super::storage::{Blobs, Extent, Tree, decode};
+use super::storage::{BlobId, Blobs, Extent, Tree, decode};
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
@@ -62,6 +62,9 @@ pub struct Snapshot {
     pub late_rewrite: Option<(u64, u64)>,
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
+    /// The blobs that the last rewrite still names, because it couldn't read some originals in them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreadable_blobs: Vec<BlobId>,
     /// The [`Savings::known_codes`] of all packs, since an earlier release last published.
     pub known_codes: u64,
     /// The last few in that time, oldest first.

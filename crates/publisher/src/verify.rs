@@ -14,7 +14,7 @@ use super::Publication;
 use super::metadata::{RegionMetadata, Router};
 use super::publish::Latest;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot, Trees};
-use super::storage::{BlobId, Blobs, Extent, Tree, decode, encode};
+use super::storage::{BlobId, Blobs, Extent, Tree, decode, encode, unless_damaged};
 
 /// So many of an earlier snapshot are in memory at once, while many snapshots are read together.
 const EXTENTS_AT_ONCE: usize = 32;
@@ -47,7 +47,7 @@ impl Publication {
             faults => faults?.into_iter().map(String::from).collect(),
         };
         if faults.is_empty() {
-            faults.extend(earlier_fault.map(|fault| format!("in an earlier version, {fault}")));
+            faults.extend(earlier_fault);
         }
         Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
     }
@@ -55,8 +55,10 @@ impl Publication {
     /// Reads the snapshots from the number `first` on, and what they have that the one before lacks.
     pub async fn verify_from(&self, first: u64) -> Result<()> {
         let (blobs, mut seen) = (&self.blobs.uncached(), BTreeSet::new());
-        if first > self.chain.floor().await? {
-            let before = &self.chain.read(first - 1, first - 1).await?[0].entry;
+        if first > self.chain.floor().await?
+            && let Some(slots) = unless_damaged(self.chain.read(first - 1, first - 1).await)?
+        {
+            let before = &slots[0].entry;
             let indexes =
                 before.every_tree().into_values().flat_map(Tree::runs).map(|run| run.index);
             seen.extend(indexes.chain(before.centroids).map(|it| (it.blob, it.checksum)));
@@ -71,7 +73,7 @@ impl Publication {
         self.chain.verify_slots(first, |_| Vec::new(), check).await.map(drop)
     }
 
-    /// Checks the chain, and returns the first fault in what its snapshots have and the newest lacks.
+    /// Checks the chain, and returns the first fault in what the newest snapshot does without.
     async fn verify_chain(&self, blobs: &Blobs) -> Result<Option<String>> {
         let newest = self.refresh().await?;
         let runs = newest.every_tree().into_values().flat_map(Tree::runs);
@@ -90,8 +92,9 @@ impl Publication {
                 read => read,
             }
         };
-        self.chain.verify_with(|_| Vec::new(), check).await?;
-        Ok(fault.get().cloned())
+        let verified = self.chain.verify_with(|_| Vec::new(), check).await.map(drop);
+        let in_blobs = fault.get().map(|fault| format!("in an earlier version, {fault}"));
+        Ok(self.chain.passed_over(verified).await?.or(in_blobs))
     }
 
     /// Checks that the store has all that it takes to publish the log up to the slot `last`.

@@ -1,9 +1,11 @@
 //! Checking a whole store.
 
 use cellsync_admin::Verified;
+use cellsync_store::log::{Floor, is_passed_over};
 use cellsync_store::{AUTHORITY, SALT};
 use serde::de::IgnoredAny;
 
+use super::backup::{editions_of, log_of};
 use super::closure::REVOCATIONS;
 use super::{Cloud, authority};
 use crate::audit::Copied;
@@ -39,6 +41,9 @@ impl Cloud {
             noting_damage(self.context.store.get_value::<IgnoredAny>(&path).await, &mut found)?;
         }
         found.faults.extend(self.verify_requests().await?);
+        for log in ["control", "audit", "epochs"] {
+            found.faults.extend(self.damaged_floors(log).await?);
+        }
         if control.collection().is_some() {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
         }
@@ -64,7 +69,7 @@ impl Cloud {
         if slots.is_some() && control.collection().is_some() {
             let publication = async {
                 let faults = self.served(control, &region)?.publication.verify().await?;
-                match faults.is_empty() {
+                match faults.iter().all(|fault| is_passed_over(fault)) {
                     true => self.check_publishable(control, &region).await.map(|()| faults),
                     false => Ok(faults),
                 }
@@ -78,7 +83,14 @@ impl Cloud {
             let fault = (end == 0).then(|| lacks_log(&region)).or(short_log(&region, end, reached));
             found.faults.extend(fault.map(|fault| fault.to_string()));
         }
+        for log in [log_of(&region), editions_of(&region)] {
+            found.faults.extend(self.damaged_floors(&log).await?);
+        }
         Ok(found)
+    }
+
+    async fn damaged_floors(&self, log: &str) -> Result<Vec<String>> {
+        Floor::new(self.context.store.clone(), &log.into()).verify().await
     }
 
     /// How far the audit has read each log. A damaged one says nothing.

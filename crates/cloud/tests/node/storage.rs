@@ -5,6 +5,7 @@ mod calendars;
 mod dates;
 mod neighbours;
 mod outages;
+mod passed_over;
 
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::Next;

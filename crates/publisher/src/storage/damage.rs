@@ -179,13 +179,18 @@ impl Tree {
 
     /// [`Tree::rewrite`] for a tree that gives no key a second value, and whose `live` keys are known.
     /// What can't be read stays where it is, under the copy, whose tombstones still apply to it.
+    /// The blobs of such blocks are returned too.
     pub async fn rewritten_around_damage(
         &self,
         writer: &mut BlobWriter,
         live: &BTreeSet<u128>,
-    ) -> Result<Tree> {
-        let blobs = writer.blobs().clone();
+    ) -> Result<(Tree, BTreeSet<BlobId>)> {
+        let (blobs, mut unreadable) = (writer.blobs().clone(), BTreeSet::new());
         let [mut runs, readable] = self.split_by_reading(writer).await?;
+        for run in &runs {
+            let blocks = unless_damaged(run.blocks(&blobs).await)?.unwrap_or_default();
+            unreadable.extend(blocks.iter().map(|block| block.extent.blob));
+        }
         let mut scan = self.with_runs(readable).scan(0, blobs.tuning.blob_bytes);
         let mut copy = RunWriter::default();
         while let Some(entries) = scan.next_with_tombstones(&blobs).await? {
@@ -196,7 +201,7 @@ impl Tree {
         }
         runs.extend(copy.finish(writer));
         writer.close();
-        Ok(self.with_runs(runs))
+        Ok((self.with_runs(runs), unreadable))
     }
 
     /// Runs of the blocks that can't be read now, and runs of the others.

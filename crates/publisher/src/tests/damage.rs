@@ -323,9 +323,7 @@ async fn a_region_that_has_lost_originals_is_erased() {
     check_erased_despite(remove_parts).await;
 }
 
-/// A known bug: a blob that is only damaged stays whole, as its lost blocks are still named.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "-part has a deleted record")]
 async fn deleted_records_that_share_a_blob_with_damaged_originals_are_erased() {
     let cut_parts = async |world: &World| {
         for (path, bytes) in blobs(world).await {

@@ -4,11 +4,15 @@
 //! of a series of tiny objects that are never removed. Checking the floor is then one `GET` of
 //! the name after the last one known, where a `LIST` would cost ten times as much.
 
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
 
+use super::past_damage::PASSED_OVER;
 use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
+
+const PARALLEL_READS: usize = 32;
 
 pub struct Floor {
     store: Store,
@@ -45,6 +49,23 @@ impl Floor {
             let path = numbered(&self.folder, newest.number + 1);
             self.store.create_or_get(&path, stored::seal(&floor).0).await?;
         }
+    }
+
+    /// Reads every raise back, and lists the faults of those that are damaged.
+    pub async fn verify(&self) -> Result<Vec<String>> {
+        let read = |number| async move {
+            self.store.get_value::<u64>(&numbered(&self.folder, number)).await
+        };
+        let numbers = self.store.list_numbers(&self.folder).await?;
+        let (mut reads, mut faults) =
+            (stream::iter(numbers).map(read).buffered(PARALLEL_READS), Vec::new());
+        while let Some(read) = reads.next().await {
+            match read {
+                Err(Error::Damaged(fault)) => faults.push(fault + PASSED_OVER),
+                read => _ = read?,
+            }
+        }
+        Ok(faults)
     }
 
     pub fn forget(&self) {

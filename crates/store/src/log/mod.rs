@@ -38,6 +38,7 @@ pub use fork::Divergence;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
+pub use past_damage::is_passed_over;
 use serde::{Deserialize, Serialize};
 use slot::Slots;
 pub use slot::{Slot, Written};

@@ -8,14 +8,29 @@ use std::sync::Arc;
 
 use cellsync_protocol::Digest;
 
-use super::{Log, State, Tip};
+use super::verify::OF_OTHER_HISTORY;
+use super::{Log, Slot, State, Tip};
 use crate::store::numbered;
 use crate::{Error, Result};
+
+pub(super) const PASSED_OVER: &str = ", which loses no write";
+
+/// Whether a `fault` that verifying has found is of an object that nodes do without.
+pub fn is_passed_over(fault: &str) -> bool {
+    fault.ends_with(PASSED_OVER)
+}
 
 impl<S> Tip<S> {
     /// Whether its slot can't be read, so that other nodes may have another state for it.
     pub fn is_stand_in(&self) -> bool {
         self.slot > 0 && self.digest == Digest::default()
+    }
+}
+
+impl<E> Slot<E> {
+    /// Whether it was made without the slot before it, which may have been put back since.
+    pub fn follows_stand_in(&self) -> bool {
+        self.number > 1 && self.parent == Digest::default()
     }
 }
 
@@ -52,6 +67,23 @@ impl<S: State> Log<S> {
             return Ok(Some(self.install(Arc::new(tip), era)));
         }
         Ok(None)
+    }
+
+    /// The fault that the log was `verified` with, if a node that has just started reads past it. Any
+    /// other stays an error.
+    pub async fn passed_over(&self, verified: Result<()>) -> Result<Option<String>> {
+        match verified {
+            Err(Error::Damaged(fault))
+                if S::IS_LAST_ENTRY && !fault.ends_with(OF_OTHER_HISTORY) =>
+            {
+                let unread = Log::<S>::new(self.context.clone(), self.folder.clone());
+                match unread.refresh().await {
+                    Err(Error::Damaged(_)) => Err(Error::Damaged(fault)),
+                    read => read.map(|_| Some(fault + PASSED_OVER)),
+                }
+            }
+            verified => verified.map(|()| None),
+        }
     }
 
     /// Whether a slot still needs its stand-in.

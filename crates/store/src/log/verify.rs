@@ -9,6 +9,7 @@ use super::{Log, Piece, Slot, State, Tip};
 use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
+pub(super) const OF_OTHER_HISTORY: &str = "from another history";
 const PARALLEL_SLOTS: usize = 32;
 /// The bodies that are in memory at once take this much, unless one alone is longer.
 const BODY_BYTES: u32 = 64 << 20;
@@ -76,9 +77,10 @@ impl<S: State> Log<S> {
             // The floor is read only after a fault, which is none in a slot that was collected.
             parent = match slot {
                 Ok(slot) if parent.is_none_or(|parent| parent == slot.parent) => Some(slot.digest),
+                Ok(slot) if S::IS_LAST_ENTRY && slot.follows_stand_in() => Some(slot.digest),
                 Ok(slot) if number <= self.floor().await? => Some(slot.digest),
                 Ok(_) => {
-                    let fault = format!("has a slot {number} from another history");
+                    let fault = format!("has a slot {number} {OF_OTHER_HISTORY}");
                     return Err(stored::damaged(&self.folder, &fault));
                 }
                 Err(Error::Damaged(_) | Error::Gone(_)) if number < self.floor().await? => None,

@@ -5,7 +5,7 @@ use cellsync_store::{leading_number, numbered, stored, with_retries};
 use futures::future::try_join_all;
 use object_store::path::Path;
 
-use super::objects::{Content, Listings, last_number, list};
+use super::objects::{Content, Listing, Listings, last_number, list};
 use super::{ATTEMPTS, Copier, other_store};
 use crate::{Error, Result};
 
@@ -62,11 +62,16 @@ impl Copier<'_> {
         }
 
         let mut is_whole = self.checkpoints(log, floor).await?;
-        is_whole &= self.copy_new(floors, Content::Sealed).await?;
+        is_whole &= self.copy_new(floors, Content::Floor(floor)).await?;
         // A listing may miss a slot that was created while it ran, and yet show the next.
         let mut listed = list(self.from, &folder).await?;
         let kept = (floor..=last_number(&listed)).map(slot_path);
-        let stored = kept.map(|path| listed.remove_entry(&path).unwrap_or((path, 0))).collect();
+        let mut stored = Listing::new();
+        for path in kept {
+            // A slot that the last backup has done without holds up no later one.
+            let is_new = leading_number(&path) > Some(self.run.last_slot(log));
+            stored.extend(listed.remove_entry(&path).or(is_new.then_some((path, 0))));
+        }
         let slots = Listings { folder, stored, copied };
         is_whole &= self.copy_new(&slots, Content::Sealed).await?;
         let stripes = self.folder(format!("{log}/stripes"), Content::Bulk).await?;

@@ -142,8 +142,9 @@ async fn report_damage(
     from: &Arc<Context>,
     cache: &std::path::Path,
 ) -> Result<()> {
+    let has_all = |theirs: Vec<String>| faults.iter().all(|fault| theirs.contains(fault));
     if faults.is_empty()
-        || (from.store.is_unrestored().await? && faults_of(from, cache).await? == faults)
+        || (from.store.is_unrestored().await? && has_all(faults_of(from, cache).await?))
     {
         faults.iter().for_each(|fault| tracing::warn!("{fault}"));
         return Ok(());
@@ -196,11 +197,11 @@ fn collection_id(control: &Control) -> Option<u64> {
     control.collection().map(|collection| collection.id)
 }
 
-fn log_of(region: &str) -> String {
+pub(super) fn log_of(region: &str) -> String {
     format!("regions/{region}")
 }
 
-fn editions_of(region: &str) -> String {
+pub(super) fn editions_of(region: &str) -> String {
     format!("published/{region}/editions")
 }
 

@@ -27,6 +27,8 @@ pub(super) enum Content {
     Note,
     /// It starts with a sealed value.
     Sealed,
+    /// A raise of a log's floor, which is now this. They never expire, so a damaged one is made again.
+    Floor(u64),
     /// Uploaded frames, each with a checksum.
     Frames,
     /// Only what refers to it has its checksums.
@@ -36,7 +38,9 @@ pub(super) enum Content {
 impl Content {
     fn check(self, path: &Path, mut bytes: &[u8]) -> Result<()> {
         match self {
-            Content::Note | Content::Sealed => stored::digest(path, bytes).map(drop),
+            Content::Note | Content::Sealed | Content::Floor(_) => {
+                stored::digest(path, bytes).map(drop)
+            }
             Content::Bulk => Ok(()),
             Content::Frames => loop {
                 let frame = sealed_len(bytes).ok().and_then(|len| bytes.split_off(..len));
@@ -132,9 +136,15 @@ impl Copier<'_> {
             let (from, to) = (self.from.with_own_queue(), self.to.with_own_queue());
             let (source, target) = (path.clone(), path.clone());
             let get = async move { with_retries(|| from.get(&source)).await };
-            let Some(bytes) = on_any_core(get).await? else {
+            let Some(mut bytes) = on_any_core(get).await? else {
                 return Ok(Some((path, size)));
             };
+            if let Content::Floor(floor) = content
+                && let Err(damage) = content.check(&path, &bytes)
+            {
+                tracing::warn!("{damage}, so the copy gets a sound one");
+                bytes = stored::seal(&floor).0;
+            }
             if self.admits(&path, &bytes, content).await? {
                 let size = bytes.len() as u64;
                 self.unanswered.fetch_add(1, Relaxed);

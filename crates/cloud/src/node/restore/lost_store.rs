@@ -11,7 +11,7 @@ use std::sync::Arc;
 use cellsync_admin::{Carried, Restore};
 use cellsync_protocol::Digest;
 use cellsync_region::Author;
-use cellsync_store::log::{ATTEMPTS, Divergence, Tip};
+use cellsync_store::log::{ATTEMPTS, Divergence, Tip, is_passed_over};
 use cellsync_store::{AUTHORITY, Format, overtaken};
 use object_store::path::Path;
 
@@ -153,6 +153,7 @@ impl Cloud {
         damage
             .iter()
             .filter(|fault| !fault.contains(AUTHORITY) && !is_of_notes(fault))
+            .filter(|fault| !is_passed_over(fault))
             // Only a rollback needs such a version, and each is checked.
             .filter(|fault| !fault.contains(": in an earlier version, "))
             .try_for_each(|fault| report.note_loss("the backup's records", fault))?;

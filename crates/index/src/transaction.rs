@@ -48,6 +48,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// The commit that it starts from. An earlier snapshot of that may have zeros for pages that have
+    /// been read again since.
+    pub fn base(&self) -> Snapshot {
+        self.last.clone()
+    }
+
     /// Lets later inserts use the reserve on a full disk, for a removal that can't be committed
     /// without them. They leave what compaction needs.
     pub fn allow_reserve(&mut self) {

@@ -68,7 +68,9 @@ impl Claims {
 pub(crate) struct Placement {
     /// By cell.
     differs: Vec<bool>,
-    /// The snapshot's records in those cells.
+    /// Whether the snapshot has any records in those cells.
+    holds_any: bool,
+    /// Those of them that could be read.
     held: Claims,
     /// The records of earlier downloads.
     pub spare: Claims,
@@ -86,12 +88,14 @@ impl Placement {
             .collect();
         let unsettled = base.members().filter(|member| differs[usize::from(member.cell)]);
         let held = Claims::new(unsettled.map(|member| member.digest).collect());
-        Placement { differs, held, spare, emptied: BTreeSet::new() }
+        let holds_any =
+            base.cells().iter().zip(&differs).any(|(sum, &differs)| differs && sum.count > 0);
+        Placement { differs, holds_any, held, spare, emptied: BTreeSet::new() }
     }
 
     /// Whether every record of the snapshot stays where it is.
     pub fn is_settled(&self) -> bool {
-        self.held.digests.is_empty() && self.emptied.is_empty()
+        !self.holds_any && self.held.digests.is_empty() && self.emptied.is_empty()
     }
 
     /// Whether the target lacks any of the snapshot's records.

@@ -275,7 +275,7 @@ impl Replica {
         let Manifest { epoch, version: records_version, .. } = part.step.target;
         let epoch = if part.ahead.is_empty() { epoch } else { self.epoch_with(epoch) };
         let mut note = Note { epoch, records_version, ..self.note.clone() };
-        let (base, mut change) = (self.index.snapshot(), self.index.begin());
+        let mut change = self.index.begin();
         change.set_load(match (part.from, &part.leaf_hint) {
             (Some(_), _) => Load::Ordinary,
             (None, None) => Load::First,
@@ -287,7 +287,7 @@ impl Replica {
         match &part.content {
             Content::Nothing | Content::Upkeep(_) | Content::First(_) => {}
             Content::Pack(bytes) => {
-                apply::pack(&base, &mut change, &mut note.cell_versions, &open(bytes)?)?
+                apply::pack(&change.base(), &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
             Content::Batches { plan, is_first, envelopes, .. } => {
                 if *is_first {
@@ -317,15 +317,15 @@ impl Replica {
         if first.keys.is_empty() {
             return Ok(());
         }
-        let (base, epoch) = (self.index.snapshot(), self.epoch_with(step.target.epoch));
+        let epoch = self.epoch_with(step.target.epoch);
         // After a restart, a step to any earlier version would bring deleted records back.
         let mut note = Note { epoch, pending: Some(step.clone()), ..self.note.clone() };
-        if base.count() == 0 {
+        if self.index.snapshot().count() == 0 {
             note.records_version = step.target.version;
         }
         let mut change = self.index.begin();
         change.set_load(Load::First);
-        apply::first_records(&base, &mut change, first)?;
+        apply::first_records(&change.base(), &mut change, first)?;
         *first.outcome.lock() = Some(change.commit(&note.encode())?);
         self.note = note;
         Ok(())

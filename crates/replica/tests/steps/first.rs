@@ -1,5 +1,6 @@
 //! A first download that brings some records ahead of the rest.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_host::{Fault, MemoryDisk};
@@ -104,5 +105,36 @@ fn power_lost_at_any_write_brings_no_deleted_first_record_back() {
             download(&mut replica, &versions, if was_renewed { 0 } else { 1 }).unwrap();
         }
         assert_holds(&replica, &versions.0[1]);
+    }
+}
+
+#[test]
+fn a_read_error_that_passes_between_any_two_parts_brings_no_record_twice_and_none_back() {
+    let versions = TwoVersions::new(false);
+    let [earlier, later] = versions.0.each_ref().map(near_first);
+    for (struck, is_fetched) in (1..4).flat_map(|part| [(part, false), (part, true)]) {
+        let disk = MemoryDisk::new(1);
+        let fail_every_page_once = || {
+            for (path, size) in disk.files().iter().filter(|it| it.0.iter().any(|it| it == "index"))
+            {
+                (0..*size).step_by(4096).for_each(|at| disk.break_sector(path, at).unwrap());
+                disk.mend_sectors(path).unwrap();
+            }
+        };
+        let mut replica = open(&disk);
+        let mut download = replica.begin(earlier.clone()).unwrap();
+        for number in 0..4 {
+            (number == struck && !is_fetched).then(fail_every_page_once);
+            let part = block_on(download.next(&versions)).unwrap();
+            (number == struck && is_fetched).then(fail_every_page_once);
+            replica.install(part).unwrap();
+            let snapshot = replica.view().snapshot;
+            let keys = BTreeSet::from_iter(snapshot.members().map(|member| member.key));
+            assert_eq!(keys.len(), snapshot.count(), "{struck} {is_fetched}");
+            match number {
+                0 => replica.renew_first_records(&mut download, &later),
+                _ => assert!(snapshot.get("0").is_none(), "{struck} {is_fetched}"),
+            }
+        }
     }
 }

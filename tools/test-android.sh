@@ -43,6 +43,7 @@ alignments=$($gnu-readelf --segments --wide "$out/$triple/emulated/libcellsync_m
 [ "$alignments" = 0x4000 ] || { echo "the library is aligned to $alignments" >&2; exit 1; }
 
 # These tests start their own program again, which the host can't run without the emulator.
-android_cargo test --tests -- --skip a_fault_in_another_mapping --skip a_forked_worker --skip what_an_app_prints
+android_cargo test --tests -- --skip a_fault_in_another_mapping --skip a_forked_worker --skip what_an_app_prints \
+    --skip more_scattered_bad_pages
 CELLSYNC_OTHER_DEVICE="$qemu $out/$triple/emulated/cellsync-device" \
     tools/test-some.sh --test commands -- --ignored other_systems

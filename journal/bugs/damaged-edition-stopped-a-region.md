@@ -9,3 +9,5 @@
 **Test.** `a_delete_reaches_a_tablet_and_is_erased_whichever_object_of_the_editions_is_harmed` and `two_running_nodes_go_on_past_a_newest_edition_that_only_one_has_read`, and `tests/faults/cloud/damaged_old_edition_stops_a_region.py`.
 
 **Cost.** A listing of the editions when a node meets such damage.
+
+An independent test of this fix found that no rollback reached the version that had stood in, as its link named the damaged slot. A reader now tries the slot before. See `tests/faults/cloud/damaged_edition_bars_a_rollback_to_a_sound_one.py`.

@@ -8,4 +8,4 @@
 
 **Test.** `a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture`, and `tests/faults/cloud/one_damaged_log_stops_all_erasure.py`.
 
-**Cost.** The damaged slot's uploads expire on time, so putting that slot back later also takes its uploads from the backup. A region whose log can't be opened at all still holds up the sweep of uploads, as they may be the only copies of its captures.
+**Cost.** A damaged slot that may hold captures keeps all the uploads of its period, other regions' too, until it is put back. The first fix let those expire, and an independent test of it lost 60 held captures that way. A region whose log can't be opened at all still holds up the sweep of uploads, as they may be the only copies of its captures.

@@ -22,7 +22,7 @@ use super::Publication;
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::{Coded, IdHash, Link, Original, Snapshot};
-use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
+use super::storage::{Entry, Scan, decode, decode_each, encode_onto, unless_damaged};
 
 /// The most members that a request for several cells may list.
 const MAX_MEMBERS: u64 = 1 << 19;
@@ -128,7 +128,15 @@ impl Publication {
         } else if let Some(snapshot) = cache.get::<Arc<Snapshot>>(&name) {
             return Ok(Snapshot::clone(&snapshot));
         }
-        let snapshot = self.chain.read(link.snapshot, link.snapshot).await?[0].entry.clone();
+        let read = async |number| Ok(self.chain.read(number, number).await?[0].entry.clone());
+        let snapshot: Snapshot = match read(link.snapshot).await {
+            // The one before may have stood in for it.
+            Err(error @ Error::Damaged(_)) if link.snapshot > 1 => {
+                let before = unless_damaged(read(link.snapshot - 1).await)?;
+                before.filter(|before| before.manifest.version == version).ok_or(error)?
+            }
+            snapshot => snapshot?,
+        };
         let bytes = snapshot.trees.each().iter().map(|tree| size_of_val(tree.runs())).sum();
         cache.insert(&name, Arc::new(snapshot.clone()), bytes);
         Ok(snapshot)

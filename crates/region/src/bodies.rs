@@ -16,6 +16,7 @@ use object_store::PutPayload;
 use parking_lot::Mutex;
 
 use super::entry::Entry;
+use super::retention::may_hold_unacknowledged;
 use super::{Region, Write};
 use crate::uploads::ObjectName;
 
@@ -74,29 +75,36 @@ impl Region {
         Ok(())
     }
 
-    /// Makes the log independent of the objects of these rising `periods`, now and for good.
-    pub async fn release_uploads(self: &Arc<Self>, periods: &[u64]) -> Result<()> {
-        let Some(&period) = periods.last() else { return Ok(()) };
+    /// Makes the log independent of the objects of these rising `periods`, now and for good. It returns
+    /// those that must stay, as a damaged slot may have held captures in them.
+    pub async fn release_uploads(self: &Arc<Self>, periods: &[u64]) -> Result<BTreeSet<u64>> {
+        let mut needed = BTreeSet::new();
+        let Some(&last) = periods.last() else { return Ok(needed) };
         let floor = self.log.floor().await?;
-        let head = self.submit(Write::Fence { period, floor }).await?.head;
-        for slots in periods.iter().filter_map(|period| head.state.upload_periods.get(period)) {
+        let head = self.submit(Write::Fence { period: last, floor }).await?.head;
+        for period in periods {
+            let Some(slots) = head.state.upload_periods.get(period) else { continue };
             for number in floor.max(*slots.start())..=*slots.end() {
-                match self.attach_uploads(number, period).await {
+                let mut attached = self.attach_uploads(number, last).await;
+                if matches!(attached, Err(Error::Damaged(_))) {
+                    // The store may only have been away for a moment.
+                    self.context.store.check_identity().await?;
+                    attached = self.attach_uploads(number, last).await;
+                }
+                match attached {
                     // It has been collected meanwhile.
                     Err(Error::Gone(_)) => {}
-                    // Nothing else says which uploads it had, and all regions' erasure waits for this.
                     Err(error @ Error::Damaged(_)) => {
-                        self.context.store.check_identity().await?;
-                        match self.attach_uploads(number, period).await {
-                            Err(Error::Damaged(_)) => tracing::error!(%error, "an upload is lost"),
-                            attached => attached?,
+                        tracing::error!(%error, "a slot's uploads can't be copied out");
+                        if may_hold_unacknowledged(&head, self.acknowledged().await?, number) {
+                            needed.insert(*period);
                         }
                     }
                     attached => attached?,
                 }
             }
         }
-        Ok(())
+        Ok(needed)
     }
 
     /// Gives a slot its attachment, if it refers to `period` or an earlier one.

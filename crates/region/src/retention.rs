@@ -29,6 +29,12 @@ pub struct Unacknowledged {
     pub age: Duration,
 }
 
+/// Whether the slot with this `number`, which can't be read, may hold a capture that is still needed.
+pub(super) fn may_hold_unacknowledged(head: &Head, acknowledged: Cursor, number: u64) -> bool {
+    head.state.may_hold_captures_from(number)
+        && number >= acknowledged.slot().max(head.state.deleted_slot)
+}
+
 impl Region {
     /// Collects the slots up to `published_slot` that have passed their retention.
     pub async fn collect(self: &Arc<Self>, published_slot: u64) -> Result<()> {
@@ -42,10 +48,7 @@ impl Region {
         let is_needed = |number: u64, entry: Option<&Entry>| {
             let is_needed = match entry {
                 Some(entry) => entry.holds_captures_past(released),
-                None => {
-                    head.state.may_hold_captures_from(number)
-                        && number >= acknowledged.slot().max(head.state.deleted_slot)
-                }
+                None => may_hold_unacknowledged(&head, acknowledged, number),
             };
             if is_needed {
                 tracing::warn!(log = %self.folder, "erasure waits for held captures to be acknowledged");

@@ -170,7 +170,11 @@ pub(super) async fn advise(
     }
     if next == Next::Forked && Box::pin(is_witnessed(&served, access, region, &poll)).await? {
         let holdings = Holdings::from(&poll).of_this_log();
-        next = Box::pin(served.publication.next(name, holdings, version)).await?;
+        next = match poll.holds.is_some_and(|held| held.version == version) {
+            // A device takes no step to another manifest of its own version.
+            true => Box::pin(cloud.log_empty_version(region)).await.map(|()| Next::Wait)?,
+            false => Box::pin(served.publication.next(name, holdings, version)).await?,
+        };
     }
     if let (Next::Step(step), None) = (&mut next, poll.holds) {
         step.first = access.control().first_filter(name).cloned();

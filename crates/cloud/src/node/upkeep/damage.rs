@@ -23,7 +23,7 @@ impl Cloud {
         Ok(())
     }
 
-    async fn log_empty_version(&self, region: &str) -> Result<()> {
+    pub async fn log_empty_version(&self, region: &str) -> Result<()> {
         let log = self.region(region);
         let ticket = Ticket {
             request: Digest(self.context.host.random()),

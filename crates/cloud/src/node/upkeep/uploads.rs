@@ -9,7 +9,7 @@ use crate::node::Cloud;
 
 impl Cloud {
     pub(super) async fn collect_uploads(&self) -> Result<()> {
-        let expired = uploads::expired(&self.context).await?;
+        let mut expired = uploads::expired(&self.context).await?;
         if expired.is_empty() {
             return Ok(());
         }
@@ -25,7 +25,8 @@ impl Cloud {
             served.log().release_uploads(periods).await
         };
         let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
-        regions.map(release).buffer_unordered(PARALLEL_REGIONS).try_collect::<()>().await?;
+        let needed = regions.map(release).buffer_unordered(PARALLEL_REGIONS).try_concat().await?;
+        expired.retain(|period, _| !needed.contains(period));
         self.context.store.delete_all(expired.into_values().flatten().collect()).await
     }
 }

@@ -90,13 +90,24 @@ async fn only_a_witness_of_the_log_vouches_for_a_version_that_is_not_published()
     let node = cluster.start().await;
     let unwitnessed = Poll { witnesses: Vec::new(), ..poll.clone() };
     assert_eq!(device.poll(&node, &unwitnessed).await.next, Next::Forked);
-    let next = device.poll(&node, &poll).await.next;
-    assert!(matches!(&next, Next::Step(step) if step.route == Route::Compare), "{next:?}");
+    assert_eq!(device.poll(&node, &poll).await.next, Next::Wait);
+    let Next::Step(step) = device.poll(&node, &poll).await.next else { panic!("no step") };
+    assert_eq!((step.route, step.target.version), (Route::Compare, poll.receipts_through + 1));
 
     // Once its slot is collected, the witness may as well be of another history.
     node.upsert("north", &["h"]).await;
     wait(400).await;
     assert_eq!(device.poll(&node, &poll).await.next, Next::Forked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_reaches_the_version_before_a_damaged_newest_edition() {
+    let (cluster, _, poll) = after_seven_versions(0).await;
+    let newest = cluster.stored(&format!("{EDITIONS}/slots")).await.pop_last().unwrap().0;
+    harm(&cluster, &newest, Harm::FlipInEntry).await;
+    let node = cluster.start().await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": poll.receipts_through - 1})).await;
+    assert_eq!(node.region("north").await.1, 6);
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,17 +156,24 @@ async fn a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture
         }
         node.ok(CHANGE, json!({"delete": ["erased-in-north"]})).await;
         node.region("north").await;
+        // Uploads are erased by periods.
+        wait(60).await;
         let device = device.move_to(&node, "south").await;
         device.upload(&node, &[home((2, 1), &[add("erased-in-south", 9)])]).await;
         node.ok("POST /v1/regions/south/changes", json!({"delete": ["t/erased-in-south"]})).await;
         cluster.kill(&node);
+        let sound = cluster.stored("").await[&damaged].clone();
         harm(&cluster, &damaged, Harm::FlipInEntry).await;
 
-        let _node = cluster.start().await;
+        let node = cluster.start().await;
         wait(1500).await;
-        assert!(cluster.stored("uploads").await.is_empty(), "{mode}");
+        assert_eq!(cluster.stored("uploads").await.len(), usize::from(mode == "hold"));
         assert_eq!(cluster.has_stored("erased-in-north").await, mode == "hold");
         assert_eq!(cluster.stored("").await.contains_key(&damaged), mode == "hold");
+        if mode == "hold" {
+            cluster.objects.put(&damaged.into(), sound.into()).await.unwrap();
+            assert_eq!(captured_numbers(&node).await, [1, 2, 3]);
+        }
     }
 }
 

@@ -11,3 +11,4 @@
 **Cost.** A listing of the editions when a node meets such damage.
 
 An independent test of this fix found that no rollback reached the version that had stood in, as its link named the damaged slot. A reader now tries the slot before. See `tests/faults/cloud/damaged_edition_bars_a_rollback_to_a_sound_one.py`.
+It also found that putting the sound edition back then broke the chain, since the next slot names no parent. Such a slot now follows any, and gets a checkpoint for nodes of 0.3.0. See `mended_edition_leaves_a_broken_chain.py`.

@@ -247,7 +247,7 @@ impl<S: State> Log<S> {
         next.advance(&slot);
         self.slots.remember(Arc::new(slot));
         let next = self.install(Arc::new(next), era);
-        if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) {
+        if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) || tip.is_stand_in() {
             self.checkpoint_soon(next.clone());
         }
         Ok(Some(next))
@@ -433,7 +433,7 @@ impl<S: State> Log<S> {
             let numbers = (1..=window).map(|ahead| self.slots.get(tip.slot + ahead));
             for slot in try_join_all(numbers).await? {
                 let Some(slot) = slot else { return Ok(Some((tip, last))) };
-                if slot.parent != tip.digest {
+                if slot.parent != tip.digest && !(S::IS_LAST_ENTRY && slot.follows_stand_in()) {
                     return Ok(None);
                 }
                 Arc::make_mut(&mut tip).advance(&slot);

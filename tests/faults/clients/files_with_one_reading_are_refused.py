@@ -1,15 +1,13 @@
 """`import` refuses files that have only one reading, and that 0.3.0 read rightly.
 
-Right: each is imported with its payload. `[REDACTED]` is also how DuckDB writes a list of one
-word, so that file may need the --text-fields that its refusal names. CONTROL=1 gives plain text
-and an index of one level.
+Right: each is imported with its payload. CONTROL=1 gives plain text and an index of one level.
 """
 
 import json
 import os
 
 import pandas as pd
-from bucket import attempt, staged, vectors
+from bucket import staged, vectors
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -31,10 +29,7 @@ def main(rig, _):
     failures = 0
     for number, (name, payload) in enumerate(files.items()):
         try:
-            command = ["import", "--region", f"r{number}", rig.dir / name]
-            if name == "redacted.csv" and "--text-fields" in attempt(rig, *command, "--dry-run")[1]:
-                command += ["--text-fields", "note"]
-            rig.cli(*command)
+            rig.cli("import", "--region", f"r{number}", rig.dir / name)
             failures += node.call("GET", f"/v1/regions/r{number}/records/a")["payload"] != payload
         except RuntimeError as error:
             print(error)

@@ -159,7 +159,7 @@ pub(super) async fn promote(
                 served.note_skipped_rollbacks(0).await?;
                 let (count, write) =
                     (ids.len(), Box::pin(served.replay.promote(ticket, ids, cursor, &served)));
-                served.in_turn(count, write, |promotion| Some(promotion.version)).await?
+                served.in_turn(count, write, |it| Some((it.version, it.promoted.len()))).await?
             }
         };
         Ok(Promoted { version, promoted, skipped })

@@ -143,15 +143,16 @@ impl Served {
         Box::pin(self.publication.rehearse_changes(|| batch.changes(), &self.replay)).await?;
         let records = batch.count;
         let log = async { Ok(self.log().submit(Write::Change(ticket, batch)).await?.version) };
-        self.in_turn(records, log, |&version| version).await
+        self.in_turn(records, log, |&version| version.zip(Some(records))).await
     }
 
-    /// Runs a `write` of up to so many `records` once the backlog has room for them.
+    /// Runs a `write` of up to so many `records` once the backlog has room for them. Its outcome
+    /// tells which version it has `made`, of how many records.
     pub async fn in_turn<T>(
         self: &Arc<Self>,
         records: usize,
         write: impl Future<Output = Result<T>>,
-        version_of: impl Fn(&T) -> Option<u64>,
+        made: impl Fn(&T) -> Option<(u64, usize)>,
     ) -> Result<T> {
         let backlog = &self.backlog;
         let records = backlog.half.min(records as u32);
@@ -161,9 +162,10 @@ impl Served {
         };
         let busy =
             |_| Error::Overloaded("the region's earlier writes are still being published".into());
-        let (room, _open) = timeout(PATIENCE, turn).await.map_err(busy)?;
+        let (mut room, _open) = timeout(PATIENCE, turn).await.map_err(busy)?;
         let written = write.await?;
-        if let Some(version) = version_of(&written) {
+        if let Some((version, records)) = made(&written) {
+            drop(room.split(room.num_permits().saturating_sub(records)));
             self.context.spawn(self.clone().free_once_published(version, room));
         }
         Ok(written)

@@ -137,8 +137,10 @@ A probe for weak directions in the cloud's recall check would have made every re
 One bit would not do for 2M texts, which lost 0.15 behind 100 hidden hits. Two should leave about 0.04 or 0.05 of that, but 2M were not measured again.
 Among 100,000 Gaussian records behind 100 hidden hits, 8 dimensions got 0.971 without the bits, 16 got 0.956 and 32 got 0.922. So vectors of under 12 do without.
 
-**An outstanding dimension.** If one of a vector's values is six times the root mean square of the others, the encoder moves a few levels to remove the error along that axis, as it does to keep a length. That takes no bytes.
+**An outstanding dimension.** If one of a vector's values is six times the root mean square of the others, the encoder moves a few levels to remove the error along that axis, as it does to keep a length. That takes no bytes, and serves up to four such values.
 A weight of 100 went from 0.79 to 0.99 on generated data.
+
+On a real node and tablet, the smaller region got 0.973 behind 100 hidden hits, 0.969 along the weakest directions, and 0.986 with a weight of 100. Tablets of 0.2.0 and 0.3.0 got the same, to within 0.001.
 
 **Cost.** An insert of 384 dimensions takes 96 more bytes on the link, and a full tablet's codes 192 MB more of disk and page cache. A first download is that much longer. No search was timed with them.
 

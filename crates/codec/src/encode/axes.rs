@@ -3,8 +3,6 @@
 //! A code's error is spread evenly over the dimensions. A query that is zero in the huge ones ranks by
 //! the rest, which that error would drown.
 
-use cellsync_kernels::{Isa, dense};
-
 use super::Group;
 use crate::space::{ROUNDING, Space};
 
@@ -21,19 +19,27 @@ const FEW: usize = 3;
 const DOMINANCE_OVER_FEWER: f32 = 16.0;
 /// A value stands out if its square is this many times the mean of the point's others, as no Gaussian one is.
 const OUTSTANDING: f32 = 36.0;
+/// No more do in one point, nor more than one in eight.
+pub(super) const MOST_OUTSTANDING: usize = 4;
 
-/// The direction of the one dimension that stands out in a `point`, if any does. A category that is joined
-/// to a vector is such a one, and a query that gives it great weight multiplies the code's error there.
-pub(super) fn outstanding_axis(space: &Space, point: &[f32]) -> Option<Vec<f32>> {
-    let mut axis = point.to_vec();
-    let vector = space.unproject(&mut axis);
-    let largest = f32::from_bits(vector.iter().map(|value| value.abs().to_bits()).max()?);
-    let others = dense::dot(Isa::best(), point, point) - largest * largest;
-    if largest * largest <= OUTSTANDING * (others / (space.dim() - 1) as f32) {
-        return None;
-    }
-    let unit = Vec::from_iter(vector.iter().map(|it| f32::from(it.abs() == largest).copysign(*it)));
-    space.project(&unit, &mut axis).ok().map(|()| axis)
+/// The directions of the few dimensions that stand out in a `point`. A category that is joined to a
+/// vector is such a one, and a query that gives it great weight multiplies the code's error there.
+pub(super) fn outstanding_axes(space: &Space, point: &[f32]) -> Vec<Vec<f32>> {
+    let (mut vector, most) = (point.to_vec(), (space.dim() / 8).clamp(1, MOST_OUTSTANDING));
+    let mut squares = Vec::from_iter(space.unproject(&mut vector).iter().map(|it| it * it));
+    let take_largest = |_| {
+        let bits = squares.iter().map(|square| square.to_bits()).max()?;
+        let at = squares.iter().position(|square| square.to_bits() == bits)?;
+        Some((std::mem::take(&mut squares[at]), at))
+    };
+    let largest = Vec::from_iter((0..most).filter_map(take_largest));
+    let usual = squares.iter().sum::<f32>() / (space.dim() - most) as f32;
+    let axis = |&(_, at): &(f32, usize)| {
+        let (mut unit, mut axis) = (vec![0.0; space.dim()], vec![0.0; space.width()]);
+        unit[at] = 1.0;
+        space.project(&unit, &mut axis).ok().map(|()| axis)
+    };
+    largest.iter().filter(|&&(square, _)| square > OUTSTANDING * usual).filter_map(axis).collect()
 }
 
 /// If some dimensions are huge, about how far apart the members would be were they like the rest.

@@ -3,8 +3,8 @@
 //! A short query under l2, such as a mean of many records, ranks points mostly by their lengths. A mean
 //! of one cluster lies near the anchor, and under l2 or cosine ranks by the distances from there. So errors
 //! along those two lines count for far more than any other. A few values move to their next levels to
-//! remove them, which takes no bytes and needs nothing of a reader. The same moves keep the value of one
-//! [outstanding dimension](super::axes::outstanding_axis).
+//! remove them, which takes no bytes and needs nothing of a reader. The same moves keep the values of
+//! [outstanding dimensions](super::axes::outstanding_axes).
 
 use std::array::from_fn;
 
@@ -15,7 +15,7 @@ use super::viterbi::Level;
 
 /// A squared error along the point counts this many times as much as one in each of the other directions.
 const ALONG_WEIGHT: f32 = 5.0;
-const MOST_MOVES: usize = 8;
+const MOST_MOVES_PER_ARM: usize = 4;
 
 /// Putting one value a level of its subset up or down. Lengths are in units of the scale.
 struct Move<const ARMS: usize> {
@@ -73,7 +73,7 @@ pub(super) fn keep_along<const ARMS: usize>(
         Arm::Axis(_) => shortfall[arm],
     });
     let weight = ALONG_WEIGHT * levels.len() as f32;
-    for _ in 0..MOST_MOVES {
+    for _ in 0..MOST_MOVES_PER_ARM * ARMS {
         let (mut most, mut best) = (0.0, None);
         for (number, Move { cost, along, .. }) in moves.iter().enumerate() {
             let mended = |arm: usize| along[arm] * (2.0 * shortfall[arm] - along[arm]);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellsync_kernels::trellis::MAX_BITS;
 use cellsync_kernels::{Isa, dense};
 
-use super::axes::outstanding_axis;
+use super::axes::outstanding_axes;
 use super::density::{Ball, Neighbourhood};
 use super::viterbi::{Quantized, bits_needed, log2};
 use super::{Encoded, Group, distance, underflows};
@@ -186,7 +186,7 @@ impl Placement<'_> {
     fn add_site(&mut self, point: &[f32], tolerance: f32) -> usize {
         let mut site = self.nearest(point, MAX_DEPTH - 2).site;
         for _ in 0..2 {
-            let (quantized, enough) = self.quantize(point, site, tolerance, 0, None, None);
+            let (quantized, enough) = self.quantize(point, site, tolerance, 0, None, &[]);
             let (parent, residual) = (&self.sites[site], quantized.coded());
             if residual.bits == 0 {
                 break;
@@ -228,13 +228,15 @@ impl Placement<'_> {
         tolerance: f32,
         spare: usize,
         shell_centre: Option<&[f32]>,
-        axis: Option<&[f32]>,
+        axes: &[Vec<f32>],
     ) -> (Quantized, bool) {
         let residual = self.residual(point, site);
         let length = dense::dot(Isa::best(), &residual, &residual).sqrt();
         let bits = bits_needed(length, tolerance).ceil() as usize;
         let keeps_length = match self.space.metric() {
             Metric::L2 => true,
+            // Or else the code's stretch would move it along the axes again.
+            _ if !axes.is_empty() => true,
             Metric::Cosine => length < TIGHT_RADIUS,
             Metric::Dot => false,
         };
@@ -242,14 +244,14 @@ impl Placement<'_> {
             .map(|centre| Vec::from_iter(point.iter().zip(centre).map(|(value, at)| value - at)));
         let whole = radius.as_deref().or(keeps_length.then_some(point));
         let given = if bits > 0 { (bits + spare).min(MAX_BITS) } else { 0 };
-        (Quantized::new(&residual, length, given, whole, axis), bits <= MAX_BITS)
+        (Quantized::new(&residual, length, given, whole, axes), bits <= MAX_BITS)
     }
 
     fn code(&mut self, i: usize) -> Vec<u8> {
         let (point, tolerance) = (self.group.point(i), self.neighbourhoods[i].tolerance);
         let fingerprint = self.group.members[i].fingerprint;
         if underflows(self.space, point) {
-            let quantized = Quantized::new(point, 0.0, MAX_BITS, None, None);
+            let quantized = Quantized::new(point, 0.0, MAX_BITS, None, &[]);
             let residual = quantized.coded();
             return Code { anchor: None, fingerprint, stretch: 0.0, residual }.to_bytes();
         }
@@ -264,13 +266,11 @@ impl Placement<'_> {
         }
         let (spare, centre) =
             (self.group.spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
-        let axis = outstanding_axis(self.space, point);
-        let (quantized, _) =
-            self.quantize(point, choice.site, tolerance, spare, centre, axis.as_deref());
+        let axes = outstanding_axes(self.space, point);
+        let (quantized, _) = self.quantize(point, choice.site, tolerance, spare, centre, &axes);
         let residual = quantized.coded();
         let mut stretch = 0.0;
-        // A stretch would undo the care for the axis.
-        if self.space.metric() != Metric::L2 && axis.is_none() {
+        if self.space.metric() != Metric::L2 {
             // A query that ranks this point highly leans towards it, so an error along the point
             // counts for more than any other.
             let mut error = vec![0.0; point.len()];

@@ -7,6 +7,7 @@ use std::array::from_fn;
 
 use cellsync_kernels::trellis::{CURVE, Coded, position, subsets};
 
+use super::axes::MOST_OUTSTANDING;
 use super::length::{Arm, keep_along};
 use crate::code::{ERROR_PER_LENGTH, SCALE_PER_DEVIATION, storable_scale};
 
@@ -47,13 +48,13 @@ pub(super) struct Quantized {
 
 impl Quantized {
     /// Codes `residual`, which has the given `length`, in `bits` bits a value. If the `point` that
-    /// it is left of is given, the code keeps that point's length, and likewise its value along an `axis`.
+    /// it is left of is given, the code keeps that point's length, and likewise its values along some `axes`.
     pub fn new(
         residual: &[f32],
         length: f32,
         bits: usize,
         point: Option<&[f32]>,
-        axis: Option<&[f32]>,
+        axes: &[Vec<f32>],
     ) -> Quantized {
         let deviation = length / (residual.len() as f32).sqrt();
         if bits == 0 {
@@ -64,14 +65,16 @@ impl Quantized {
             residual.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
         let scale = storable_scale((peak * SCALE_PER_PEAK).max(f32::MIN_POSITIVE));
         let mut levels = best_levels(residual, bits, scale);
-        let (flat, own) = (levels.as_flattened_mut(), Arm::Radius(residual));
-        match (point.map(Arm::Radius), axis.map(Arm::Axis)) {
-            (Some(point), Some(axis)) => {
-                keep_along([point, own, axis], flat, residual, bits, scale)
-            }
-            (Some(point), None) => keep_along([point, own], flat, residual, bits, scale),
-            (None, Some(axis)) => keep_along([axis], flat, residual, bits, scale),
-            (None, None) => {}
+        let radii = point.map(|point| [point, residual].map(Arm::Radius));
+        if !axes.is_empty() {
+            let arms = Vec::from_iter(
+                axes.iter().map(|it| Arm::Axis(it)).chain(radii.into_iter().flatten()),
+            );
+            let repeated: [_; MOST_OUTSTANDING + 2] =
+                std::array::from_fn(|at| arms[at % arms.len()]);
+            keep_along(repeated, levels.as_flattened_mut(), residual, bits, scale);
+        } else if let Some(radii) = radii {
+            keep_along(radii, levels.as_flattened_mut(), residual, bits, scale);
         }
         let mut planes = vec![[0; 8]; levels.len() * bits];
         for (levels, planes) in levels.iter().zip(planes.chunks_mut(bits)) {

@@ -98,6 +98,36 @@ fn a_heavily_weighted_category_keeps_recall() {
     }
 }
 
+#[test]
+fn each_of_three_categories_keeps_recall_under_a_heavy_weight() {
+    let mut vectors = nested(&[0.0; DIM], &[(2150, 1.0)], &mut seeded(24));
+    for (row, vector) in vectors.iter_mut().enumerate() {
+        vector[..24].fill(0.0);
+        for (field, values) in [5, 7, 8].into_iter().enumerate() {
+            let weight = if row < 150 && row % 3 == field { 60.0 } else { 1.0 };
+            vector[8 * field + row % values] = weight;
+        }
+    }
+    for metric in [Metric::Dot, Metric::Cosine, Metric::L2] {
+        assert_recall(&Region::published(metric, &vectors[150..]).outcome(&vectors[..150], 0));
+    }
+}
+
+#[test]
+fn bursts_with_an_outstanding_dimension_keep_recall() {
+    let mut vectors = nested(&[0.0; DIM], &[(30, 1.0), (50, 0.03)], &mut seeded(25));
+    vectors.iter_mut().for_each(|vector| vector[0] += 0.7);
+    let queries = Vec::from_iter((0..150).rev().map(|at| vectors.remove(10 * at)));
+    for metric in [Metric::Dot, Metric::Cosine, Metric::L2] {
+        let unit = |vector: &Vec<f32>| {
+            let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+            vector.iter().map(|value| value / length).collect()
+        };
+        let region = Region::published(metric, &Vec::from_iter(vectors.iter().map(unit)));
+        assert_recall(&region.outcome(&queries, 0));
+    }
+}
+
 /// A known bug: its dimension doesn't stand out among the others.
 #[test]
 #[should_panic(expected = "recall is only")]

@@ -43,6 +43,7 @@ and no other folder has logged a later write. Lifting always would put a lost ta
 Take a folder with an unsent delete that is stamped noon, between its last contact and another folder's add at one o'clock. It has rebooted since, and its calendar is right now.
 Either it is a lost tablet that wrote at noon, or a restored one that wrote at two with a slow calendar, which was then set. Disk, clocks and cloud are the same in both, and the right answers differ.
 The rule believes the calendar, as that history takes one fault fewer. The delete counts in `overruled_writes`.
+Release 0.3.0 chose the other way. `a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot` is expected to fail.
 
 ## What is left
 

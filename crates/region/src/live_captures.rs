@@ -107,6 +107,17 @@ enum Event {
 }
 
 impl Replay {
+    /// For those of `ids` that the kept slots write, the timestamp that decides among those writes.
+    pub async fn highest_timestamps(
+        &self,
+        ids: &BTreeSet<String>,
+        head: &Head,
+    ) -> Result<BTreeMap<String, Timestamp>> {
+        let reach = Reach { captures: 0, slot: head.slot };
+        let found = self.find_captures(ids, reach, head.state.deleted_slot..=head.slot).await?;
+        Ok(found.highest.into_iter().map(|(id, write)| (id, write.timestamp)).collect())
+    }
+
     /// Searches the kept `slots` from the newest back, until every id's highest add is passed.
     pub(super) async fn find_captures(
         &self,

@@ -18,6 +18,8 @@ const MAX_ANNOUNCEMENTS: usize = MAX_UPLOAD_STREAMS / 2;
 const LEAST_ANNOUNCEMENTS: usize = 4;
 /// An upload has one announcement for this many of its bytes, which keeps them to a quarter.
 const BYTES_PER_ANNOUNCEMENT: usize = 160;
+/// The most that [`UploadHead::uncontested_time`] takes.
+const TIME_BYTES: usize = 9;
 
 /// The writes of one upload all have the same [`Stream::home`], so they are deletes, or adds to one region.
 pub type Destination = Option<Arc<str>>;
@@ -91,6 +93,10 @@ pub struct BatchPlan {
     pub nonce: [u8; 8],
     pub can_wait: bool,
     pub time_floor: u64,
+    /// The highest time that this open has sent.
+    pub highest_sent: u64,
+    /// The highest that the cloud has shown beyond that, which may be another folder's.
+    pub highest_heard: u64,
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
@@ -110,6 +116,8 @@ pub struct Batch {
     pub carried: WriteSet,
     /// Whether it had no room for some final writes.
     pub is_full: bool,
+    /// [`BatchPlan::highest_sent`], with its own writes.
+    pub highest_sent: u64,
 }
 
 impl BatchPlan {
@@ -126,9 +134,9 @@ impl BatchPlan {
         };
         let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));
         ask(&mut head, announced);
-        let max_bytes = self.max_bytes.saturating_sub(seal(&head).len());
+        let max_bytes = self.max_bytes.saturating_sub(seal(&head).len() + TIME_BYTES);
 
-        let mut is_full = false;
+        let (mut is_full, mut lowest, mut highest_sent) = (false, u64::MAX, self.highest_sent);
         'full: for stream in self.streams.iter().take(MAX_CARRIED_STREAMS) {
             for Range { mut start, end } in stream.unsent.ranges() {
                 let end = end.min(stream.last_final + 1);
@@ -148,6 +156,10 @@ impl BatchPlan {
                         break 'full;
                     }
                     frames.extend(sealed);
+                    for write in &frame.writes {
+                        (lowest, highest_sent) =
+                            (write.time.min(lowest), write.time.max(highest_sent));
+                    }
                     let next = start + frame.writes.len() as u64;
                     carried.insert(stream.id, &stream.home, start..next);
                     start = next;
@@ -155,8 +167,9 @@ impl BatchPlan {
             }
         }
         ask(&mut head, carried.questions());
+        head.uncontested_time = Some(if lowest <= self.highest_heard { 0 } else { highest_sent });
         let body = [seal(&head), frames].concat().into();
-        Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full })
+        Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full, highest_sent })
     }
 }
 

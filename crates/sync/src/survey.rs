@@ -21,8 +21,10 @@ use crate::{Findings, Syncer, Tablet};
 
 /// A store may go back and lose only writes to regions that the device no longer polls.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
-/// The most dates in one request, which the poorest link must be able to carry.
-const MAX_DATES: usize = 16;
+/// How many dates one request has, from what the poorest link carries to what a small budget allows.
+const FEWEST_DATES: usize = 16;
+const MOST_DATES: usize = 128;
+const DATE_BYTES: usize = 20;
 
 /// What a stream's status depends on, beside the logs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -183,7 +185,8 @@ impl<T: Tablet> Syncer<T> {
             }
             return Ok(());
         }
-        survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(MAX_DATES));
+        let fitting = (uploads.pace.question_bytes() / DATE_BYTES).clamp(FEWEST_DATES, MOST_DATES);
+        survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(fitting));
         if !survey.dates.is_empty() && !findings.dates.is_unsupported {
             uploads.survey = Some(survey);
             return Ok(());

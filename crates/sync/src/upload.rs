@@ -40,6 +40,9 @@ pub struct Uploads {
     announced: BTreeMap<StreamId, u64>,
     /// As the last survey gave it.
     time_floor: u64,
+    /// See [`BatchPlan`].
+    highest_sent: u64,
+    highest_heard: u64,
     setbacks: Setbacks,
     /// How often a request that any region takes has been turned down. It then tries the next region.
     detours: usize,
@@ -50,9 +53,16 @@ pub struct Uploads {
 impl Uploads {
     pub fn start_from_survey(&mut self, Findings { standing, statuses, .. }: &Findings) {
         self.time_floor = standing.time_floor;
+        self.note_highest(standing.highest_time);
         (self.backlog, self.survey) = (None, None);
         self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
         self.note_arrivals(statuses);
+    }
+
+    fn note_highest(&mut self, time: u64) {
+        if time > self.highest_sent {
+            self.highest_heard = time.max(self.highest_heard);
+        }
     }
 
     /// The first of some questions: as many as suit the link, and leave `budget` room for the reply.
@@ -346,6 +356,7 @@ impl<T: Tablet> Syncer<T> {
             let announced = uploads.announced.entry(*id).or_default();
             *announced = status.announced.max(*announced);
         }
+        uploads.note_highest(reply.standing.highest_time);
         self.change_writes(move |it| it.take_confirmations(&statuses, reply.refused)).await?;
         Ok(true)
     }
@@ -377,6 +388,8 @@ impl<T: Tablet> Syncer<T> {
             nonce: self.host.random(),
             can_wait: goal.can_wait,
             time_floor: uploads.time_floor,
+            highest_sent: uploads.highest_sent,
+            highest_heard: uploads.highest_heard,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
             bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
@@ -386,6 +399,7 @@ impl<T: Tablet> Syncer<T> {
         let tablet = self.tablet.clone();
         let batch = self.host.offload(move || plan.read(&*tablet)).await;
         let batch = batch.inspect_err(|_| uploads.setbacks.note_failure(&destination))?;
+        uploads.highest_sent = batch.highest_sent;
         if batch.carried.is_empty() {
             return Ok(None);
         }

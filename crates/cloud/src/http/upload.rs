@@ -6,6 +6,7 @@
 mod chunk;
 mod dates;
 mod envelopes;
+mod overruled;
 mod stream;
 mod writer_call;
 mod writes;

@@ -11,7 +11,7 @@ use cellsync_sync::{Findings, Statuses};
 use super::clock::time_of;
 use super::dating::{EARLIEST_TIME, SLACK, agreed_time};
 use super::uploads::among;
-use super::writes::only;
+use super::writes::{only, runs};
 use super::{Home, Reading, Slot, Table, Writes};
 
 impl Writes {
@@ -22,6 +22,19 @@ impl Writes {
 }
 
 impl Home {
+    /// Makes final the writes that the cloud had confirmed in format 1 and has lost, and says whether
+    /// there are any. Lifted, they would undo what the back office has written since.
+    pub(super) fn finalize_lost(&mut self) -> bool {
+        let mut has_lost = false;
+        for writes in [&mut self.adds, &mut self.deletes] {
+            let slots = writes.provisional_positions().map(|at| &writes.slots[at]);
+            let lost = runs(slots.filter(|slot| self.remains.is_confirmed(writes.write_id(slot))));
+            has_lost |= !lost.is_empty();
+            lost.into_iter().for_each(|numbers| writes.make_final(numbers));
+        }
+        has_lost
+    }
+
     /// Gives the time 0 to each provisional write of an earlier release whose key has a later write that
     /// is final. Lifted, it would undo that one. Now it loses to everything, and only joins the feed.
     pub(super) fn sink_overtaken(&mut self) {
@@ -59,15 +72,18 @@ impl Table {
         // A log that can't be read may have writes of any time until now.
         let unread = if findings.lacks_a_region { now } else { 0 };
         let highest = findings.standing.highest_time.max(unread);
+        let floor = findings.standing.time_floor.max(findings.is_floor_used.into());
         let is_in_doubt =
             is_first || time_of(reading.calendar_ms) + SLACK < now || highest > now + SLACK;
         let needs_lift = |table: &Table| {
             table.logs().any(|(_, log)| {
                 let slots = log.provisional_positions().map(|at| &log.slots[at]);
                 let old = slots.filter(|slot| table.spans.at(slot.time).is_none());
-                let mut under =
-                    old.map(|it| log.time_of(it)).filter(|it| (1..=highest).contains(it));
-                under.any(|time| is_in_doubt || time < EARLIEST_TIME)
+                old.map(|slot| log.time_of(slot)).any(|time| match time {
+                    0 => false,
+                    1..EARLIEST_TIME => time <= highest.max(floor),
+                    _ => time <= highest && is_in_doubt,
+                })
             })
         };
         if needs_lift(self) {
@@ -75,9 +91,7 @@ impl Table {
             self.finalize_overtaken();
         }
         if needs_lift(self) {
-            self.lift_above(highest.max(findings.standing.time_floor), |writes, slot| {
-                writes.is_provisional(slot.number)
-            });
+            self.lift_above(highest.max(floor), |writes, slot| writes.is_provisional(slot.number));
         }
     }
 

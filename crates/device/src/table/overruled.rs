@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
 use cellsync_protocol::v2::{Receipt, Timestamp};
+use cellsync_sync::Statuses;
 
 use super::writes::only;
 use super::{LogName, Slot, Table, WriteState, Writes};
@@ -22,15 +23,38 @@ impl Table {
     pub(super) fn count_overruled(&mut self, region: &str, receipts: &[Receipt]) {
         for log in [LogName::Adds(region), LogName::Deletes(None), LogName::Deletes(Some(region))] {
             for number in self.losers(region, self.log(log), receipts) {
-                let writes = self.log_mut(log);
-                if writes.notes.overruled.insert(number) {
-                    writes.unsaved.insert(only(number));
-                    self.heard.edit().overruled_writes += 1;
-                    tracing::warn!(
-                        region,
-                        "a write has lost to one that the device didn't know of"
-                    );
+                self.count_loser(log, number);
+            }
+        }
+    }
+
+    fn count_loser(&mut self, log: LogName<&str>, number: u64) {
+        let writes = self.log_mut(log);
+        if writes.notes.overruled.insert(number) {
+            writes.unsaved.insert(only(number));
+            self.heard.edit().overruled_writes += 1;
+            tracing::warn!("a write has lost to one that the device didn't know of");
+        }
+    }
+
+    /// Counts those of an upload's beaten writes that the device hasn't replaced itself.
+    pub fn take_overruled(&mut self, statuses: &Statuses) {
+        let mut beaten = Vec::new();
+        for (stream, status) in statuses {
+            for seqs in status.overruled.iter().flat_map(|seqs| seqs.ranges()) {
+                for (_, log) in self.logs() {
+                    let positions = log.positions_in(*stream, seqs.clone()).into_iter();
+                    beaten.extend(positions.map(|at| log.write_id(&log.slots[at])));
                 }
+            }
+        }
+        for id in beaten {
+            let Some((log, _, [slot, ..])) = self.run_from(id) else { continue };
+            let is_later =
+                |(_, log): (_, &Writes)| log.newest(slot.key).is_some_and(|it| it.time > slot.time);
+            if slot.state != WriteState::Replaced && !self.logs().any(is_later) {
+                let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
+                self.count_loser(log.map(String::as_str), number);
             }
         }
     }

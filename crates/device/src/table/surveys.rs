@@ -136,6 +136,11 @@ impl Table {
         self.take_statuses(findings, retention);
         self.date_confirmations(retention);
         self.homes.values_mut().for_each(Home::sink_overtaken);
+        let mut has_lost_converted = has_lost_writes;
+        if standing.time_floor > 0 {
+            self.homes.values_mut().for_each(|home| has_lost_converted |= home.finalize_lost());
+            self.homes.values_mut().for_each(Home::sink_overtaken);
+        }
         upgrade::take_survey(self, statuses);
         self.finalize_overtaken();
         if findings.is_floor_used {
@@ -147,6 +152,8 @@ impl Table {
                 writes.make_final(first..writes.last_at_open + 1);
             }
             self.finalize_overtaken();
+        }
+        if has_lost_converted {
             self.place_lost_converted(standing);
         }
         self.lift_undatable(findings, reading, is_first);

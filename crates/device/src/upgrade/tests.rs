@@ -66,7 +66,11 @@ fn survey(table: &mut Table, marks: [u64; 2], highest_time: u64, former_regions:
             [FIRST.id, SECOND.id].iter().position(|&id| id == stream.id).map_or(0, |at| marks[at]);
         (
             stream.id,
-            StreamStatus { logged: std::iter::once(1..mark + 1).collect(), announced: mark },
+            StreamStatus {
+                overruled: None,
+                logged: std::iter::once(1..mark + 1).collect(),
+                announced: mark,
+            },
         )
     });
     let former_regions = former_regions.iter().map(|&name| name.into()).collect();
@@ -170,10 +174,28 @@ fn a_converted_write_that_a_restore_has_lost_passes_its_original_but_not_the_flo
         converted(ledger(&[(3, Some(State::Live))], 3), [add(1, 1), delete(2, 1), add(3, 1)]);
     survey(&mut table, [3, 0], FLOOR, &[]);
     let standing = Standing { highest_time: FLOOR, time_floor: 2 * FLOOR, ..Standing::default() };
-    let status = StreamStatus { logged: std::iter::once(1..2).collect(), announced: 1 };
+    let status =
+        StreamStatus { overruled: None, logged: std::iter::once(1..2).collect(), announced: 1 };
     let findings = Findings { standing, statuses: vec![(FIRST.id, status)], ..Findings::default() };
     table.take_survey(&findings, Default::default(), Duration::from_secs(60));
     assert_eq!(unsent(&table), [(2, FLOOR + 2), (3, FLOOR + 3)]);
+}
+
+#[test]
+fn a_converted_write_passes_the_back_offices_only_if_it_was_never_confirmed() {
+    let cases = [(0, 0, [(1, 2), (2, 3)]), (FLOOR, 1, [(1, 1), (2, FLOOR + 1)])];
+    for (time_floor, confirmed, expected) in cases {
+        let ledger = ledger(&[(2, Some(State::Live))], confirmed);
+        let mut table = converted(ledger, [add(1, 1), add(2, 2)]);
+        let findings = Findings {
+            standing: Standing { time_floor, ..Standing::default() },
+            statuses: vec![(FIRST.id, StreamStatus::default())],
+            is_floor_used: true,
+            ..Findings::default()
+        };
+        table.take_survey(&findings, Default::default(), Duration::from_secs(60));
+        assert_eq!(unsent(&table), expected);
+    }
 }
 
 #[test]

@@ -40,6 +40,10 @@ pub struct UploadHead {
     /// it since, they are not logged, as they may have to pass it.
     #[n(7)]
     pub time_floor: Option<u64>,
+    /// If a region has a write of the device with a higher time, another folder may have overruled
+    /// the frames' writes, and the reply should say which.
+    #[n(8)]
+    pub uncontested_time: Option<u64>,
 }
 
 /// How far the writes that an open made before its survey were moved, since its calendar was wrong.
@@ -133,6 +137,9 @@ pub struct StreamStatus {
     /// The last write that was logged or announced in any region that the reply rests on, or 0.
     #[n(1)]
     pub announced: u64,
+    /// Those of the upload's writes whose ids have later ones, if [`UploadHead::uncontested_time`] was passed.
+    #[n(2)]
+    pub overruled: Option<SeqSet>,
 }
 
 /// A write that the cloud will never take.
@@ -170,7 +177,7 @@ pub struct UploadReply {
     #[n(5)]
     pub shifts: Option<Vec<i64>>,
     /// In a survey, whether the back office has written to the device's ids with the history's floor
-    /// as its time.
+    /// as its time, or with 1 if there is no floor.
     #[n(6)]
     pub is_floor_used: Option<bool>,
 }

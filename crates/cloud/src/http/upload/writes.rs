@@ -14,7 +14,7 @@ use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, TryFutureExt};
 
 use super::writer_call::{Outcome, WriterCall};
-use super::{Chunk, dates};
+use super::{Chunk, dates, overruled};
 use crate::http::auth::Access;
 use crate::http::{Answer, standing};
 use crate::node::RegionReport;
@@ -116,6 +116,7 @@ async fn log_in_regions(
     if head.time_floor.is_some() && head.time_floor != time_floor {
         upload = Upload::of(&access.device);
     }
+    let has_writes = !upload.parts.is_empty();
     let has_home_writes = upload.parts.iter().any(|part| !part.is_for_all_regions);
     if has_home_writes && !access.enrolment().writes(chunk.region) {
         let status = StatusCode::FORBIDDEN;
@@ -151,12 +152,19 @@ async fn log_in_regions(
         write,
         reason: format!("its stream has {MAX_STREAM_RANGES} gaps in the cloud already"),
     });
-    let status = |(at, question)| stream_status(question, at, access, &reports);
     let ends =
         reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
     let standing = standing::standing(chunk.cloud, access, ends)?;
-    let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor;
-    let is_floor_used = head.survey && standing.time_floor > 0 && reports.values().any(is_at_floor);
+    let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor.max(1);
+    let is_floor_used = head.survey && reports.values().any(is_at_floor);
+    let uncontested =
+        head.uncontested_time.filter(|_| has_writes && refused.is_none()).unwrap_or(u64::MAX);
+    let contested = reports.iter().filter(|(_, report)| report.highest_own_time > uncontested);
+    let contested = Vec::from_iter(contested.map(|(region, _)| *region));
+    let overruled =
+        (!contested.is_empty()).then(|| Box::pin(overruled::find(chunk, access, contested)));
+    let overruled = OptionFuture::from(overruled).await.unwrap_or_default();
+    let status = |(at, question)| stream_status(question, at, access, &reports, &overruled);
     Ok(UploadReply {
         nonce: head.nonce,
         standing,
@@ -205,6 +213,7 @@ fn stream_status(
     at: usize,
     access: &Access,
     reports: &BTreeMap<&str, RegionReport>,
+    overruled: &[v2::WriteId],
 ) -> StreamStatus {
     let belongs_in = match &question.home {
         Some(home) => std::slice::from_ref(home),
@@ -216,5 +225,11 @@ fn stream_status(
     };
     let logged = belongs_in.iter().map(logged_in).reduce(|a, b| a.intersection(&b));
     let announced = reports.values().map(|report| report.streams[at].last_known()).max();
-    StreamStatus { logged: logged.unwrap_or_default(), announced: announced.unwrap_or(0) }
+    let overruled = overruled.iter().filter(|write| write.stream == question.stream);
+    let overruled = v2::SeqSet::from_iter(overruled.map(|write| write.seq..write.seq + 1));
+    StreamStatus {
+        logged: logged.unwrap_or_default(),
+        announced: announced.unwrap_or(0),
+        overruled: overruled.last().map(|_| overruled),
+    }
 }

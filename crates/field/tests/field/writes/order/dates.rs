@@ -163,3 +163,85 @@ async fn unsent_corrections_and_deletes_beat_the_back_offices_writes_after_a_los
         assert_eq!(own(&tablet), set([200]), "{restarts}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_adopts_the_date_that_its_copy_has_recorded_since_its_own_survey() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let copy = tablet.copy(1);
+    let mut requests = 0..;
+    tablet.link.intercept(move |request| {
+        let is_survey = request.uri().path().ends_with("/upload") && requests.next() == Some(0);
+        if is_survey { Delivery::Passes } else { Delivery::RequestCut(0) }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    tablet.engine.delete(&["t/100"]).unwrap();
+    advance(20 * MINUTE).await;
+    reopen(copy, -600, true).sync().await;
+
+    tablet.link.heal();
+    assert_eq!(tablet.sync().await.overruled_writes, 0);
+    assert!(own(&tablet).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_found_tablets_losers_are_counted_in_a_region_that_holds_or_that_it_has_left() {
+    for (mode, moves) in [("hold", false), ("hold", true), ("share", true)] {
+        for restarts in [false, true] {
+            let site = Site::new(mode).await;
+            site.insert("s", [500]).await;
+            let mut lost = site.tablet().await;
+            lost.add([100]);
+            lost.sync().await;
+            lost.engine.delete(&["t/100"]).unwrap();
+            lost.add([101, 102]);
+            correct(&lost, "102", 103);
+            advance(MINUTE).await;
+            let spare = new_image(&lost);
+            spare.try_add("100", 200).and_then(|_| spare.try_add("101", 201)).unwrap();
+            spare.sync().await;
+            if moves {
+                site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+                assert_eq!(spare.sync().await.overruled_writes, 0);
+            }
+            if restarts {
+                lost = lost.restart(|_, _| {});
+            }
+            assert_eq!(lost.sync().await.overruled_writes, 2, "{mode}, {moves}, {restarts}");
+        }
+    }
+}
+
+/// An open bug: only the reply to its upload tells of such a loser.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loser isn't counted")]
+async fn a_loser_to_a_held_add_is_counted_though_its_reply_is_lost() {
+    let site = Site::new("hold").await;
+    let lost = site.tablet().await;
+    lost.add([100]);
+    advance(MINUTE).await;
+    let spare = new_image(&lost);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    crate::histories::upload_unheard(&lost).await;
+    lost.link.heal();
+    assert_eq!(lost.sync().await.overruled_writes, 1, "the loser isn't counted");
+}
+
+/// An open bug: disk, clocks and cloud are just as for a tablet that was lost before the add.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the correction has lost")]
+async fn a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot() {
+    let site = Site::new("share").await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    advance(MINUTE).await;
+    let tablet = with_calendar(new_image(&first), -48);
+    correct(&tablet, "100", 200);
+    let tablet = with_calendar(tablet, 0);
+    let overruled = tablet.sync().await.overruled_writes;
+    assert_eq!(overruled > 0, own(&tablet) != set([200]));
+    assert_eq!(own(&tablet), set([200]), "the correction has lost");
+}

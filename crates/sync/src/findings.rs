@@ -21,6 +21,8 @@ pub struct Findings {
     pub is_floor_used: bool,
     /// What the cloud has of the opens that were asked about.
     pub dates: RecordedDates,
+    /// The statuses of an upload that name beaten writes, which no survey can ask about again.
+    pub losers: Vec<(StreamId, StreamStatus)>,
 }
 
 /// What is known of the dates that the cloud keeps for a device.

@@ -349,6 +349,12 @@ impl<T: Tablet> Syncer<T> {
 
     /// Passes a reply on to the device, unless it calls for a survey. Returns whether it has.
     async fn take_answer(&self, uploads: &mut Uploads, (reply, statuses): Answer) -> Attempt<bool> {
+        let losers =
+            Vec::from_iter(statuses.iter().filter(|(_, it)| it.overruled.is_some()).cloned());
+        if !losers.is_empty() {
+            let part = Findings { standing: reply.standing.clone(), losers, ..Findings::default() };
+            self.change_writes(move |tablet| tablet.take_part_of_survey(&part)).await?;
+        }
         if !self.hear(&reply.standing) {
             return Ok(false);
         }

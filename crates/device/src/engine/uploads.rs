@@ -124,7 +124,6 @@ pub fn take_confirmations(
         refusal = id.map(|id| (write, Refused { id, reason }));
     }
     confirm(core, |table| {
-        table.take_overruled(statuses);
         table.confirm(statuses, core.context.tuning.retention);
         refusal.into_iter().for_each(|(write, refusal)| table.refuse(write, refusal));
     });

@@ -162,6 +162,7 @@ impl Table {
     /// Has the statuses of a survey, or of a part of one, replace what the device believed.
     pub fn take_statuses(&mut self, findings: &Findings, retention: Duration) {
         let Findings { standing, statuses, .. } = findings;
+        self.take_overruled(&findings.losers);
         let last_lost = self.logs_mut().filter_map(|writes| {
             let before = writes.unconfirmed.clone();
             writes.unconfirm(statuses);

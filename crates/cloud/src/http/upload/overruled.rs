@@ -43,6 +43,9 @@ async fn find_in(chunk: &Chunk<'_>, access: &Access, region: &str) -> Result<Vec
     if writes.is_empty() {
         return Ok(Vec::new());
     }
+    // Of several writes to one id, only the last can count.
+    writes.sort_unstable_by(|(_, a, early), (_, b, late)| a.cmp(b).then(late.cmp(early)));
+    writes.dedup_by(|(_, a, _), (_, b, _)| a == b);
     let served = chunk.cloud.served(access.control(), region)?;
     let head = chunk.cloud.region(region).head().await?;
     let ids = writes.iter().map(|(_, id, _)| id.clone()).collect();

@@ -178,9 +178,9 @@ async fn a_folder_adopts_the_date_that_its_copy_has_recorded_since_its_own_surve
     tablet.try_sync(MINUTE).await.unwrap_err();
     tablet.engine.delete(&["t/100"]).unwrap();
     advance(20 * MINUTE).await;
+    tablet.link.heal();
     reopen(copy, -600, true).sync().await;
 
-    tablet.link.heal();
     assert_eq!(tablet.sync().await.overruled_writes, 0);
     assert!(own(&tablet).is_empty());
 }

@@ -41,7 +41,8 @@ pub(super) async fn set_aside(backup: &Store) -> Result<()> {
     let Some((digest, bytes)) = read(backup).await? else { return Ok(()) };
     let name = format!("tls/replaced-{digest}");
     tracing::warn!(
-        "the store has a new certificate authority: the backup keeps the last as {name}"
+        "the copy takes the store's certificate authority, which is not the one that it had. If \
+         tablets still trust that one, copy {name} over {AUTHORITY}"
     );
     backup.put(&name.into(), bytes).await
 }
@@ -55,8 +56,19 @@ async fn read(store: &Store) -> Result<Option<(Digest, Bytes)>> {
 /// Copies what `from` says of its authority, unless `to` has another or none.
 pub(super) async fn copy_marks(from: &Store, to: &Store) -> Result<()> {
     let (theirs, own) = (read(from).await?, read(to).await?);
-    match own.is_some() && (theirs.is_none() || theirs == own) {
-        true => to.copy_from(from, [EXPOSED_AUTHORITY, ISSUED].map(Path::from)).await,
-        false => Ok(()),
+    if own.is_none() || (theirs.is_some() && theirs != own) {
+        return Ok(());
+    }
+    to.copy_from(from, [Path::from(ISSUED)]).await?;
+    let exposed = Path::from(EXPOSED_AUTHORITY);
+    match (from.get(&exposed).await?, to.get(&exposed).await?) {
+        (Some(mark), None) => to.put(&exposed, mark).await,
+        // The operator has chosen to go on trusting it. A mark with content is of an exposed backup.
+        (None, Some(mark))
+            if mark.is_empty() && theirs == own && to.is_untouched_copy().await? =>
+        {
+            to.delete(&exposed).await
+        }
+        _ => Ok(()),
     }
 }

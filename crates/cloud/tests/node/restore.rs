@@ -2,6 +2,7 @@
 
 mod absence;
 mod audits;
+mod authorities;
 mod backups;
 mod beginnings;
 mod branches;

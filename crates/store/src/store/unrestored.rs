@@ -25,6 +25,8 @@ impl Error {
 }
 
 impl Store {
+    pub(crate) const UNRESTORED_MARK: &str = MARK;
+
     pub async fn mark_unrestored(&self) -> Result<()> {
         self.put_value(&MARK.into(), &()).await
     }

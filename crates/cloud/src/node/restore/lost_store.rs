@@ -198,6 +198,7 @@ impl Cloud {
         let control = &Box::pin(self.carry_control(lost, &versions, author, &mut report)).await?;
         self.adopt_requests(lost.cloud).await?;
         if let Some(newer) = authority.flatten() {
+            authority::set_aside(&self.context.store).await?;
             authority::replace(&self.context.store, newer).await?;
         }
         authority::copy_marks(&lost.cloud.context.store, &self.context.store).await?;

@@ -329,7 +329,10 @@ async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
         store.objects.put(&"tls/authority".into(), authority.into()).await.unwrap();
     }
     restore(&backup.start_idle().await, &lost, false).await.unwrap();
-    assert!(backup.stored("tls").await == lost.stored("tls").await, "the node's authority stays");
+    let mut tls = backup.stored("tls").await;
+    let set_aside = tls.extract_if(.., |name, _| name.starts_with("tls/replaced-")).map(|it| it.1);
+    assert_eq!(Vec::from_iter(set_aside), [crate::upgrade::sealed(1, b"a newer")]);
+    assert!(tls == lost.stored("tls").await, "the node's authority stays");
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use object_store::PutPayload;
 use parking_lot::Mutex;
 
 use crate::backend::EXPOSED_AUTHORITY;
-use crate::store::{AUTHORITY, IDENTITY};
+use crate::store::{AUTHORITY, IDENTITY, Store};
 
 /// No write takes this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -74,7 +74,9 @@ impl Root {
         // First, as closing the folders removes the only other sign.
         if self.is_open_to_others(AUTHORITY) {
             let mark = self.path.join(EXPOSED_AUTHORITY);
-            File::create(&mark)?;
+            // That of a backup has content, so that it stays when the live store's is removed.
+            let is_backup = self.path.join(Store::UNRESTORED_MARK).exists();
+            fs::write(&mark, if is_backup { "in a backup" } else { "" })?;
             mark.parent().map_or(Ok(()), self.sync)?;
         }
         for path in ONCE_OPEN.map(|name| self.path.join(name)).iter().filter(|path| path.exists()) {

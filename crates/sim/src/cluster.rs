@@ -1,6 +1,7 @@
 //! The cloud's machines, and their faults.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -165,6 +166,7 @@ impl Cluster {
     pub async fn finish_upgrade(&self) {
         if self.world.sim.has_injected(Fault::StoreInOldFormat) {
             tokio::time::sleep(self.tuning.format_switch_delay + LOOK_AT_FORMAT).await;
+            self.world.has_switched.store(true, Relaxed);
         }
     }
 
@@ -200,6 +202,7 @@ impl Cluster {
     pub fn go_back_to(&mut self, backup: InMemory) -> Arc<InMemory> {
         let sim = self.world.sim.clone();
         sim.record(Fault::CloudRestored);
+        self.world.has_switched.store(false, Relaxed);
         self.stop();
         // A node that keeps its cache closes the cloud before the snapshot has taken a write.
         for machine in self.machines.iter_mut().filter(|_| sim.chance(0.8)) {

@@ -29,6 +29,11 @@ fn a_running_node_keeps_the_captures_that_a_restore_carries_over() {
     assert_keeps_every_promise(4_104_954);
 }
 
+#[test]
+fn a_restore_does_not_revive_the_held_captures_of_a_deleted_region() {
+    [4_109_558, 7_310_223].into_iter().for_each(assert_keeps_every_promise);
+}
+
 /// This one once failed.
 #[test]
 fn a_newer_backups_add_is_lifted_after_an_older_backup_has_synced() {

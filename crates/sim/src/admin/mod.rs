@@ -8,6 +8,7 @@ mod reply;
 mod writes;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -158,9 +159,15 @@ impl Admin {
     ) -> Reply<T> {
         let sim = &self.0.sim;
         let first = sim.injects(Fault::SomeRecordsFirst, 0.5).then(|| RandomFilter::new(sim).json);
+        let (has_switched, has_filter) = (self.0.has_switched.load(Relaxed), first.is_some());
         match self.call(method, path, body(first)).await {
+            reply @ Reply::Done(_) => {
+                self.0.has_switched.fetch_or(has_filter, Relaxed);
+                return reply;
+            }
             Reply::Refused(_, why)
                 if sim.has_injected(Fault::StoreInOldFormat)
+                    && !has_switched
                     && why.contains("need store format") => {}
             reply => return reply,
         }

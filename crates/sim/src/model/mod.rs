@@ -103,6 +103,7 @@ impl Model {
         self.outcomes.push(Outcome {
             versions,
             confirmed: false,
+            made_at: tokio::time::Instant::now(),
             author,
             upload: None,
             retried_before: None,

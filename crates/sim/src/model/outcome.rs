@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use tokio::time::Instant;
+
 use super::{Mode, Tag};
 
 /// Whether a tablet's disk has a write of its own.
@@ -35,6 +37,8 @@ pub(super) struct Outcome {
     /// The bounds of its version.
     pub versions: RangeInclusive<u64>,
     pub confirmed: bool,
+    /// It was logged no earlier.
+    pub made_at: Instant,
     /// For a tablet's write.
     pub author: Option<(String, Saved)>,
     /// For a capture.

@@ -1,6 +1,7 @@
 //! What a region holds once the store has gone back to a backup, and has been restored.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
@@ -98,6 +99,13 @@ impl Model {
         let is_later = |batch| self.rollbacks.contains(batch) && !backup.rollbacks.contains(batch);
         let later = self.writes.values().flatten().filter(|(batch, _)| is_later(batch));
         &backup.replaced - &later.filter_map(|write| write.1).collect()
+    }
+
+    /// How long ago the last write to `id` was made.
+    pub fn age_of_last_write(&self, id: &str) -> Duration {
+        self.writes[id]
+            .last()
+            .map_or(Duration::ZERO, |(batch, _)| self.outcomes[batch.0].made_at.elapsed())
     }
 
     /// The back office's ids whose last write is a rollback that has taken their record away.

@@ -196,8 +196,8 @@ impl Run {
         self.cluster.heal().await
     }
 
-    /// Holds each region to all of the lost history's removals, except those that the restore says
-    /// it couldn't carry over. Only a retention that has passed excuses those.
+    /// Holds each region to all of the lost history's removals. One is excused only if the restore
+    /// has reported it, and it or its version has passed a retention.
     fn note_carried(&self, fork: &mut Fork, backup: &StoreBackup, carried: &Carried) -> Result<()> {
         let (world, mut faults) = (&self.world, carried.faults.clone());
         let has_expired = world.has_expired(backup.taken_at, world.sim.elapsed());
@@ -208,19 +208,25 @@ impl Run {
         };
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let model = world.model(region);
+            let is_whole = !faults.iter().any(|it| it.contains(&format!(" to {region} can't")));
             let is_rollback = |fault: &mut String| {
-                // A node on the snapshot drops the versions that have left the window for rollbacks.
-                let lacks_version = fork.has_served && fault.ends_with("damaged or gone");
+                let lacks_version = !is_whole || fault.ends_with("is no longer kept");
                 fault.starts_with(&format!("the rollbacks of {region} "))
                     && model.has_rollbacks_after(backup)
-                    && (has_expired || lacks_version)
+                    && has_expired
+                    && lacks_version
             };
             let lacks_rollback = faults.extract_if(.., is_rollback).count() > 0;
             fork.ended.extend(model.still_replaced(backup));
-            if !faults.iter().any(|fault| fault.contains(&format!(" {region} can't"))) {
+            if is_whole {
                 let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
                 fork.whole.insert(region);
                 fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
+            } else {
+                let mut deleted = model.deleted();
+                let made_at = |id: &str| world.sim.elapsed() - model.age_of_last_write(id);
+                deleted.retain(|id| !world.has_expired(made_at(id), fork.time));
+                fork.deleted.insert(region, deleted);
             }
         }
         ensure!(faults.iter().all(is_too_old), "a restore lost {faults:?}");

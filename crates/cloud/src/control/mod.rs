@@ -93,6 +93,9 @@ pub(crate) struct Entry {
     /// By device, the regions that it takes away, for the audit. Release 0.3.0 doesn't say.
     #[serde(default)]
     pub regions_left: BTreeMap<String, Vec<String>>,
+    /// When it took effect, if a closed cloud confirmed it before it could be logged.
+    #[serde(default)]
+    pub confirmed_unix_ms: Option<u64>,
 }
 
 impl Entry {

@@ -101,6 +101,8 @@ pub(super) async fn bundle(
     }
     let empty = || ApiError::conflict("the collection has no records yet");
     let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
+    // A closed cloud's newest versions may never be stored.
+    cloud.check_open().await?;
     let newest = caught_up(&served, &region).await?.manifest;
     let manifest = match version {
         Some(version) => {

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use cellsync_admin::{Action, Audit, AuditEntry};
 use cellsync_protocol::Digest;
 use cellsync_region::KeyId;
-use cellsync_store::log::{ATTEMPTS, Body, Slot, State, Tip};
+use cellsync_store::context::Moment;
+use cellsync_store::log::{ATTEMPTS, Body, State, Tip};
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
+use super::closure::Scratch;
 use crate::audit::{AuditLog, Copied, Cursor, Event, Round};
 use crate::control::{Control, Edit, Entry, Subject};
 use crate::{Error, Result};
@@ -27,12 +29,29 @@ impl Cloud {
         let audit = scratch.as_ref().map_or(&self.audit, |scratch| &scratch.audit);
         let (mut events, mut next) = audit.page(after, limit).await?;
         if events.len() < limit {
-            audit.copying.run(|| self.copy_to_audit(audit, Vec::new())).await?;
+            match &scratch {
+                Some(scratch) => self.update_scratch_audit(scratch).await?,
+                None => self.update_audit().await?,
+            }
             (events, next) = audit.page(after, limit).await?;
         }
         let control = &self.control.refresh().await?.state;
         let entries = events.into_iter().map(|event| entry(event, control)).collect();
         Ok(Audit { entries, next: next.to_string() })
+    }
+
+    /// Copies every write of a closed cloud, and also its revocations, which no log has yet.
+    async fn update_scratch_audit(&self, scratch: &Scratch) -> Result<()> {
+        let mut audited = scratch.audited.lock().await;
+        let control = &self.control.refresh().await?.state;
+        let mut pending = self.pending_entries(control);
+        pending.retain(|(request, _)| !audited.contains(request));
+        let now = self.context.now();
+        let events =
+            Vec::from_iter(pending.iter().flat_map(|(_, it)| control_events(it, now, control)));
+        self.copy_to_audit(&scratch.audit, events).await?;
+        audited.extend(pending.into_iter().map(|(request, _)| request));
+        Ok(())
     }
 
     /// Makes the audit start from here, if the store has none. Finding the admin writes among all
@@ -154,7 +173,7 @@ impl Cloud {
         for start in (first..=control.slot).step_by(CONTROL_SLOTS_AT_ONCE as usize) {
             let last = control.slot.min(start + CONTROL_SLOTS_AT_ONCE - 1);
             for slot in self.control.read(start, last).await? {
-                round.events.extend(control_events(&slot, &control.state));
+                round.events.extend(control_events(&slot.entry, slot.moment(), &control.state));
             }
         }
         let read = |region: String| async move {
@@ -184,10 +203,10 @@ impl Cloud {
 }
 
 /// One event for each device and key that a slot edits, and one for the collection's settings.
-fn control_events(slot: &Slot<Entry>, newest: &Control) -> Vec<Event> {
-    let Entry { edits, author, subject, regions_left, .. } = &slot.entry;
+fn control_events(entry: &Entry, logged: Moment, newest: &Control) -> Vec<Event> {
+    let Entry { edits, author, subject, regions_left, .. } = entry;
     let event = |action_in_0_1_0, regions: &[String], subject| Event {
-        at: slot.moment(),
+        at: Moment { unix_ms: entry.confirmed_unix_ms.unwrap_or(logged.unix_ms), ..logged },
         key: author.map(|author| author.key).unwrap_or_default(),
         action: author.map_or(action_in_0_1_0, |author| author.action),
         region: regions.first().cloned(),

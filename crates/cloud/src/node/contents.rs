@@ -1,5 +1,8 @@
 //! Every name at the top of a store, and what a backup and a restore do with it.
 
+use cellsync_protocol::check_name;
+use object_store::path::Path;
+
 use super::clock::UNKNOWN_TIME;
 use super::closure::REVOCATIONS;
 use super::restore::RESTORED_VERSION;
@@ -51,6 +54,11 @@ impl Kind {
     pub fn names(self) -> Vec<&'static str> {
         CONTENTS.iter().filter(|(_, kind)| *kind == self).map(|(name, _)| *name).collect()
     }
+}
+
+/// Whether an object in a folder of [notes](Kind::Notes) may be a node's. Others are left alone.
+pub(super) fn is_note(path: &Path) -> bool {
+    path.parts().all(|part| check_name(part.as_ref()).is_ok())
 }
 
 #[cfg(test)]

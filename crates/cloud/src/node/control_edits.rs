@@ -56,6 +56,7 @@ impl Cloud {
                 author,
                 verdict,
                 deletion: None,
+                confirmed_unix_ms: None,
                 subject: subject.clone(),
             })
         };

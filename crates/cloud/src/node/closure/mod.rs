@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use revocations::PendingRevocation;
 pub(super) use revocations::REVOCATIONS;
 pub(crate) use revocations::Revokee;
-use scratch::Scratch;
+pub(super) use scratch::Scratch;
 use tokio::time::{Instant, sleep};
 
 use super::Cloud;
@@ -56,8 +56,10 @@ impl Cloud {
     /// Has a node that starts find out whether the cloud is closed, before it publishes anything.
     pub(super) async fn look_for_closure(&self) -> Result<()> {
         self.load_sightings();
-        // The evidence may have been removed by hand.
-        if !self.read_pending_revocations().await?.is_empty() {
+        // A backup has no evidence, and it may have been removed by hand.
+        let pending = self.read_pending_revocations().await?;
+        if !pending.is_empty() {
+            *self.closure.revocations.lock() = pending;
             self.context.sightings.doubt(self.harmless_sighting());
         }
         self.read_stored_evidence().await?;
@@ -201,7 +203,7 @@ impl Cloud {
             return Err(Error::unrestored());
         }
         if lost.is_empty() {
-            Box::pin(self.log_pending_revocations()).await?;
+            Box::pin(self.log_revocations_once_log_is_back()).await?;
         }
         for harmless in doubted.iter().filter(|sighting| !lost.contains(sighting)) {
             self.context.sightings.dismiss(harmless);

@@ -5,10 +5,11 @@
 //! evidence, and is logged before the cloud opens.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_protocol::Digest;
 use cellsync_protocol::v2::LogPosition;
-use cellsync_region::verdicts::Remembers;
+use cellsync_region::verdicts::{Remembers, Verdict};
 use cellsync_region::{Author, Ticket};
 use cellsync_store::log::{Slot, State, Tip};
 use cellsync_store::stored;
@@ -17,13 +18,16 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{LEASE, PARALLEL_CHECKS};
+use super::{CONTROL_LOG, LEASE, PARALLEL_CHECKS};
 use crate::control::{Control, Edit, Entry, Subject};
 use crate::node::Cloud;
 use crate::requests::Attempt;
 use crate::{Error, Result};
 
 pub(in crate::node) const REVOCATIONS: &str = "revocations";
+/// A log that has not changed for this long is no longer being put back.
+const QUIET_TIME: Duration = Duration::from_secs(2);
+const MOST_WAITS: usize = 3;
 
 /// Whose access a request ends. A name also stands for what the lost slots have issued under it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +42,7 @@ pub(super) struct PendingRevocation {
     /// The end of the control log when it was made.
     since: LogPosition,
     author: Author,
+    unix_ms: u64,
     revokee: Revokee,
     /// The hashes of the keys that it was known to end.
     keys: Vec<Digest>,
@@ -55,6 +60,18 @@ impl Revokee {
 impl PendingRevocation {
     fn path(&self) -> Path {
         Path::from(REVOCATIONS).join(self.request.to_string())
+    }
+
+    /// What logs it after `control`.
+    fn entry(&self, control: &Control) -> Entry {
+        Entry {
+            edits: control.keeping_moves(self.edits(control)),
+            author: Some(self.author),
+            verdict: Some(Verdict { request: self.request, version: Some(0) }),
+            subject: self.revokee.subject(),
+            confirmed_unix_ms: Some(self.unix_ms),
+            ..Entry::default()
+        }
     }
 
     fn edits(&self, control: &Control) -> Vec<Edit> {
@@ -94,7 +111,8 @@ impl Cloud {
         let key = |edit: &Edit| if let Edit::Key(hash, _) = edit { Some(*hash) } else { None };
         let keys = edits.iter().filter_map(key).collect();
         let (Ticket { request, author, .. }, since) = (attempt.ticket, tip.position());
-        let pending = PendingRevocation { request, since, author, revokee, keys };
+        let unix_ms = self.context.host.clock.unix_ms();
+        let pending = PendingRevocation { request, since, author, unix_ms, revokee, keys };
         self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
         // Nodes of 0.3.0 heed only the log.
         if !self.cluster.is_of_one_release() {
@@ -103,7 +121,7 @@ impl Cloud {
         sleep(LEASE).await;
         // Whoever opens the cloud after this check finds the revocation.
         match self.check_open().await {
-            Ok(()) => self.log_pending_revocations().await?,
+            Ok(()) => self.log_revocations_once_log_is_back().await?,
             Err(Error::RestoreNeeded(_)) => {}
             Err(error) => return Err(error),
         }
@@ -126,6 +144,30 @@ impl Cloud {
         tip
     }
 
+    /// The entries that `control` is yet to get, each with its request.
+    pub(in crate::node) fn pending_entries(&self, control: &Control) -> Vec<(Digest, Entry)> {
+        let all = self.closure.revocations.lock();
+        let unlogged = all.iter().filter(|pending| control.recall(pending.request).is_none());
+        unlogged.map(|pending| (pending.request, pending.entry(control))).collect()
+    }
+
+    /// The slots that were witnessed may be only the first of those that an operator is putting back.
+    pub(super) async fn log_revocations_once_log_is_back(&self) -> Result<()> {
+        if self.read_pending_revocations().await?.is_empty() {
+            self.closure.revocations.lock().clear();
+            return Ok(());
+        }
+        let (store, log) = (&self.context.store, Path::from(CONTROL_LOG));
+        let mut objects = store.list(&log).await?;
+        for _ in 0..MOST_WAITS {
+            sleep(QUIET_TIME).await;
+            if std::mem::replace(&mut objects, store.list(&log).await?) == objects {
+                return self.log_pending_revocations().await;
+            }
+        }
+        Err(Error::RestoreNeeded("the cloud opens once all its lost objects are back".into()))
+    }
+
     /// Moves the pending revocations into the control log, each once.
     pub(in crate::node) async fn log_pending_revocations(&self) -> Result<()> {
         let all = self.read_pending_revocations().await?;
@@ -138,9 +180,7 @@ impl Cloud {
                 continue;
             }
             let ticket = Ticket { request, since_slot, author };
-            let attempt = Attempt { ticket, earlier: None, is_repeatable: true };
-            self.edit_subject(attempt, pending.revokee.subject(), |it| Ok(pending.edits(it)))
-                .await?;
+            self.append_entry(Some(ticket), |control| Ok(pending.entry(control))).await?;
         }
         if !all.is_empty() {
             // By then no node trusts a read of the log that lacks them.

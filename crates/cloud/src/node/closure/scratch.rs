@@ -3,6 +3,7 @@
 //! Its reads need both. But in the store, the new slots would take the names of lost ones, which
 //! could then not be put back. So they stay in the node's memory, and are dropped as the cloud opens.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ pub(crate) struct Scratch {
     pub context: Arc<Context>,
     pub cache: PathBuf,
     pub audit: AuditLog,
+    /// The requests of the pending revocations that `audit` has.
+    pub audited: tokio::sync::Mutex<BTreeSet<Digest>>,
     pub vectors: Mutex<Option<Arc<Vectors>>>,
 }
 
@@ -39,7 +42,13 @@ impl Cloud {
                 tracing::warn!(%error, "couldn't make a folder in the cache");
             }
             let audit = AuditLog::new(context.clone());
-            Arc::new(Scratch { context, cache, audit, vectors: Mutex::default() })
+            Arc::new(Scratch {
+                context,
+                cache,
+                audit,
+                audited: Default::default(),
+                vectors: Mutex::default(),
+            })
         });
     }
 

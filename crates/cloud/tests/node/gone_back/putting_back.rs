@@ -82,6 +82,7 @@ async fn a_closed_clouds_revocations_hold_once_the_lost_objects_are_back() {
 async fn a_closed_clouds_revocations_outlast_a_backup_and_a_restore() {
     let incident = Incident::stage().await;
     let copy = incident.closed.backup_by_command(&incident.nodes[0]).await.start_idle().await;
+    assert_eq!(copy.with_key(&incident.key).ask("GET /v1/collection", Value::Null).await.0, 401);
     copy.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     incident.check_shut_out(&copy).await;
 
@@ -111,6 +112,7 @@ async fn a_closed_cloud_answers_reads_without_storing_an_edition_or_a_slot_of_th
     let before = derived().await;
     for node in [&node, &snapshot.start().await] {
         node.get("/v1/regions/north/records/unpublished").await;
+        assert_eq!(node.send_bytes("GET /v1/regions/north/bundle", ()).await.status(), 503);
         let query = json!({"vector": vector("unpublished"), "k": 1});
         let found = node.ok("POST /v1/regions/north/search", query).await;
         assert_eq!(ids(&found["hits"]), ["unpublished"]);
@@ -125,4 +127,43 @@ async fn a_closed_cloud_answers_reads_without_storing_an_edition_or_a_slot_of_th
     assert_eq!(node.region("north").await.1, 6);
     assert_eq!(node.get("/v1/audit").await.to_string().matches("change").count(), 6);
     assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_revocation_is_logged_while_slots_that_nobody_has_witnessed_are_coming_back() {
+    let incident = Incident::stage().await;
+    let Incident { lost, closed, nodes, .. } = &incident;
+    let (witnessed, node) = (lost.backup(), lost.start_idle().await);
+    for number in 0..30 {
+        Tablet::enroll(&node, &format!("unseen-{number}"), "north").await;
+    }
+    put_back(&witnessed, closed, false).await;
+    for (name, bytes) in lost
+        .stored("control/slots")
+        .await
+        .into_iter()
+        .skip(witnessed.stored("control/slots").await.len())
+    {
+        wait(1).await;
+        closed.objects.put(&name.into(), bytes.into()).await.unwrap();
+    }
+    wait(10).await;
+    incident.check_shut_out(&nodes[1]).await;
+    nodes[1].upsert("north", &["c"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_audit_lists_a_closed_clouds_wipe_at_once_and_keeps_its_time() {
+    let Incident { lost, closed, nodes: [node, _], .. } = Incident::stage().await;
+    let wipes = async || {
+        let mut entries = node.get("/v1/audit").await["entries"].as_array().unwrap().clone();
+        entries.retain(|entry| entry["action"] == "wipe");
+        entries
+    };
+    let at_once = wipes().await;
+    assert_eq!((at_once.len(), &wipes().await), (1, &at_once));
+    wait(600).await;
+    put_back(&lost, &closed, false).await;
+    node.upsert("north", &["c"]).await;
+    assert_eq!(wipes().await, at_once);
 }

@@ -9,3 +9,5 @@
 **Test.** `a_snapshots_rollback_undoes_the_back_offices_lost_writes_and_no_tablets`.
 
 **Cost.** None.
+
+**That first went too far.** A test of the fix found that a backup's rollback undid a delete of the history that had replaced the backup's. The rule now holds only if the lost store has not been restored since: `a_backups_rollback_undoes_no_delete_of_the_history_that_replaced_it`.

@@ -15,6 +15,7 @@ use cellsync_region::{Author, KeyId};
 use cellsync_server::{ApiError, bearer};
 use cellsync_store::limits::DeviceRateLimiter;
 use cellsync_store::log::Tip;
+use futures::FutureExt;
 
 use super::{Answer, refuse};
 use crate::admission::{ConcurrencyLimit, Permit};
@@ -201,8 +202,17 @@ pub(super) async fn guard(
         return refuse(request, error).await;
     }
     request.extensions_mut().insert(access);
-    let Some(caller) = caller else { return next.run(request).await };
-    let response = caller.asks_for(next.run(request)).await;
+    let is_read = match need {
+        Need::Role(_) => !may_write,
+        Need::Peer => !request.uri().path().ends_with("/publish"),
+        Need::Token => false,
+    };
+    let serve = match is_read {
+        true => Cloud::reading(next.run(request)).left_future(),
+        false => next.run(request).right_future(),
+    };
+    let Some(caller) = caller else { return serve.await };
+    let response = caller.asks_for(serve).await;
     if may_write || response.status().is_server_error() {
         return response;
     }

@@ -75,9 +75,9 @@ impl Cloud {
 
     /// Copies every write that was confirmed before this call, unless the cloud is closed.
     pub async fn update_audit(&self) -> Result<()> {
-        match self.scratch() {
-            Some(_) => Ok(()),
-            None => self.audit.copying.run(|| self.copy_to_audit(&self.audit, Vec::new())).await,
+        match self.awaits_lost_objects() {
+            true => Ok(()),
+            false => self.audit.copying.run(|| self.copy_to_audit(&self.audit, Vec::new())).await,
         }
     }
 

@@ -74,7 +74,9 @@ impl Cloud {
 
     /// Publishes what this node has logged, so that a poll seldom has to wait for it.
     async fn publish_own(&self) -> Result<()> {
-        let Some(tip) = self.control.seen() else { return Ok(()) };
+        let Some(tip) = self.control.seen().filter(|_| !self.awaits_lost_objects()) else {
+            return Ok(());
+        };
         self.for_own_regions(published(&tip.state), "publish", |region| {
             let served = self.served(&tip.state, &region);
             async move {

@@ -210,10 +210,13 @@ impl Run {
             let model = world.model(region);
             let is_whole = !faults.iter().any(|it| it.contains(&format!(" to {region} can't")));
             let is_rollback = |fault: &mut String| {
-                let lacks_version = !is_whole || fault.ends_with("is no longer kept");
+                // Versions expire before the restore, if a node runs on the snapshot, but never during it.
+                let may_lack_version =
+                    has_expired || (fork.has_served && world.sim.elapsed() > world.rollback_window);
+                let lacks_version =
+                    !is_whole || (may_lack_version && fault.ends_with("is no longer kept"));
                 fault.starts_with(&format!("the rollbacks of {region} "))
                     && model.has_rollbacks_after(backup)
-                    && has_expired
                     && lacks_version
             };
             let lacks_rollback = faults.extract_if(.., is_rollback).count() > 0;

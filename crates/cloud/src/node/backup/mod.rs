@@ -40,7 +40,7 @@ use settle::Deferred;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::contents::Kind;
+use super::contents::{Kind, is_note};
 use super::{Cloud, Node, authority};
 use crate::control::Control;
 use crate::requests::claims;
@@ -259,8 +259,8 @@ impl Copier<'_> {
         // So is a revocation, once the control log has it.
         for folder in Kind::Notes.names() {
             let notes = self.list_both(folder.into()).await?;
-            self.note_obsolete(notes.only_copied());
-            self.defer_notes(notes.stored.into_keys().collect()).await?;
+            self.note_obsolete(notes.only_copied().filter(is_note));
+            self.defer_notes(notes.stored.into_keys().filter(is_note).collect()).await?;
         }
         self.lone_log("audit").await?;
         let control = loop {

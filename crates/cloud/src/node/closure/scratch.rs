@@ -15,6 +15,10 @@ use parking_lot::Mutex;
 use crate::audit::AuditLog;
 use crate::node::{Cloud, Vectors};
 
+tokio::task_local! {
+    static IS_READ: ();
+}
+
 /// What a closed node uses in place of its own parts of the same names.
 pub(crate) struct Scratch {
     pub context: Arc<Context>,
@@ -26,9 +30,20 @@ pub(crate) struct Scratch {
 }
 
 impl Cloud {
-    /// There is one while the node knows the cloud to be closed, unless it is restoring that.
+    /// Does a `read`, which may use the scratch. No other work may: a collection or a write would take
+    /// for stored what is only in memory.
+    pub fn reading<F: Future>(read: F) -> impl Future<Output = F::Output> {
+        IS_READ.scope((), read)
+    }
+
+    /// There is one for a [read](Cloud::reading), while the node knows the cloud to be closed.
     pub(in crate::node) fn scratch(&self) -> Option<Arc<Scratch>> {
-        self.closure.scratch.lock().clone().filter(|_| !self.context.has_claim())
+        IS_READ.try_with(|()| self.closure.scratch.lock().clone()).ok().flatten()
+    }
+
+    /// Whether the node's last verdict was that lost objects may yet be put back.
+    pub(in crate::node) fn awaits_lost_objects(&self) -> bool {
+        self.closure.scratch.lock().is_some()
     }
 
     pub(super) fn begin_scratch(&self) {

@@ -167,3 +167,30 @@ async fn the_audit_lists_a_closed_clouds_wipe_at_once_and_keeps_its_time() {
     node.upsert("north", &["c"]).await;
     assert_eq!(wipes().await, at_once);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_that_the_closure_overtakes_erases_no_slot_that_only_memory_has_published() {
+    let lost = Cluster::new(Tuning {
+        store_timeout: seconds(3600),
+        publish_interval: seconds(36_000),
+        ..Tuning::tiny()
+    });
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "south").await;
+    for id in ["a", "b"] {
+        node.upsert("north", &[id]).await;
+    }
+    let snapshot = lost.backup();
+    Tablet::enroll(&node, "u", "south").await;
+    let seen = witnesses(&tablet, &node).await;
+
+    let node = snapshot.start_idle().await;
+    *node.link.slow_listing.lock() = Some(("published", seconds(300)));
+    tokio::spawn(node.node.background());
+    wait(200).await;
+    *node.link.slow_listing.lock() = None;
+    assert_eq!(poll(&tablet, &node, &seen).await, closed());
+    wait(600).await;
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    assert_eq!(node.region("north").await.1, 2);
+}

@@ -83,3 +83,23 @@ async fn no_version_that_a_tablet_claims_takes_the_cloud_beyond_a_later_restore(
         assert!(older.region("north").await.0 > held);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_rollback_undoes_no_delete_of_the_history_that_replaced_it() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    let good = node.upsert("north", &["a", "b"]).await;
+    node.region("north").await;
+    let second = first.backup();
+    node.upsert("north", &["mistake"]).await;
+    node.ok(ROLL_BACK, json!({"version": good})).await;
+    let backup = first.backup_by_command(&node).await;
+
+    let node = second.start_idle().await;
+    node.ok(CHANGE, json!({"delete": ["b"]})).await;
+    restore(&node, &first, false).await.unwrap();
+    wait(60).await;
+    let node = backup.start_idle().await;
+    restore(&node, &second, false).await.unwrap();
+    assert_eq!(present(&node, "a b mistake").await, "a");
+}

@@ -68,6 +68,8 @@ struct Progress {
     origins: OrdMap<u64, u64>,
     /// The versions that they went back to.
     refused_rollbacks: Vec<u64>,
+    /// The same for those whose versions the restored store has collected.
+    expired_rollbacks: Vec<u64>,
     /// Whether the lost store has deleted the region, which no rollback undoes.
     is_past_deletion: bool,
     /// The version of the restored store's rollback that has undone a lost delete or rollback.
@@ -123,6 +125,9 @@ impl Cloud {
         for to in &salvage.progress.refused_rollbacks {
             let cause = format!("the one to version {to} may undo too much, as {since}");
             report.note_loss(&rollbacks_of(name), cause)?;
+        }
+        for to in &salvage.progress.expired_rollbacks {
+            report.note_loss(&rollbacks_of(name), format!("version {to} is no longer kept"))?;
         }
         if is_rehearsal {
             return Ok(());
@@ -282,7 +287,8 @@ impl Salvage<'_> {
 
     /// The version that the restored store was rolled back to, if that undoes the next lost admin write.
     fn rolled_back_to(&self, progress: &Progress) -> Option<u64> {
-        let is_reached = !progress.is_past_own && !progress.is_past_deletion;
+        // A lost store that was restored since has gone on after that rollback.
+        let is_reached = !(self.is_older || self.lost.was_restored || progress.is_past_deletion);
         self.own.rollback_past(self.lost.fork_version.filter(|_| is_reached)?)
     }
 

@@ -82,6 +82,10 @@ impl Salvage<'_> {
                 if to >= until.min(fork) || is_done {
                     return Ok(None);
                 }
+                if !self.keeps(to).await? {
+                    progress.expired_rollbacks.push(to);
+                    return Ok(None);
+                }
                 // The writes of a history that the lost store had replaced are neither's to keep.
                 let is_unclear = progress.is_past_own && self.has_office_written(self.fork).await?;
                 (!is_unclear).then(|| Undo { to, until: until.min(fork) })
@@ -89,6 +93,12 @@ impl Salvage<'_> {
         };
         progress.refused_rollbacks.extend(step.is_none().then_some(to));
         Ok(step)
+    }
+
+    async fn keeps(&self, version: u64) -> Result<bool> {
+        let Some(served) = &self.served else { return Ok(true) };
+        Ok(version >= served.publication.published(u64::MAX).await?.manifest.version
+            || served.publication.keeps(version, &served.replay).await?)
     }
 
     async fn has_office_written(&self, after_slot: u64) -> Result<bool> {

@@ -10,7 +10,7 @@ use cellsync_protocol::Digest;
 use cellsync_region::KeyId;
 use cellsync_store::context::{Context, Moment};
 use cellsync_store::log::{Coalesced, Log, State};
-use cellsync_store::stored::same_layout;
+use cellsync_store::stored::{Layout, same_layout};
 use cellsync_store::{Format, stored};
 use futures::{StreamExt, TryStreamExt, stream};
 use imbl::{OrdMap, Vector};
@@ -90,7 +90,20 @@ impl Round {
     }
 }
 
-same_layout!(Copied, Round);
+same_layout!(Copied);
+
+/// In formats 1 to 3 a slot's own fields follow its entry's, so there is no room for more.
+impl Layout for Round {
+    type Old = (u64, Vec<(String, u64)>, Vec<Digest>, Vec<Event>, Option<u64>);
+
+    fn from_old((control_slot, region_slots, notes, events, common_slot): Self::Old) -> Round {
+        Round { control_slot, region_slots, notes, events, common_slot, ..Round::default() }
+    }
+
+    fn to_old(&self) -> Option<impl Serialize> {
+        Some((self.control_slot, &self.region_slots, &self.notes, &self.events, self.common_slot))
+    }
+}
 
 impl State for Copied {
     type Entry = Round;

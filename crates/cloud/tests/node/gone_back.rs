@@ -153,7 +153,8 @@ async fn a_node_that_restarts_finds_out_by_its_cache_unless_it_serves_another_st
 async fn a_witness_that_is_altered_or_of_an_earlier_history_or_a_drill_closes_nothing() {
     let (cluster, lost, tablet, snapshot) = cloud().await;
     let sound = witnesses(&tablet, &lost).await.remove(0);
-    let alterations: [fn(&mut Witness); 4] = [
+    let alterations: [fn(&mut Witness); 5] = [
+        |witness| witness.history.version += 1,
         |witness| witness.position.slot += 1,
         |witness| witness.control.slot += 1,
         |witness| witness.position.digest.0[0] ^= 1,
@@ -169,6 +170,10 @@ async fn a_witness_that_is_altered_or_of_an_earlier_history_or_a_drill_closes_no
     let restored = snapshot.start_idle().await;
     restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     assert!(is_served(&tablet, &restored, &seen).await);
+    let present = witnesses(&tablet, &restored).await[0].history;
+    for history in [present, v2::HistoryId { version: present.version + 1, ..present }] {
+        assert!(is_served(&tablet, &restored, &[Witness { history, ..seen[0].clone() }]).await);
+    }
 
     let drill = cluster.backup_by_command(&lost).await.start_idle().await;
     drill.ok("POST /v1/restore", json!({"drill": true})).await;

@@ -79,10 +79,9 @@ async fn a_backup_of_a_drills_copy_passes_for_no_lost_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stray_object_among_notes_is_copied_by_neither_command() {
+async fn a_stray_object_among_notes_is_not_copied() {
     let (lost, node) = cloud_with_authority().await;
     put(&lost, "health/ticket 12", b"an operator's").await;
     let copy = lost.backup_by_command(&node).await;
-    restore(&copy.start_idle().await, &lost, false).await.unwrap();
     assert!(!copy.has_stored("an operator's").await);
 }

@@ -13,3 +13,7 @@ Reading every comma and point both ways was not done: `4kV` would again find `0,
 **Test.** `a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways`, `marks_that_spell_nothing_hide_no_word` and `text_and_match_answer_as_a_plain_model_of_the_manual_does`.
 
 **Cost.** `50` finds a bare `12,50`, and `5kV` finds `AC10,5kV`. Tablets make their word index again, with no download.
+
+**What the first fix broke.** An independent test of it found that `25 °C` passed `21,25 °C`, as only a few letters counted as a unit, and that `13800` missed `13,800/480 V`, as one reading served both lists and thousands.
+Now anything but a stop word or the end of a phrase may be a unit, and thousands have a reading of their own. So `101` still misses `poles 98,101 replaced`, which has the form of `13,800 volts`.
+The tests are `a_number_with_a_unit_or_a_currency_is_no_list` and `thousands_are_found_inside_a_longer_word`.

@@ -1,5 +1,8 @@
 //! Points and commas between digits.
 
+use icu_properties::CodePointMapData;
+use icu_properties::props::GeneralCategory;
+
 use super::fold::{Class, Gap};
 use super::split::STOP_WORDS;
 
@@ -29,17 +32,21 @@ pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
         && !later().is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether `text` starts with what may be a unit: letters, or after a space up to three of them.
-fn starts_with_unit(text: &str) -> bool {
-    let spaced = text.strip_prefix(' ').unwrap_or_default();
-    let word = &spaced[..spaced.len() - spaced.trim_start_matches(is_letter).len()];
-    let is_prose = STOP_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word));
-    text.starts_with(is_letter) || (1..=3).contains(&word.chars().count()) && !is_prose
+/// Whether a number between `lead` and `rest` surely has no unit and no currency.
+fn is_bare(lead: &str, rest: &str) -> bool {
+    let is_currency =
+        |it| CodePointMapData::<GeneralCategory>::new().get(it) == GeneralCategory::CurrencySymbol;
+    let rest = rest.trim_start_matches(' ');
+    let word = &rest[..rest.len() - rest.trim_start_matches(is_letter).len()];
+    let is_prose = STOP_WORDS.iter().any(|&it| it != "in" && it.eq_ignore_ascii_case(word));
+    let is_last = rest.is_empty() || rest.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
+    (is_prose || is_last) && !lead.ends_with(is_letter) && !lead.trim_end().ends_with(is_currency)
 }
 
-/// `text` without the decimal points that may as well be something else, if it has any.
-pub(super) fn second_reading(text: &str) -> Option<String> {
-    let (mut reading, mut copied) = (String::new(), 0);
+/// `text` without the commas that may group thousands, and `text` with spaces for the decimal points
+/// that may part two numbers. Either is left out if it has none.
+pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
+    let (mut grouping, mut parting) = (Vec::new(), Vec::new());
     let points = text.match_indices(['.', ',']).filter(|&(at, _)| is_decimal_point(text, at));
     for (at, point) in points {
         let lead = text[..at].trim_end_matches(is_digit);
@@ -59,24 +66,26 @@ pub(super) fn second_reading(text: &str) -> Option<String> {
         // As in `TX12,11kV`, but not in `3x25,4mm`.
         let follows_code =
             letters > 0 && letters + digits >= 3 && !before_letters.ends_with(is_digit);
-        let may_be_list = !starts_with_unit(rest) && !text[at + 1..].starts_with('0');
-        let instead = match (point, digits, decimals) {
+        let may_be_list = is_bare(lead, rest) && !text[at + 1..].starts_with('0');
+        let may_part = match (point, digits, decimals) {
             _ if whole == "0" => continue,
-            // A list or thousands, as in `132,000` and `98,101`.
-            (",", 3, 3) => ";",
-            (",", 2, 3) if may_be_list => ";",
-            (",", ..3, 3) if follows_code || ends_code => ";",
-            // Thousands, as in `1,500`.
-            (",", ..3, 3) => "",
-            // A list, as in `7613,8` and `12,13`.
-            (",", 4.., _) | (",", _, 4..) => " ",
-            (",", 2 | 3, 2) if may_be_list => " ",
-            (",", ..) if follows_code => " ",
-            _ if ends_code || is_in_file_name => " ",
-            _ => continue,
+            // As in `230,400V` and `7613,8`.
+            (",", 3, 3) | (",", 4.., _) | (",", _, 4..) => true,
+            // As in `98,101`.
+            (",", 2 | 3, 2 | 3) if may_be_list => true,
+            // As in `TX12,110kV`, but not in `USD1,500`.
+            (",", _, 3) => (follows_code || ends_code) && rest.starts_with(is_letter),
+            (",", ..) if follows_code => true,
+            _ => ends_code || is_in_file_name,
         };
-        reading.extend([&text[copied..at], instead]);
-        copied = at + 1;
+        parting.extend(may_part.then_some(at));
+        grouping.extend(matches!((point, digits, decimals), (",", ..=3, 3)).then_some(at));
     }
-    (copied > 0).then(|| reading + &text[copied..])
+    let edits =
+        [(grouping, ""), (parting, " ")].into_iter().filter(|(points, _)| !points.is_empty());
+    edits.map(|(points, instead)| {
+        let starts = [0].into_iter().chain(points.iter().map(|at| at + 1));
+        let ends = points.iter().copied().chain([text.len()]);
+        Vec::from_iter(starts.zip(ends).map(|(start, end)| &text[start..end])).join(instead)
+    })
 }

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use super::decimals::{is_decimal_point, second_reading};
+use super::decimals::{is_decimal_point, other_readings};
 use super::fold::{Class, Gap, ZERO_WIDTH_SPACE, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
@@ -46,11 +46,11 @@ impl Split {
     }
 
     /// Splits each reading of a payload's string. A zero-width space is read as a space and as
-    /// nothing, and a few numbers have a [`second_reading`].
+    /// nothing, and a few numbers have [`other_readings`].
     fn for_each_reading(text: &str, mut read: impl FnMut(&Split)) {
         let mut read_numbers = |plain: &str| {
             Split::with_plain(plain, &mut read);
-            second_reading(plain).inspect(|second| Split::with_plain(second, &mut read));
+            other_readings(plain).for_each(|other| Split::with_plain(&other, &mut read));
         };
         let plain = without_accents(text);
         if plain.contains(ZERO_WIDTH_SPACE) {

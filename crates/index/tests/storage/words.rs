@@ -447,6 +447,26 @@ fn a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways() {
 }
 
 #[test]
+fn a_number_with_a_unit_or_a_currency_is_no_list() {
+    for note in
+        ["21,25 °C", "21,25%", "21,25 kvar", "21,25 in", "21,25\u{a0}€", "€ 21,25", "21,25/h"]
+    {
+        assert_matches(note, &["21.25"], &["21", "25"]);
+    }
+    for note in ["13,800 volts", "$13,800", "USD13,800", "13,800-volt", "13,800/480 V"] {
+        assert_matches(note, &["13800"], &["13", "800"]);
+    }
+}
+
+#[test]
+fn thousands_are_found_inside_a_longer_word() {
+    for note in ["load=13,800", "No.13,800", "34,500-13,800 V", "13,800/7,200V"] {
+        assert_matches(note, &["13800"], &[]);
+    }
+    assert_matches("132,000/480 V", &["132000"], &[]);
+}
+
+#[test]
 fn match_needs_the_characters_of_a_script_with_no_spaces_side_by_side() {
     assert_matches("高电压，低电流", &["高电压", "低电流", "电流 高"], &["高电流", "电压低"]);
     assert_matches("เสาเสียหาย", &["เสา", "เสียหาย"], &["สาย"]);

@@ -104,8 +104,7 @@ async fn preview(
     let Row { id, vector, payload, .. } = input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
         Err(error) if error.status().is_some_and(|status| status == 404) => false,
-        // Held captures aren't counted. They take a device, and enrolling that has fixed the `dim`.
-        outcome => outcome?.count > 0 || !ask(cloud.status()).await?.devices.is_empty(),
+        outcome => outcome?.count > 0 || has_had_captures(cloud, region).await?,
     };
     // With nothing to compare them to, no part is sent: the first would fix the collection's `dim`.
     let ImportPreview { added, changed, unchanged } = if has_records {
@@ -125,6 +124,12 @@ async fn preview(
          an import into {region} would add {counts}",
         vector.len()
     ))
+}
+
+/// Held ones are in no count of records, and yet an import may overwrite them.
+async fn has_had_captures(cloud: &Client, region: &str) -> Result<bool> {
+    let regions = ask(cloud.status()).await?.regions;
+    Ok(regions.iter().any(|it| it.name == region && it.confirmed_captures > 0))
 }
 
 /// How much a file holds.

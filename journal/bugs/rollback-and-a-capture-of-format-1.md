@@ -10,4 +10,4 @@
 
 **Tests.** `no_receipt_ends_a_held_capture_while_a_rollback_has_undone_all_that_ended_it`.
 
-**Cost.** That step is a comparison. A rollback that 0.3.0 publishes neither masks nor unmasks, nor does one that a restore logs after a snapshot's own writes. Receipts that are made again from the log lose their masks.
+**Cost.** That step is a comparison. A rollback that 0.3.0 publishes neither masks nor unmasks, nor does one that a restore logs after a snapshot's own writes.

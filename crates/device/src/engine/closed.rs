@@ -109,7 +109,10 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
     let has_ended = |slot: &Slot| matches!(slot.state, EndedByCloud | Replaced);
     // An import takes each id once, so of two regions' captures with one key the later is written.
     let is_followed = |slot: &Slot| {
-        let mut others = table.homes().filter_map(|(_, home)| home.adds.newest(slot.key));
+        let mut others = table.homes().filter_map(|(_, home)| {
+            // An earlier release's times don't compare with another region's.
+            home.adds.newest(slot.key).filter(|it| it.number > home.facts.converted_through)
+        });
         others.any(|other| other.time > slot.time && !other.is_expired && !has_ended(other))
     };
     for log in &logs {

@@ -159,6 +159,8 @@ impl Region {
     /// adds that the first `confirmed` confirmations covered, and that are still live, are held.
     pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {
         let state = &mut self.state();
+        // It may have become a write region since its records were shown.
+        state.renew_expired_deletes();
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
         let held = manifest.filter(|it| it.version == version).map(Manifest::held);
         let (store_ms, home) = (state.table.clock.now.store_ms, state.home_mut());

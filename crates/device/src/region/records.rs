@@ -80,7 +80,7 @@ impl Records {
 
 impl State<'_> {
     /// Has the expired deletes sent again whose records the region still has.
-    fn renew_expired_deletes(&mut self) {
+    pub(super) fn renew_expired_deletes(&mut self) {
         let Some(Shown { whole, hidden, .. }) = &self.records.shown else { return };
         let Region { name, context, .. } = self.region;
         if !hidden.iter().any(|&key| self.table.hides_by_expired_delete(name, key)) {

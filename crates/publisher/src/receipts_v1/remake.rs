@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellsync_codec::Key;
 use cellsync_protocol::v1::Receipt;
 use cellsync_protocol::{Digest, split_capture_id};
-use cellsync_region::history::{Change, Commit, History};
+use cellsync_region::Undone;
+use cellsync_region::history::{Change, Commit, History, RawRecord, Undo};
 use cellsync_store::Result;
 use futures::TryStreamExt;
 
+use super::undo::{REREAD, masking};
 use super::{KNOWN, NewReceipts, mark_held, no_receipts, shared_id};
 use crate::Publication;
 use crate::import::read_staged;
@@ -41,6 +43,7 @@ pub async fn remake(
     let mut replayed = ReplayedReceipts::default();
     replayed.new.known = Some(devices.keys().copied().collect());
     replayed.read_log(region, snapshot, history).await?;
+    replayed.mask_undone();
 
     let mut tree = snapshot.trees.receipts_v1.sound_blocks(writer).await?;
     let mut edits = Edits::new();
@@ -87,6 +90,10 @@ struct ReplayedReceipts {
     written: BTreeSet<IdHash>,
     /// The versions at which the back office has deleted devices' ids.
     deleted: BTreeMap<String, u64>,
+    /// The receipts of the back office's writes: each one's version, its entry, and its place there.
+    by_back_office: Vec<(u64, (Key, u64), usize)>,
+    /// The version that each rollback made, and the one that it went back to.
+    rollbacks: Vec<(u64, u64)>,
 }
 
 impl ReplayedReceipts {
@@ -137,11 +144,16 @@ impl ReplayedReceipts {
             let is_first_write = change.id().is_some_and(|id| self.note_written(id));
             let replaces = shared_id(change).is_some() && !(is_first_write && knows_all_writes);
             self.new.take_in(logged, version, replaces);
+            if let Change::Upsert(RawRecord { id, .. }) | Change::Delete(id) = change {
+                self.note_by_back_office(id, logged.version, version);
+            }
             match change {
                 Change::Delete(id) if split_capture_id(id).is_some() => {
                     self.deleted.insert(id.clone(), logged.version);
                 }
                 Change::Rollback(undo) => {
+                    self.rollbacks
+                        .extend((*undo == Undo::to(undo.to)).then_some((version, undo.to)));
                     for (id, _) in self.deleted.iter().filter(|(_, at)| **at > undo.to) {
                         self.new.tell_owner(id, Receipt::revived(Key::of(id)), version);
                     }
@@ -172,9 +184,35 @@ impl ReplayedReceipts {
                 let Original { id, .. } = decode(&row)?;
                 self.note_written(id);
                 self.new.touched(id, version);
+                self.note_by_back_office(id, version, version);
             }
         }
         Ok(())
+    }
+
+    /// Notes that the last receipt in the `entry` of that version is of a write to `id` at `version`.
+    fn note_by_back_office(&mut self, id: &str, version: u64, entry: u64) {
+        if let Some(name) = split_capture_id(id).map(|(device, _)| (Key::of(device), entry))
+            && let Some(receipts) = self.new.receipts.get(&name)
+        {
+            self.by_back_office.push((version, name, receipts.len() - 1));
+        }
+    }
+
+    /// Does to the receipts what the rollbacks had done.
+    fn mask_undone(&mut self) {
+        let (undone, mut rereads) = (Undone::by(&self.rollbacks), BTreeSet::new());
+        for &(version, name, at) in self.by_back_office.iter().rev() {
+            let receipts = self.new.receipts.entry(name).or_default();
+            if let (Receipt::Touched(key), true) = (receipts[at], undone.has(version)) {
+                receipts.splice(at..=at, masking(key));
+            }
+            let later = self.rollbacks.iter().filter(|(made, _)| *made > version);
+            rereads.extend(later.map(|&(made, _)| (name.0, made)));
+        }
+        for name in rereads {
+            self.new.receipts.entry(name).or_default().push(Receipt::Touched(REREAD));
+        }
     }
 
     /// Says whether `id` is a device's, and is written for the first time.

@@ -19,7 +19,7 @@ use crate::storage::{Blobs, Edits, Entry, decode, encode, unless_damaged};
 /// It stands before a masked receipt, whose key it is mixed into.
 const MASK: Key = Key(u64::from_le_bytes(*b"undone.."));
 /// It is among the receipts of a rollback that has changed earlier ones.
-const REREAD: Key = Key(u64::from_le_bytes(*b"reread.."));
+pub(super) const REREAD: Key = Key(u64::from_le_bytes(*b"reread.."));
 
 /// The ids that have a write which a rollback leaves in force, after the snapshot that it starts from.
 #[derive(Default)]
@@ -74,6 +74,23 @@ fn unmask(entry: &[u8]) -> Result<(Vec<Receipt>, BTreeMap<Key, usize>)> {
     Ok((receipts, masked))
 }
 
+/// What stands in the place of a key's receipt while that is undone.
+pub(super) fn masking(key: Key) -> [Receipt; 2] {
+    [MASK, Key(key.0 ^ MASK.0)].map(Receipt::Touched)
+}
+
+/// Those of `receipts` that a tablet acts on.
+#[cfg(test)]
+pub fn without_masked(receipts: &[Receipt]) -> Vec<Receipt> {
+    let mut kept = Vec::new();
+    for &receipt in receipts.iter().filter(|it| **it != Receipt::Touched(REREAD)) {
+        if kept.pop_if(|last| *last == Receipt::Touched(MASK)).is_none() {
+            kept.push(receipt);
+        }
+    }
+    kept
+}
+
 /// Masks so many of each key's last receipts as are `undone`.
 fn mask(receipts: Vec<Receipt>, undone: impl Fn(Key) -> usize) -> Vec<Receipt> {
     let (mut due, mut masked) = (BTreeMap::new(), Vec::new());
@@ -82,7 +99,7 @@ fn mask(receipts: Vec<Receipt>, undone: impl Fn(Key) -> usize) -> Vec<Receipt> {
             && let count @ 1.. = due.entry(key).or_insert_with(|| undone(key))
         {
             *count -= 1;
-            masked.extend([Key(key.0 ^ MASK.0), MASK].map(Receipt::Touched));
+            masked.extend(masking(key).into_iter().rev());
         } else {
             masked.push(receipt);
         }

@@ -56,6 +56,10 @@ struct Model {
     versions: BTreeMap<u64, BTreeMap<String, RawRecord>>,
     /// Each device's receipts, with their versions.
     receipts: BTreeMap<String, Vec<(u64, Receipt)>>,
+    /// The places among a device's receipts of those that a rollback can undo.
+    by_back_office: BTreeMap<String, Vec<usize>>,
+    /// The version that each made, and the one that it went back to.
+    rollbacks: Vec<(u64, u64)>,
 }
 
 /// The model, as the log that a publisher reads.
@@ -94,6 +98,12 @@ impl Model {
     fn log(&mut self, changes: Vec<Change>, imported: Vec<RawRecord>) {
         let version = self.version + if changes == [Change::Restore] { 1000 } else { 1 };
         for change in changes.iter().cloned().chain(imported.into_iter().map(Change::Upsert)) {
+            if let Change::Upsert(RawRecord { id, .. }) | Change::Delete(id) = &change
+                && let Some((device, _)) = id.split_once('/')
+                && let Some(receipts) = self.receipts.get(device)
+            {
+                self.by_back_office.entry(device.into()).or_default().push(receipts.len());
+            }
             match change {
                 Change::Upsert(given) => {
                     self.touch(&given.id, version);
@@ -134,6 +144,7 @@ impl Model {
     }
 
     fn roll_back(&mut self, to: u64, version: u64) {
+        self.rollbacks.push((version, to));
         let before = std::mem::take(&mut self.records);
         self.records =
             self.versions.range(..=to).next_back().map(|v| v.1.clone()).unwrap_or_default();
@@ -149,6 +160,24 @@ impl Model {
         for id in BTreeMap::from_iter(revived.map(|id| (IdHash::of(id), id.clone()))).values() {
             self.tell_owner(id, Receipt::revived(Key::of(id)), version);
         }
+    }
+
+    /// A device's receipts of some `versions`, less those that are undone `as_of` a version.
+    fn receipts_of(
+        &self,
+        device: &str,
+        versions: std::ops::RangeInclusive<u64>,
+        as_of: u64,
+    ) -> Vec<Receipt> {
+        let rollbacks = &self.rollbacks[..self.rollbacks.partition_point(|it| it.0 <= as_of)];
+        let (undone, places) =
+            (cellsync_region::Undone::by(rollbacks), self.by_back_office.get(device));
+        let is_due = |(at, (version, _)): &(usize, &(u64, Receipt))| {
+            versions.contains(version)
+                && !(undone.has(*version) && places.is_some_and(|it| it.contains(at)))
+        };
+        let all = self.receipts.get(device).into_iter().flatten();
+        all.enumerate().filter(is_due).map(|(_, line)| line.1).collect()
     }
 
     fn touch(&mut self, id: &str, version: u64) {
@@ -328,8 +357,9 @@ impl Tablet {
         }
         self.receipts.retain(|_| !step.restored);
         self.receipts.append(&mut receipts);
+        let after = if step.restored { 0 } else { self.receipts_through };
         self.receipts_through = step.target.version;
-        self.check(&world.model.lock());
+        self.check(&world.model.lock(), after);
         true
     }
 
@@ -349,7 +379,7 @@ impl Tablet {
         }
     }
 
-    fn check(&self, model: &Model) {
+    fn check(&self, model: &Model, after: u64) {
         let view = self.replica.view();
         let version = view.manifest.unwrap().version;
         let records = model.versions.get(&version).cloned().unwrap_or_default();
@@ -364,9 +394,16 @@ impl Tablet {
             view.snapshot.anchors().decode(record.code, &mut held_point).unwrap();
             assert!(space.distance(&given_point, &held_point) < 0.01);
         }
-        let receipts = model.receipts.get(&self.name).into_iter().flatten();
-        let due: Vec<_> = receipts.filter(|line| line.0 <= version).map(|line| line.1).collect();
-        assert_eq!(meaning(&self.receipts), meaning(&due), "{} at version {version}", self.name);
+        let due = |as_of| {
+            let earlier = model.receipts_of(&self.name, 0..=after, version);
+            meaning(&[earlier, model.receipts_of(&self.name, after + 1..=version, as_of)].concat())
+        };
+        // A later rollback may have been published before the last step's receipts were fetched.
+        let mut later = model.rollbacks.iter().filter(|(made, _)| *made > version);
+        let read = meaning(&crate::receipts_v1::without_masked(&self.receipts));
+        if !later.any(|&(made, _)| read == due(made)) {
+            assert_eq!(read, due(version), "{} at version {version}", self.name);
+        }
     }
 }
 

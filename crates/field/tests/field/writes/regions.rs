@@ -86,3 +86,20 @@ async fn a_record_from_before_the_tablets_first_write_takes_its_own_content_and_
     let refusal = tablet.engine.add(&[Capture::new(&other).key("100").payload("100")]).unwrap_err();
     assert_eq!((refusal.kind(), tablet.engine.status().pending), (ErrorKind::Conflict, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_follows_a_wiped_tablet_to_a_region_that_it_has_already() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    site.upsert("s", [("t/100".into(), 100)]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.sync().await;
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    let token = site.token("t", &["r", "s"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.sync().await;
+    assign(&site, &tablet, &["s", "r"]).await;
+    tablet.sync().await;
+    assert_eq!(site.call("GET", "regions/s", Value::Null).await["count"], 0);
+}

@@ -98,11 +98,8 @@ impl Model {
     fn log(&mut self, changes: Vec<Change>, imported: Vec<RawRecord>) {
         let version = self.version + if changes == [Change::Restore] { 1000 } else { 1 };
         for change in changes.iter().cloned().chain(imported.into_iter().map(Change::Upsert)) {
-            if let Change::Upsert(RawRecord { id, .. }) | Change::Delete(id) = &change
-                && let Some((device, _)) = id.split_once('/')
-                && let Some(receipts) = self.receipts.get(device)
-            {
-                self.by_back_office.entry(device.into()).or_default().push(receipts.len());
+            if let Change::Upsert(RawRecord { id, .. }) | Change::Delete(id) = &change {
+                self.note_by_back_office(id);
             }
             match change {
                 Change::Upsert(given) => {
@@ -158,6 +155,7 @@ impl Model {
         }
         let revived = self.records.keys().filter(|id| !before.contains_key(*id));
         for id in BTreeMap::from_iter(revived.map(|id| (IdHash::of(id), id.clone()))).values() {
+            self.note_by_back_office(id);
             self.tell_owner(id, Receipt::revived(Key::of(id)), version);
         }
     }
@@ -172,12 +170,30 @@ impl Model {
         let rollbacks = &self.rollbacks[..self.rollbacks.partition_point(|it| it.0 <= as_of)];
         let (undone, places) =
             (cellsync_region::Undone::by(rollbacks), self.by_back_office.get(device));
-        let is_due = |(at, (version, _)): &(usize, &(u64, Receipt))| {
-            versions.contains(version)
-                && !(undone.has(*version) && places.is_some_and(|it| it.contains(at)))
+        let is_due = |&(at, &(version, receipt)): &(usize, &(u64, Receipt))| {
+            // The device's own later write, which stays, has ended the same captures.
+            let is_followed = |logged: &LoggedChange| {
+                matches!(logged.change, Change::Share(_) | Change::DeviceDelete(_))
+                    && logged.change.id().map(|id| Receipt::Touched(Key::of(id))) == Some(receipt)
+                    && logged.version > version
+                    && (version..=logged.version).all(|it| undone.has(it))
+            };
+            let is_undone = undone.has(version)
+                && places.is_some_and(|it| it.contains(&at))
+                && !self.commits.iter().flat_map(|commit| &commit.changes).any(is_followed);
+            versions.contains(&version) && !is_undone
         };
         let all = self.receipts.get(device).into_iter().flatten();
         all.enumerate().filter(is_due).map(|(_, line)| line.1).collect()
+    }
+
+    /// Notes that the next receipt for `id` is one that a rollback can undo.
+    fn note_by_back_office(&mut self, id: &str) {
+        if let Some((device, _)) = id.split_once('/')
+            && let Some(receipts) = self.receipts.get(device)
+        {
+            self.by_back_office.entry(device.into()).or_default().push(receipts.len());
+        }
     }
 
     fn touch(&mut self, id: &str, version: u64) {

@@ -4,10 +4,12 @@
 //! lacking, and stored that as a revoked key.
 
 use cellsync_protocol::Digest;
+use cellsync_region::Author;
+use cellsync_region::verdicts::Verdict;
 use cellsync_store::stored::Layout;
 use serde::Serialize;
 
-use super::{Control, Edit, Entry};
+use super::{Control, Deletion, Edit, Entry, Subject};
 
 const LACKED_TOKENS: Digest = Digest(*b"lacks its tokens");
 
@@ -27,9 +29,12 @@ impl Layout for Control {
 }
 
 impl Layout for Entry {
-    type Old = Entry;
+    // A slot goes on after its entry, so no later field may be among these.
+    type Old =
+        (Vec<Edit>, Option<Author>, Option<Verdict>, Option<(String, Deletion)>, Option<Subject>);
 
-    fn from_old(mut old: Entry) -> Entry {
+    fn from_old((edits, author, verdict, deletion, subject): Self::Old) -> Entry {
+        let mut old = Entry { edits, author, verdict, deletion, subject, ..Entry::default() };
         for edit in old.edits.iter_mut().filter(|edit| matches!(edit, Edit::Key(LACKED_TOKENS, _)))
         {
             *edit = Edit::MayLackTokens;
@@ -51,7 +56,8 @@ impl Layout for Entry {
                     | Edit::DefaultCaptures(_)
             )
         };
-        self.edits.iter().all(is_old).then_some(self)
+        let Entry { edits, author, verdict, deletion, subject, .. } = self;
+        edits.iter().all(is_old).then_some((edits, author, verdict, deletion, subject))
     }
 }
 

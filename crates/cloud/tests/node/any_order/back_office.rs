@@ -71,6 +71,21 @@ async fn a_copy_in_another_region_outlives_the_older_delete_that_follows_its_dev
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_import_beats_a_delete_that_only_another_region_has_so_far() {
+    let node = Cluster::lone().await;
+    let device = Device::enroll(&node, "south").await;
+    let deletes = [everywhere((1, 1), &[delete("a", 50)])];
+    device.upload(&node, &deletes).await;
+    let mut part = ImportPart::new();
+    part.push("t/a", "7", &vector("a"));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    node.ok("POST /v1/regions/north/import", json!({"parts": [part]})).await;
+    device.move_to(&node, "north").await.upload(&node, &deletes).await;
+    assert_eq!(payload(&node, "north", "t/a").await, 7);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_back_offices_times_are_not_reported_as_the_devices_own() {
     let node = Cluster::lone().await;
     let device = moved_device(&node).await;

@@ -209,6 +209,20 @@ async fn drop_first_ends_the_old_regions_at_once_and_lasts_until_the_device_has_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shorter_list_of_regions_leaves_the_old_one_served_until_the_device_has_the_others() {
+    let node = Cluster::lone().await;
+    let (device, holds) = device_behind_in_north(&node).await;
+    for regions in [json!(["south", "north"]), json!(["south"])] {
+        node.ok("PUT /v1/devices/t", json!({"regions": regions})).await;
+    }
+    assert!(!is_served(&device, &node, &Poll::default()).await);
+    assert!(is_served(&device, &node, &holds).await);
+    let south = device.at("south");
+    south.poll(&node, &south.poll_after_step(&node).await).await;
+    assert!(!is_served(&device, &node, &holds).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shorter_list_of_regions_that_the_device_holds_leaves_no_old_region_served() {
     let node = Cluster::lone().await;
     let (device, holds) = device_behind_in_north(&node).await;

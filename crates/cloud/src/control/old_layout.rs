@@ -71,7 +71,10 @@ mod tests {
     #[test]
     fn the_key_that_stood_for_lacking_tokens_is_read_as_that_and_written_back() {
         let mut control = Control::default();
-        control.apply(1, &Entry::from_old(Entry::of(vec![Edit::Key(LACKED_TOKENS, None)])));
+        control.apply(
+            1,
+            &Entry::from_old((vec![Edit::Key(LACKED_TOKENS, None)], None, None, None, None)),
+        );
         assert!(control.may_lack_tokens && control.keys.is_empty());
 
         let saved = postcard::to_stdvec(&control.to_old().unwrap()).unwrap();

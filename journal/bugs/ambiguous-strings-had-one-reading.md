@@ -17,3 +17,6 @@ Reading every comma and point both ways was not done: `4kV` would again find `0,
 **What the first fix broke.** An independent test of it found that `25 °C` passed `21,25 °C`, as only a few letters counted as a unit, and that `13800` missed `13,800/480 V`, as one reading served both lists and thousands.
 Now anything but a stop word or the end of a phrase may be a unit, and thousands have a reading of their own. So `101` still misses `poles 98,101 replaced`, which has the form of `13,800 volts`.
 The tests are `a_number_with_a_unit_or_a_currency_is_no_list` and `thousands_are_found_inside_a_longer_word`.
+
+It also found that `feeder 11kV` passed for a typo of `feeder 12`, as any short word and the digits after it had the new term. Now only the end of a longer word has it, before a number with no unit.
+So `ARR 7613-02` is found by `ARR-7613` but, as in 0.3.0, not by a typo of that, and the model no longer spells a code so. The test is `a_word_before_a_voltage_or_a_time_is_no_correction_of_a_code`.

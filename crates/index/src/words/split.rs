@@ -298,10 +298,11 @@ pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
             if before.is_code_with(word) {
                 visit(before.through(word).term());
             }
-            // As in `photos/ARR 7613.jpg`.
+            // As in `photos/ARR 7613.jpg`, but not in `bay 16:46` or `sub-feeder 11kV`.
             let label = Word { pieces: &before.pieces[before.pieces.len() - 1..], ..word };
             let number = Word { pieces: &word.pieces[..1], ..word };
-            if before.pieces.len() + word.pieces.len() > 2 && label.is_code_with(number) {
+            let has_unit = word.pieces.get(1).is_some_and(|next| next.gap_before == Gap::None);
+            if before.pieces.len() > 1 && !has_unit && label.is_code_with(number) {
                 visit(label.through(number).term().embedded());
             }
         }

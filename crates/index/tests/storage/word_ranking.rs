@@ -121,6 +121,12 @@ fn corrected(index: &Index, text: &str, filter: Value) -> BTreeSet<usize> {
 }
 
 #[test]
+fn a_word_before_a_voltage_or_a_time_is_no_correction_of_a_code() {
+    let index = notes(&["feeder 11kV", "sub-feeder 11kV", "bay 16:46", "leak 54,559 l"]);
+    assert_eq!(corrected(&index, "feeder 12, bay 160, leak 354", json!({})), [].into());
+}
+
+#[test]
 fn only_codes_that_no_record_has_count_towards_the_four_typos() {
     let ratings = "2025-03-15 110kV 630A 50Hz";
     let index = notes(&["ARR-1123", "BRK-2245", "CAP-3367", "DIS-4489", "FUS-5501", ratings]);

@@ -12,7 +12,7 @@ use cellsync_admin::{Carried, Restore};
 use cellsync_protocol::Digest;
 use cellsync_region::Author;
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip, is_passed_over};
-use cellsync_store::{AUTHORITY, Format, overtaken};
+use cellsync_store::{AUTHORITY, Format, Store, overtaken};
 use object_store::path::Path;
 
 use super::Issued;
@@ -21,7 +21,7 @@ use super::lost_region::LostRegion;
 use super::parting::COPY_IS_AHEAD;
 use crate::audit::Copied;
 use crate::control::{Control, Edit, Entry};
-use crate::node::contents::Kind;
+use crate::node::contents::{Kind, is_note};
 use crate::node::verify::short_log;
 use crate::node::{Cloud, authority};
 use crate::{Error, Result};
@@ -222,12 +222,15 @@ impl Cloud {
     async fn carry_notes(&self, lost: &LostStore<'_>) -> Result<()> {
         let (own, theirs) = (&self.context.store, &lost.cloud.context.store);
         for folder in Kind::Notes.names().into_iter().map(Path::from) {
-            if lost.restored == RestoredStore::Copy {
-                let notes = theirs.list(&folder).await?;
-                own.copy_from(theirs, notes.into_iter().map(|note| note.location)).await?;
-            } else {
-                own.copy_missing(theirs, &folder).await?;
+            let names = async |store: &Store| {
+                let notes = store.list_where(&folder, is_note).await;
+                notes.map(|notes| BTreeSet::from_iter(notes.into_iter().map(|note| note.location)))
+            };
+            let mut newer = names(theirs).await?;
+            if lost.restored != RestoredStore::Copy {
+                newer = &newer - &names(own).await?;
             }
+            own.copy_from(theirs, newer).await?;
         }
         self.health.merge_from(&lost.cloud.health).await
     }

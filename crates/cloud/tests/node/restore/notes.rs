@@ -83,5 +83,6 @@ async fn a_stray_object_among_notes_is_not_copied() {
     let (lost, node) = cloud_with_authority().await;
     put(&lost, "health/ticket 12", b"an operator's").await;
     let copy = lost.backup_by_command(&node).await;
+    restore(&copy.start_idle().await, &lost, false).await.unwrap();
     assert!(!copy.has_stored("an operator's").await);
 }

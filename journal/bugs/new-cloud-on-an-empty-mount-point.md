@@ -4,8 +4,8 @@
 
 **Cause.** That start has the same arguments, cache and store as a cloud's very first.
 
-**Fix.** None is possible without a word from the operator, which would break the first command of every set-up. The node now warns that it begins a new cloud, and the promises list this among their assumptions.
+**Fix.** None is possible without a word from the operator, which would break the first command of every set-up. The node now warns that it begins a new cloud. That is no fix, and the bug is open.
 
-**Test.** `tests/faults/office/new_node_begins_a_cloud_on_an_empty_mount_point.py`, which passes on the warning.
+**Test.** `tests/faults/office/new_node_begins_a_cloud_on_an_empty_mount_point.py` is expected to fail.
 
 **Cost.** None.

@@ -29,6 +29,8 @@ pub(crate) struct Pages {
     /// What the searching tablet's own ids start with.
     own_prefix: Option<String>,
     records: BTreeSet<(Arc<str>, String)>,
+    /// The tablet's own among them, of whose ids no other region had a record.
+    movable: BTreeSet<(Arc<str>, String)>,
     groups: BTreeSet<String>,
 }
 
@@ -43,6 +45,7 @@ impl Pages {
             group_by,
             own_prefix: tablet.map(|name| format!("{name}/")),
             records: BTreeSet::new(),
+            movable: BTreeSet::new(),
             groups: BTreeSet::new(),
         }
     }
@@ -50,17 +53,14 @@ impl Pages {
     /// Checks a page against `all` the hits that a plain search had at the same moment. Returns
     /// whether the page is the last.
     pub fn check(&mut self, page: Found, all: &[Hit]) -> Result<bool> {
-        let is_searched = |region: &Arc<str>| {
-            page.versions.contains_key(&**region) || all.iter().any(|it| it.region == *region)
-        };
         for hit in &page.hits {
-            let shown_in = Vec::from_iter(self.regions_shown(hit));
-            let has_moved =
-                self.is_own(hit) && !shown_in.is_empty() && !shown_in.into_iter().any(is_searched);
             let is_same = |other: &Hit| (&other.id, &other.payload) == (&hit.id, &hit.payload);
             ensure!(all.iter().any(is_same), "a page has {hit:?}, which a plain search lacks");
-            let is_new = self.records.insert((hit.region.clone(), hit.id.clone()));
-            ensure!(is_new && !has_moved, "a page repeats {hit:?}");
+            ensure!(!self.has_shown(hit, all), "a page repeats {hit:?}");
+            self.records.insert((hit.region.clone(), hit.id.clone()));
+            if self.is_own(hit) && all.iter().all(|it| it.id != hit.id || it.region == hit.region) {
+                self.movable.insert((hit.region.clone(), hit.id.clone()));
+            }
             for value in self.groups_of(hit) {
                 ensure!(self.groups.insert(value), "{hit:?} is a second hit of its group");
             }
@@ -74,7 +74,7 @@ impl Pages {
     }
 
     fn check_nothing_is_left(&self, all: &[Hit]) -> Result<()> {
-        for hit in all.iter().filter(|hit| !self.may_have_shown(hit, all)) {
+        for hit in all.iter().filter(|hit| !self.has_shown(hit, all)) {
             ensure!(
                 !self.groups_of(hit).is_disjoint(&self.groups),
                 "the pages ended without {hit:?}"
@@ -87,15 +87,13 @@ impl Pages {
         self.group_by.map(|field| values_at(hit, field)).unwrap_or_default()
     }
 
-    /// A tablet's own capture may have moved from a region that no longer has it.
-    fn may_have_shown(&self, hit: &Hit, all: &[Hit]) -> bool {
-        let has_left = |region| !all.iter().any(|it| (&it.region, &it.id) == (region, &hit.id));
-        self.regions_shown(hit)
-            .any(|region| *region == hit.region || (self.is_own(hit) && has_left(region)))
-    }
-
-    fn regions_shown(&self, hit: &Hit) -> impl Iterator<Item = &Arc<str>> {
-        self.records.iter().filter(|(_, id)| *id == hit.id).map(|(region, _)| region)
+    /// Such a hit must not come again, and any other must come. A tablet's own capture is the same hit
+    /// in another region only once the tablet searches nothing of the first.
+    fn has_shown(&self, hit: &Hit, all: &[Hit]) -> bool {
+        let regions = Vec::from_iter(self.movable.iter().filter(|(_, id)| *id == hit.id));
+        let is_left = |(region, _): &&(Arc<str>, _)| all.iter().all(|it| it.region != *region);
+        self.records.contains(&(hit.region.clone(), hit.id.clone()))
+            || (!regions.is_empty() && regions.iter().all(is_left))
     }
 
     fn is_own(&self, hit: &Hit) -> bool {

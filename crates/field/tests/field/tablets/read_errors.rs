@@ -1,5 +1,7 @@
 //! Calls that meet a read error, which passes.
 
+use std::time::Duration;
+
 use cellsync::{CountRequest, Error, List, MAX_K, Search};
 use cellsync_host::Fault;
 use serde_json::json;
@@ -123,6 +125,17 @@ async fn a_list_has_each_record_once_or_fails_wherever_a_read_error_strikes() {
 
 #[tokio::test(start_paused = true)]
 async fn bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later() {
+    change_bytes_and_ask_after(2 * SECOND).await;
+}
+
+/// See journal/bugs/checks-never-lapsed.md.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a wrong answer"]
+async fn bytes_that_change_just_after_their_check_give_no_wrong_answer() {
+    change_bytes_and_ask_after(Duration::ZERO).await;
+}
+
+async fn change_bytes_and_ask_after(pause: Duration) {
     const COUNT: u64 = 6400;
     let site = Site::new("hold").await;
     let record = |n: u64| {
@@ -136,12 +149,20 @@ async fn bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later(
     original.finish_upkeep();
     let check = |Tablet { engine, .. }: &Tablet| {
         let counted = engine.count(CountRequest::default().by("year")).unwrap();
-        assert_eq!(Vec::from_iter(counted.groups.iter().map(|it| it.count)), [COUNT / 50; 50]);
+        assert_eq!(
+            Vec::from_iter(counted.groups.iter().map(|it| it.count)),
+            [COUNT / 50; 50],
+            "a wrong answer"
+        );
         let filter = json!({"serial": {"prefix": "SN003"}}).try_into().unwrap();
         assert_eq!(engine.count(CountRequest::default().filter(&filter)).unwrap().count, 1000);
         for n in (0..COUNT).step_by(64) {
             let found = engine.search(Search::new(&vector(n, site.dim), 10)).unwrap();
-            assert_eq!(found.hits.first().map(|it| it.id.clone()), Some(format!("r{n}")));
+            assert_eq!(
+                found.hits.first().map(|it| it.id.clone()),
+                Some(format!("r{n}")),
+                "a wrong answer"
+            );
         }
     };
     for (extension, start) in [("leaves", 4096), ("filters", 64), ("filters", 4096)] {
@@ -154,7 +175,7 @@ async fn bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later(
             let bits = (8 * start..8 * size).step_by(13);
             bits.for_each(|bit| tablet.disk.flip_mapped_bit(&path, bit).unwrap());
         }
-        tokio::time::sleep(2 * SECOND).await;
+        tokio::time::sleep(pause).await;
         check(&tablet);
     }
 }

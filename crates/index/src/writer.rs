@@ -83,6 +83,9 @@ impl Index {
         // Otherwise a failed page that cost no record leaves answers incomplete until upkeep runs.
         if index.last.records.page_watch.has_lost_pages() {
             index.read_again();
+            // The commit above called it damaged, and the next open would believe that.
+            index.store.set_purpose(Purpose::Opening);
+            _ = index.apply_findings(&Findings::default());
         }
         Ok(index)
     }

@@ -49,6 +49,8 @@ pub(super) struct Admission {
     compared: Option<u64>,
     /// Whether it is a comparison for which the free space has proved too little.
     outgrew_disk: bool,
+    /// That space, when the step began.
+    free_bytes: u64,
     /// The last comparison for which the reserve has. It isn't downloaded again.
     outgrew_reserve: Option<u64>,
     /// Whether the last step for the reserve needed more of it than it was given.
@@ -118,7 +120,7 @@ impl Region {
         }));
         let (most_bytes, lacks_names) = (reserve.most_to_spend(&lender)?, reserve.lacks_names());
         let compared = (step.route == Route::Compare).then_some(step.target.version);
-        let has_version = replica.view().manifest.is_some();
+        let (has_version, free_bytes) = (replica.view().manifest.is_some(), reserve.free_bytes()?);
 
         let mut admission = self.admission.lock();
         let may_fit = match compared {
@@ -126,7 +128,7 @@ impl Region {
             None => bytes <= most_bytes,
         };
         let is_full = matches!(admitted, Err(Error::DiskFull))
-            || (compared.is_some() && admission.outgrew_disk);
+            || (compared.is_some() && admission.outgrew_disk && free_bytes <= admission.free_bytes);
         let way = match may_fit {
             true if is_full && admission.refused_head != Some(admission.head) => Way::Reserve,
             true if !is_full
@@ -143,6 +145,7 @@ impl Region {
             way,
             compared,
             outgrew_disk: false,
+            free_bytes,
             room_for_captures,
             staged_bytes: 0,
             target_count,

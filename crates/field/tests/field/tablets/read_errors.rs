@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellsync::{CountRequest, Error, List, MAX_K, Search};
-use cellsync_host::Fault;
+use cellsync_host::{Disk, Fault};
 use serde_json::json;
 
 use crate::site::{SECOND, Site, Tablet, set, vector};
@@ -177,5 +177,19 @@ async fn change_bytes_and_ask_after(pause: Duration) {
         }
         tokio::time::sleep(pause).await;
         check(&tablet);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_that_one_open_has_found_harmless_leaves_the_next_complete() {
+    let site = Site::new("hold").await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    let unused = std::path::Path::new("/tablet/index/r/replica/index/00000099.leaves");
+    tablet.disk.create(unused).unwrap().write_at(0, &[1; 100]).unwrap();
+    tablet.disk.break_sector(unused, 0).unwrap();
+    for _ in 0..2 {
+        tablet = tablet.restart(|_, _| {});
+        assert!(tablet.engine.status().complete);
     }
 }

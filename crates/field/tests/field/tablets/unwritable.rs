@@ -182,3 +182,18 @@ async fn destroyed_captures_that_would_be_searched_again_leave_a_full_tablet_com
     assert_eq!(tablet.found().len(), 50 + 39);
     tablet.engine.list(List::default()).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_comparison_that_ran_out_of_room_is_downloaded_once_when_there_is_some() {
+    let (site, original) = full_after_a_restore().await;
+    site.insert_large(100..150).await;
+    // One of these syncs has time for just one try.
+    for millis in (0..12).map(|doublings| 1 << doublings) {
+        let tablet = original.copy(1);
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + (100 << 10)));
+        tablet.try_sync(SECOND * millis / 1000).await.unwrap_err();
+        tablet.disk.set_capacity(None);
+        let before = tablet.engine.status().received_bytes;
+        assert!(tablet.sync().await.received_bytes - before < 250_000, "after {millis} ms");
+    }
+}

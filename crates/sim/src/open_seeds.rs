@@ -3,10 +3,7 @@
 use anyhow::{Error, Result, bail};
 
 /// Each seed, and a part of its message.
-const OPEN_SEEDS: &[(u64, &str)] = &[
-    (274, "the disk doesn't give some records for now"),
-    (1135, "after the store went back to a backup: t0 has become incomplete"),
-];
+const OPEN_SEEDS: &[(u64, &str)] = &[];
 
 /// A part of the message with which this seed must fail under the default mix of faults.
 pub fn expected_failure(seed: u64) -> Option<&'static str> {

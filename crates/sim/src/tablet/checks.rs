@@ -129,7 +129,9 @@ impl Tablet {
             {
                 return Ok(());
             }
-            Err(cellsync::Error::Damaged(_)) if self.has_met_damage(engine) => return Ok(()),
+            Err(cellsync::Error::Damaged(_)) if self.cannot_read_record(engine, &id)? => {
+                return Ok(());
+            }
             record => record?,
         };
         let Some(record) = record else {
@@ -163,6 +165,19 @@ impl Tablet {
         self.may_have_index_damage() && !engine.status().complete
     }
 
+    /// Only then may damage to an index fail a call.
+    fn cannot_read_records(&self, engine: &Engine) -> bool {
+        !engine.status().complete && self.may_have_unreadable_records()
+    }
+
+    /// The same for one id, which must still be given in each region where a search finds it.
+    fn cannot_read_record(&self, engine: &Engine, id: &str) -> Result<bool> {
+        let (contents, _) = self.contents(engine)?;
+        let mut regions = contents.iter().filter(|(_, all)| all.contains_key(id));
+        Ok(self.cannot_read_records(engine)
+            && regions.all(|(region, _)| matches!(engine.get_in(region, id), Ok(Some(_)))))
+    }
+
     /// Pages through a list, in which each record must come once. The result is by region and id,
     /// unless the disk refused a part of it. After an outage, only the last, empty page may fail.
     fn list_all(&self, engine: &Engine, list: List<'_>) -> Result<Option<Listed>> {
@@ -180,7 +195,9 @@ impl Tablet {
                 {
                     return Ok(Some(listed).filter(|_| !self.has_unreadable_log()));
                 }
-                Err(cellsync::Error::Damaged(_)) if self.has_met_damage(engine) => return Ok(None),
+                Err(cellsync::Error::Damaged(_)) if self.cannot_read_records(engine) => {
+                    return Ok(None);
+                }
                 page => page?,
             };
             if page.records.is_empty() {

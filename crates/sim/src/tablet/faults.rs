@@ -18,6 +18,8 @@ pub(super) const LOG_FOLDER: &str = "/tablet/captures";
 pub(super) const INDEX_FOLDER: &str = "/tablet/index";
 pub(super) const JOURNAL_FILES: [&str; 2] =
     ["/tablet/captures/@journal.a", "/tablet/captures/@journal.b"];
+/// The extensions of the files that a record is read from.
+const RECORD_FILES: [&str; 5] = ["anchors", "brief", "records", "tables", "texts"];
 /// What one unreadable sector takes with it.
 const PAGE_BYTES: u64 = 4096;
 /// More than an entry of the capture log has beside its vector and its payload.
@@ -258,6 +260,10 @@ impl Tablet {
         self.world.sim.record(fault);
         // Its path is the root, the device, `index`, the region and the index.
         self.damaged_indexes.insert(path.components().take(5).collect());
+        if path.extension().is_some_and(|it| RECORD_FILES.iter().any(|kind| it == *kind)) {
+            self.has_damaged_records = true;
+            self.bad_record_files.extend((fault == Fault::IndexSectorUnreadable).then_some(path));
+        }
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellsync::{Engine, ErrorKind, Options, Tuning};
-use cellsync_host::{Host, MemoryDisk};
+use cellsync_host::{Disk, Host, MemoryDisk};
 pub(crate) use checks::SYNC_TIME;
 use tracing::{Instrument, info_span};
 pub(crate) use workload::add_one;
@@ -51,6 +51,11 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// The indexes in these folders may have damage that no check has reached yet.
     damaged_indexes: BTreeSet<PathBuf>,
+    /// Whether a fault that has really struck them since may have hit a record.
+    has_damaged_records: bool,
+    /// The files of records that have had a bad sector. Each open meets that again, until a change
+    /// of the index has given the file up.
+    bad_record_files: BTreeSet<PathBuf>,
     log_damage: Option<LogDamage>,
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
@@ -125,6 +130,8 @@ impl Tablet {
             is_reenrolled: false,
             acknowledged: BTreeMap::new(),
             damaged_indexes: BTreeSet::new(),
+            has_damaged_records: false,
+            bad_record_files: BTreeSet::new(),
             log_damage: None,
             outage: None,
             may_miss_log: false,
@@ -154,6 +161,7 @@ impl Tablet {
 
     /// The running device, started first if it has died. Only a failing disk may keep it down.
     pub fn engine(&mut self) -> Result<Option<Engine>> {
+        self.has_damaged_records |= self.has_read_error_struck();
         if let Some((fault, _)) = self.armed.take_if(|armed| self.disk.counters().faults > armed.1)
         {
             self.world.sim.record(fault);
@@ -266,6 +274,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
+        self.has_damaged_records |= self.has_read_error_struck();
         self.armed = None;
         self.observer.note_departures();
         self.observer.engine.lock().take();
@@ -300,6 +309,23 @@ impl Tablet {
     /// Whether a search may miss a record for damage that no check has reached yet.
     fn may_have_index_damage(&self) -> bool {
         !self.damaged_indexes.is_empty()
+    }
+
+    fn has_read_error_struck(&self) -> bool {
+        matches!(self.armed, Some((Fault::ReadErrorPasses, before)) if self.disk.counters().faults > before)
+    }
+
+    /// Whether the disk may keep a record of an index from being read, and not only its leaves or filters.
+    fn may_have_unreadable_records(&self) -> bool {
+        let is_refused = |path: &PathBuf| {
+            let file = self.disk.open(path);
+            file.is_ok_and(|it| {
+                it.read_at(0, &mut vec![0; it.size().unwrap_or(0) as usize]).is_err()
+            })
+        };
+        self.has_damaged_records
+            || self.has_read_error_struck()
+            || self.bad_record_files.iter().any(is_refused)
     }
 
     /// Whether it can still send every write that it has made, if the cloud loses them.

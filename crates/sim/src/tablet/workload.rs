@@ -261,6 +261,7 @@ impl Tablet {
             && !matches!(self.armed, Some((Fault::ReadErrorPasses, _)))
         {
             self.damaged_indexes.clear();
+            self.has_damaged_records = false;
         }
         self.may_miss_log = self.has_unreadable_log();
         self.missed.retain(|_| self.may_miss_log);

@@ -86,3 +86,5 @@ Recall has since been put before bytes, so every code gets [two spare bits](near
 So an *island*, which is a ball whose next point lies four times further out, now counts as a whole crowd however few it holds. The sibling then got 0.966 to 0.992 on eight seeds, and 20,000 real texts kept their bytes.
 
 Counting every ball so that is a quarter of its group's usual distance did as well, but cost data of few dimensions a bit. Codes of up to 256 values, which already have one more bit, are left as they were.
+
+An independent test then found what the rule costs pairs of photos: up to two thirds more than 0.3.0's bytes, and 1,800 bytes for an insert that has its two old neighbours encoded again. So it now applies under l2 alone, where that cost remains.

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
 
-use super::budget::NARROW;
 use super::{Group, Member, distance};
 
 /// The share of its true neighbours that a query in a featureless crowd may lose to one width's
@@ -101,7 +100,7 @@ pub(super) fn survey(
             batch.iter().zip(columns).zip(balls(&table, &group.members))
         {
             let tolerance = tolerance(&balls, group.length(position), group.distance_without_huge)
-                .min(tolerance_on_an_island(&balls, group.length(position), group.width))
+                .min(tolerance_on_an_island(&balls, group.length(position), group))
                 / group.fineness_of(position);
             neighbourhoods.push(Neighbourhood {
                 balls,
@@ -151,11 +150,10 @@ fn floor(length: f32) -> f32 {
     (length * f32::EPSILON / 8.0).max(1e-30)
 }
 
-/// However few points an island has, it may be the fringe of a crowd that lies in another cell. Narrow
-/// codes all have a bit to spare for that.
-fn tolerance_on_an_island(balls: &[Ball], length: f32, width: usize) -> f32 {
+/// However few points an island has, it may be the fringe of a crowd that lies in another cell.
+fn tolerance_on_an_island(balls: &[Ball], length: f32, group: &Group) -> f32 {
     let island = balls[1..].windows(2).find(|pair| pair[1].radius > ISLAND_GAP * pair[0].radius);
-    let island = island.filter(|_| width > NARROW);
+    let island = island.filter(|_| group.heeds_islands);
     island.map_or(f32::INFINITY, |pair| least_tolerance(pair[0].radius).max(floor(length)))
 }
 

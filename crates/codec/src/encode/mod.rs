@@ -125,6 +125,9 @@ struct Group {
     spare_bits: usize,
     /// Whether its codes are a region's. Others have spare bits, and need no search for shells.
     is_in_region: bool,
+    /// Whether an island counts as a crowd. Only under l2 does a shell fall into many cells, and narrow
+    /// codes all have a bit to spare for that.
+    heeds_islands: bool,
     /// How far apart the members are for a query that lacks any huge dimensions or directions.
     distance_without_huge: Option<f32>,
 }
@@ -191,6 +194,7 @@ impl Group {
             fineness,
             spare_bits,
             is_in_region: budget.records > 0,
+            heeds_islands: anchors.space().metric() == Metric::L2 && width > budget::NARROW,
             distance_without_huge: None,
         };
         let space = anchors.space();

@@ -371,3 +371,10 @@ fn captures_that_a_few_huge_directions_dominate_keep_recall_under_dot() {
     let recall = Region::captured(Metric::Dot, &vectors[100..]).recall(&vectors[..100]);
     assert!(recall >= 0.95, "recall is only {recall}");
 }
+
+#[test]
+fn pairs_of_photos_get_the_bits_of_a_crowd_under_l2_alone() {
+    let vectors = nested(&[0.0; DIM], &[(300, 1.0), (2, 0.15)], &mut seeded(26));
+    let [l2, cosine] = [Metric::L2, Metric::Cosine].map(|it| Region::of(it, &vectors).bits());
+    assert!(cosine + 0.5 < l2, "{cosine} and {l2}");
+}

@@ -47,6 +47,7 @@ impl InForce {
     /// How many of an id's last receipts are undone, among those above `after` and up to `through`.
     fn undone(&self, key: Key, after: u64, through: u64) -> usize {
         match self.versions.get(&key) {
+            _ if key == Receipt::whole_region() => 0,
             Some((last, undone)) if *last > after => undone.partition_point(|&it| it <= through),
             _ => usize::MAX,
         }

@@ -8,12 +8,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_protocol::split_capture_id;
 use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::{Digest, split_capture_id};
 use cellsync_store::{Error, Result};
 use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
 
+use super::history::RawRecord;
 use super::id_index::is_capture_id;
 use super::live_captures::{Found, Held, Reach};
 use super::retention::overtaken;
@@ -35,6 +36,9 @@ pub struct Promotion {
 pub trait PublishedIds: Send + Sync {
     /// Those of these ids of captures in sync format 1 that the import which made `version` wrote.
     async fn imported(self: Arc<Self>, version: u64, ids: Vec<String>) -> Result<Vec<String>>;
+
+    /// The rows of an import's `parts` that have these ids.
+    async fn imported_records(&self, parts: &[Digest], ids: &[&str]) -> Result<Vec<RawRecord>>;
 
     /// The ids of those of `adds` that a record or a tombstone beats, at `version` or later.
     async fn beaten(

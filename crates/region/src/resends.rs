@@ -23,8 +23,8 @@ use super::history::{Change, RawRecord};
 use super::live_captures::Wanted;
 use super::retention::overtaken;
 use super::{
-    Act, Batch, DeviceWrite, Fingerprint, Frames, Head, Op, RegionState, Replay, Streams,
-    Timestamps, Undone, Upload, Write,
+    Act, Batch, DeviceWrite, Fingerprint, Frames, Head, Op, PublishedIds, RegionState, Replay,
+    Streams, Timestamps, Undone, Upload, Write,
 };
 
 /// What is known of a restore that may have lost a device's writes.
@@ -64,6 +64,19 @@ struct Later {
     /// The highest of the device's writes after that record.
     by_device: Option<Timestamp>,
 }
+
+/// What a search of some slots has found.
+#[derive(Default)]
+struct Found {
+    /// By id.
+    later: BTreeMap<String, Later>,
+    has_rollback: bool,
+    /// The lowest time that an import in force has given the device's ids.
+    import_time: Option<u64>,
+}
+
+/// The ids to look for among imports' rows, and where those are kept.
+type Imports<'a> = (&'a [Sent], &'a dyn PublishedIds);
 
 struct Sent {
     name: WriteId,
@@ -123,8 +136,9 @@ impl Resend {
             return true;
         }
         let unchecked = self.checked_slot + 1..=last_office_slot(&head.state);
-        let found = self.replay.later_writes(&self.upload().device, &self.wanted, unchecked).await;
-        !found.is_ok_and(|(later, has_rollback)| later.is_empty() && !has_rollback)
+        let found =
+            self.replay.later_writes(&self.upload().device, &self.wanted, unchecked, None).await;
+        !found.is_ok_and(|it| it.later.is_empty() && !it.has_rollback && it.import_time.is_none())
     }
 
     /// What has to follow `op`, which logs this upload and has led to `state`.
@@ -168,28 +182,25 @@ fn last_office_slot(state: &RegionState) -> u64 {
     state.requests.back().map_or(state.forgotten_slot, |last| last.slot)
 }
 
-/// An upload's writes to some ids. It is [`Error::Gone`] if its frames have to be sent inline for that.
-fn writes_to(
-    upload: &Upload,
-    ids: &BTreeMap<String, Later>,
-    mut last_lost: Option<WriteId>,
-) -> Result<Vec<Sent>> {
+/// An upload's writes. It is [`Error::Gone`] if its frames have to be sent inline for that.
+fn writes_of(upload: &Upload, mut last_lost: Option<WriteId>) -> Result<Vec<Sent>> {
     let mut all = Vec::new();
-    for part in upload.parts.iter().filter(|_| !ids.is_empty()) {
+    for part in &upload.parts {
         let sent = |seq, key: &str, time, is_add| {
             let (name, id) =
                 (WriteId { stream: part.stream, seq }, capture_id(&upload.device, key));
             let is_known_lost =
                 last_lost.is_some_and(|it| it.stream != part.stream || seq <= it.seq);
-            ids.contains_key(&id).then_some(Sent { name, id, time, is_add, is_known_lost })
+            Sent { name, id, time, is_add, is_known_lost }
         };
         match &part.frames {
-            Frames::Unneeded => all
-                .extend(part.deletes.iter().filter_map(|it| sent(it.seq, &it.key, it.time, false))),
+            Frames::Unneeded => {
+                all.extend(part.deletes.iter().map(|it| sent(it.seq, &it.key, it.time, false)))
+            }
             Frames::Inline(sealed) => {
                 let (frame, _) = first_frame(sealed)?;
                 for (seq, write) in (frame.first.seq..).zip(frame.writes) {
-                    all.extend(sent(seq, &write.key, write.time, write.payload.is_some()));
+                    all.push(sent(seq, &write.key, write.time, write.payload.is_some()));
                 }
             }
             Frames::Stored(_) => return Err(Error::Gone("the upload's ids are needed".into())),
@@ -201,7 +212,12 @@ fn writes_to(
 
 impl Replay {
     /// [Logs](super::Region::log_upload) an upload that may have writes from before a `loss`.
-    pub async fn log_resend(&self, write: Arc<dyn DeviceWrite>, loss: Loss) -> Result<Head> {
+    pub async fn log_resend(
+        &self,
+        write: Arc<dyn DeviceWrite>,
+        loss: Loss,
+        published: &dyn PublishedIds,
+    ) -> Result<Head> {
         let Upload { device, parts, fingerprints, .. } = write.upload();
         let deleted = parts.iter().flat_map(|part| &part.deletes).map(|delete| &*delete.key);
         // The empty key names the device even if it deletes nothing.
@@ -212,9 +228,21 @@ impl Replay {
         for _ in 0..ATTEMPTS {
             let search = async {
                 let slots = self.first_slot_after(loss, &head).await?..=head.slot;
-                self.later_writes(device, &wanted, slots).await
+                let mut found = self.later_writes(device, &wanted, slots.clone(), None).await?;
+                // Writes in format 1 have no times of their own.
+                let may_beat = |time| parts.iter().any(|it| !(1..=time).contains(it.times.end()));
+                if found.later.is_empty() && !found.import_time.is_some_and(may_beat) {
+                    return Ok(Default::default());
+                }
+                let mut sent = writes_of(write.upload(), loss.last_write);
+                if let (Ok(sent), Some(_)) = (&sent, found.import_time) {
+                    found =
+                        self.later_writes(device, &wanted, slots, Some((sent, published))).await?;
+                }
+                sent.iter_mut().for_each(|sent| sent.retain(|it| found.later.contains_key(&it.id)));
+                Ok((found.later, Some(sent)))
             };
-            let (later, _) = match search.await.map_err(overtaken) {
+            let (later, sent) = match search.await.map_err(overtaken) {
                 // Damage to an earlier slot must not keep the only copy of a capture from the cloud.
                 Err(Error::Damaged(fault)) => {
                     tracing::error!(device, fault, "a resend may undo a write that can't be read");
@@ -222,8 +250,7 @@ impl Replay {
                 }
                 found => found?,
             };
-            let (sent, checked_slot) =
-                (writes_to(write.upload(), &later, loss.last_write)?, head.slot);
+            let (sent, checked_slot) = (sent.transpose()?.unwrap_or_default(), head.slot);
             let (write, replay, wanted) = (write.clone(), self.clone(), wanted.clone());
             let resend = Resend { write, replay, wanted, loss, checked_slot, later, sent };
             let outcome = self.region.try_upload(head, Arc::new(resend)).await?;
@@ -256,21 +283,22 @@ impl Replay {
     }
 
     /// The back office's writes in `slots` to the `wanted` ids of a device, if no rollback has undone them.
-    /// It also says whether those slots have a rollback.
+    /// It leaves imports aside, unless it is told how to read those.
     async fn later_writes(
         &self,
         device: &str,
         wanted: &Wanted,
         slots: RangeInclusive<u64>,
-    ) -> Result<(BTreeMap<String, Later>, bool)> {
+        imports: Option<Imports<'_>>,
+    ) -> Result<Found> {
         if slots.is_empty() {
             return Ok(Default::default());
         }
         let (mut found, mut undone) = (BTreeMap::<String, Later>::new(), Undone::default());
-        let (mut ended, mut has_rollback) = (BTreeSet::new(), false);
+        let (mut ended, mut has_rollback, mut import_time) = (BTreeSet::new(), false, None);
         let (floor, read) = (self.region.log.floor().await?, |slot| self.acts_on(wanted, slot));
         let mut reads = self.search_log(wanted, slots, floor, &read);
-        while let Some((is_promotion, acts)) = reads.try_next().await? {
+        'search: while let Some((is_promotion, acts)) = reads.try_next().await? {
             for (version, timestamps, act) in acts.into_iter().rev() {
                 let is_open = |id: &str| {
                     split_capture_id(id).is_some_and(|(owner, _)| owner == device)
@@ -291,6 +319,24 @@ impl Replay {
                         continue;
                     }
                     _ if is_promotion || undone.has(version) => continue,
+                    Act::Import(parts) => {
+                        import_time = Some(timestamps.of(&capture_id(device, "")).time);
+                        let Some((sent, published)) = imports else { continue };
+                        let ids =
+                            Vec::from_iter(sent.iter().map(|it| &*it.id).filter(|id| is_open(id)));
+                        let rows = match published.imported_records(&parts, &ids).await {
+                            // It may have overwritten any earlier write.
+                            Err(Error::Gone(_)) => break 'search,
+                            rows => rows?,
+                        };
+                        for row in rows {
+                            let (id, timestamp) = (row.id.clone(), timestamps.of(&row.id));
+                            found.entry(id.clone()).or_default().record =
+                                Some((Change::Upsert(row), timestamp));
+                            ended.insert(id);
+                        }
+                        continue;
+                    }
                     Act::Patch { id, payload } if is_open(&id) => {
                         found.entry(id).or_default().patch.get_or_insert(payload);
                         continue;
@@ -306,7 +352,7 @@ impl Replay {
             }
         }
         found.retain(|_, later| later.record.is_some() || later.patch.is_some());
-        Ok((found, has_rollback))
+        Ok(Found { later: found, has_rollback, import_time })
     }
 
     /// Whether a slot is a promotion, and those of its acts that may concern the `wanted` ids. Each has

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cellsync_protocol::Digest;
 use cellsync_protocol::v2::Timestamp;
 use cellsync_publisher::{Goal, Publication, Published};
+use cellsync_region::history::RawRecord;
 use cellsync_region::{Head, PublishedIds, Region, Replay};
 use cellsync_store::context::{Context, stopped};
 use futures::FutureExt;
@@ -179,6 +180,10 @@ impl PublishedIds for Served {
         }
         self.publish(version).await?;
         self.publication.touched_in(version, &ids).await
+    }
+
+    async fn imported_records(&self, parts: &[Digest], ids: &[&str]) -> Result<Vec<RawRecord>> {
+        self.publication.imported_records(parts, ids).await
     }
 
     async fn beaten(

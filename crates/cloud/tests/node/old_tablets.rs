@@ -95,3 +95,23 @@ async fn a_correction_loses_to_a_repeated_delete_only_if_a_poll_has_shown_it_to_
         assert_eq!(node.region("north").await.1, count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_undoes_no_import_and_brings_back_no_write_from_before_that() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let node = lost.backup().start_idle().await;
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    node.upsert("north", &["t/1"]).await;
+    let mut part = cellsync_cloud::ImportPart::new();
+    ["t/1", "t/2"].into_iter().for_each(|id| part.push(id, "7", &vector(id)));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    node.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
+    for key in 1..=2 {
+        tablet.capture(&node, key).await;
+        assert_eq!(node.get(&format!("/v1/regions/north/records/t%2F{key}")).await["payload"], 7);
+    }
+}

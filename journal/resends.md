@@ -18,10 +18,16 @@ These were weighed on paper.
 | **Log the admin write again, in the resend's own slot** | We do this. It uses the entries that there are, and no version has the resend without the repeat. |
 
 The node finds the admin writes by the index of ids. The commit checks the slots that came meanwhile, as a promotion's does.
+The first version left imports out, and so put an earlier patch over an import's row. An import's ids are now read wherever its timestamps don't settle the matter.
 
 ## Which writes are resent
 
-In format 2, those whose times are at most the floor.
+In format 2, the tablet says how high the times of its lost writes go. For one of 0.3.0, the floor stands in.
+
+The tablet also names the store's time in the lost history's last reply. That history had confirmed a write which this store lacks, so the two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
+Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.
+
+Lastly it names the adds that were held, and those are held again whatever the backup's mode is. The cloud doesn't take the mode itself from a tablet, which would let a token change a region's settings.
 
 A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order.
 
@@ -29,13 +35,14 @@ A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-stor
 | --- | --- |
 | Up to the last confirmed one, if a poll has named that | resent, which is certain |
 | After it has polled with nothing pending | new, which is certain |
-| Any other first add of an id that the back office has written since the restore | resent, as the back office knew the id |
-| Any other delete, and what follows that | new |
+| Any other add of an id that only the back office has written, since the restore | resent, as the back office knew the id |
+| Any other | new |
 
 A tablet with unsent writes uploads before it polls, so only the last two rows apply to it. Its lost correction then still undoes a repeated delete.
 The first version counted all as resent until the tablet had caught up. The random test of snapshots showed that this undid a tablet's new delete.
 
 ## What is left
 
-An import is not logged again, as that would read all its parts for each upload. Its timestamps guard it in format 2, unless a snapshot took it.
+A snapshot's deletion of a region is not logged again.
+A tablet of 0.3.0 or earlier names neither a time nor a mode, so its resends still undo a snapshot's writes, and take the backup's mode.
 A rollback to a version before the resend undoes the repeat, and keeps the resend.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a write had the time 0, which means no timestamp, and so no receipt gave the tablet its vector's hash.
 
-**Fix.** A write to an enrolled device's id has at least the time 1.
+**Fix.** A write to an enrolled device's id has at least the time 1. A survey reports that time: an independent test showed that a converted folder's first write, which has it too, otherwise lost.
 
 **Tests.** `a_record_from_before_the_tablets_first_write_takes_its_own_content_and_no_other`.
 

@@ -90,7 +90,8 @@ impl Upload {
         let device = state.devices.get(&self.device);
         let mut logged = LoggedUpload {
             device: self.device.clone(),
-            shared: state.mode == CaptureMode::Share,
+            shared: state.mode == CaptureMode::Share
+                && !self.parts.iter().any(|it| self.was_held(it)),
             cloud_time,
             earlier_adds_up_to: device.map_or(0, |device| device.highest_add_time),
             ..LoggedUpload::default()

@@ -63,6 +63,8 @@ struct Later {
     patch: Option<String>,
     /// The highest of the device's writes after that record.
     by_device: Option<Timestamp>,
+    /// Whether the log has any write of the device's to it. That is looked up only in format 1.
+    was_written: bool,
 }
 
 /// What a search of some slots has found.
@@ -150,7 +152,7 @@ impl Resend {
             let Some(run) = upload.runs.iter().find(|run| run.has(sent.name)) else { continue };
             let timestamp = upload.timestamp(run, sent.time);
             // It may be new. But the back office can have known an id only from its first add.
-            let is_first_add = sent.is_add && self.later[&sent.id].by_device.is_none();
+            let is_first_add = sent.is_add && !self.later[&sent.id].was_written;
             if upload.is_of_format_1() && !sent.is_known_lost && !is_first_add {
                 corrected.insert(&*sent.id);
             }
@@ -239,6 +241,9 @@ impl Replay {
                     found =
                         self.later_writes(device, &wanted, slots, Some((sent, published))).await?;
                 }
+                if sent.is_ok() && parts.iter().all(|part| *part.times.end() == 0) {
+                    self.note_written(&mut found.later, &head).await?;
+                }
                 sent.iter_mut().for_each(|sent| sent.retain(|it| found.later.contains_key(&it.id)));
                 Ok((found.later, Some(sent)))
             };
@@ -260,6 +265,21 @@ impl Replay {
             }
         }
         Err(self.region.log.contended())
+    }
+
+    async fn note_written(&self, later: &mut BTreeMap<String, Later>, head: &Head) -> Result<()> {
+        let wanted = Wanted::new(&later.keys().cloned().collect(), 0, 0);
+        let (floor, read) = (self.region.log.floor().await?, |slot| self.acts_on(&wanted, slot));
+        let mut reads = self.search_log(&wanted, 1..=head.slot, floor, &read);
+        while let Some((_, acts)) = reads.try_next().await? {
+            for (.., act) in acts {
+                let Act::Upload(run) = act else { continue };
+                for write in run.writes {
+                    later.entry(write.id).and_modify(|later| later.was_written = true);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The first kept slot that came after a `loss`. It is past `head` if the back office has written none.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::Space;
-use cellsync_protocol::v2::{Frame, Refusal, Scope, Write, WriteId};
+use cellsync_protocol::v2::{Frame, Refusal, Resent, Scope, Write, WriteId};
 use cellsync_protocol::{
     Collection, MAX_UPLOAD_STREAMS, RecordError, StreamId, capture_id, check_id, check_payload,
 };
@@ -36,6 +36,9 @@ pub struct Upload {
     pub announced_adds: Vec<WriteId>,
     /// Whether its commit should wait for the rest of its round.
     pub can_wait: bool,
+    /// What the device has said of those that a restore has lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resent: Option<Resent>,
 }
 
 /// Consecutive writes of one stream.
@@ -136,6 +139,23 @@ impl Upload {
             let (stream, is_for_all_regions) = (first.stream, scope == Scope::WriteRegions);
             self.parts.push(Part { stream, seqs, times, deletes, is_for_all_regions, frames });
         }
+    }
+
+    /// Whether a lost history held any of a part's adds.
+    pub(super) fn was_held(&self, part: &Part) -> bool {
+        let mut held = self.resent.iter().flat_map(|resent| &resent.held);
+        held.any(|(stream, seqs)| {
+            *stream == part.stream && seqs.missing(part.seqs.clone()).first() != Some(&part.seqs)
+        })
+    }
+
+    /// Itself, in two if only some of its parts were held, since an upload is logged in one mode.
+    pub fn by_mode(self: &Arc<Self>) -> Vec<Arc<Upload>> {
+        if self.parts.windows(2).all(|pair| self.was_held(&pair[0]) == self.was_held(&pair[1])) {
+            return vec![self.clone()];
+        }
+        let (held, others) = self.parts.iter().cloned().partition(|part| self.was_held(part));
+        [held, others].map(|parts| Arc::new(Upload { parts, ..Upload::clone(self) })).into()
     }
 
     pub fn has_adds(&self) -> bool {

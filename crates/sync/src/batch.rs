@@ -128,6 +128,7 @@ impl BatchPlan {
         let mut head = UploadHead {
             nonce: self.nonce,
             can_wait: self.can_wait,
+            asks_mode: Some(true),
             time_floor: Some(self.time_floor),
             announced: self.announced.iter().map(announce).collect(),
             ..UploadHead::default()
@@ -168,6 +169,8 @@ impl BatchPlan {
         }
         ask(&mut head, carried.questions());
         head.uncontested_time = Some(if lowest <= self.highest_heard { 0 } else { highest_sent });
+        let writes = carried.0.iter().map(|(&id, (_, seqs))| (id, seqs.clone()));
+        head.resent = tablet.resent(&Vec::from_iter(writes));
         let body = [seal(&head), frames].concat().into();
         Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full, highest_sent })
     }

@@ -154,6 +154,7 @@ impl<T: Tablet> Syncer<T> {
         let head = UploadHead {
             questions: questions.take(MAX_UPLOAD_STREAMS).cloned().collect(),
             survey: true,
+            asks_mode: Some(true),
             witnesses: self.witnesses(),
             dates: (!survey.dates.is_empty()).then(|| survey.dates.clone()),
             ..UploadHead::default()

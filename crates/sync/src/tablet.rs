@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Date, Download, Frame, Health, Refusal, SeqSet, Standing, StreamStatus, Witness,
+    Date, Download, Frame, Health, Refusal, Resent, SeqSet, Standing, StreamStatus, Witness,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
@@ -45,6 +45,11 @@ pub trait Tablet: Send + Sync + 'static {
         seqs: Range<u64>,
         bytes: usize,
     ) -> Result<Option<Frame>, LocalError>;
+
+    /// What it knows of these `writes`, if a restore has lost any of them.
+    fn resent(&self, _writes: &[(StreamId, SeqSet)]) -> Option<Resent> {
+        None
+    }
 
     /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
     fn steady_ms(&self) -> u64 {

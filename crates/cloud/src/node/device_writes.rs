@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_admin::RegionSettings;
+use cellsync_admin::{CaptureMode, RegionSettings};
 use cellsync_protocol::v2::{LogPosition, WriteId};
 use cellsync_protocol::{StreamId, check_name};
 use cellsync_region::{Head, KnownTime, KnownTimes, Loss, Part, Stream, Upload, Write};
@@ -29,6 +29,9 @@ pub(crate) struct RegionReport {
     pub streams: Vec<Stream>,
     /// The first write that was left out because its stream has too many ranges.
     pub left_out: Option<WriteId>,
+    /// Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub holds_captures: bool,
 }
 
 impl Control {
@@ -70,14 +73,11 @@ impl Cloud {
                 Box::pin(replay.repeat_deletes_ahead(&head, Some(&upload.device))).await?;
             }
         }
-        let is_as_old = |loss: &Loss| upload.parts.iter().any(|it| *it.times.start() <= loss.time);
-        let head = match control.loss_of(&upload.device).filter(is_as_old) {
-            Some(loss) => {
-                let replay = &self.served(control, region)?.replay;
-                Box::pin(replay.log_resend(upload.clone(), loss)).await?
-            }
-            None => log.log_upload(upload.clone()).await?,
-        };
+        let mut head = None;
+        for upload in upload.by_mode() {
+            head = Some(self.log_in_one_mode(control, region, upload).await?);
+        }
+        let head = head.expect("it has a mode");
 
         let written = Vec::from_iter(BTreeSet::from_iter(upload.parts.iter().map(|it| it.stream)));
         let (head, mut streams) =
@@ -89,11 +89,35 @@ impl Cloud {
         };
         Ok(RegionReport {
             position: LogPosition { slot: head.slot, digest: head.digest },
-            highest_own_time: head.state.highest_own_time(&upload.device),
+            // An upgraded folder's first write has the time 1, and must be lifted over the back office's least.
+            highest_own_time: head
+                .state
+                .highest_own_time(&upload.device)
+                .max(head.state.highest_time(&upload.device).min(1)),
             highest_time: head.state.highest_time(&upload.device),
             streams,
+            holds_captures: head.state.mode == CaptureMode::Hold,
             left_out: upload.parts.iter().find_map(first_missing),
         })
+    }
+
+    async fn log_in_one_mode(
+        &self,
+        control: &Control,
+        region: &str,
+        upload: Arc<Upload>,
+    ) -> Result<Head> {
+        let loss = control.loss_of(&upload.device).map(|loss| match &upload.resent {
+            Some(told) => Loss { time: told.time, store_ms: Some(told.store_ms), ..loss },
+            None => loss,
+        });
+        match loss.filter(|loss| upload.parts.iter().any(|it| *it.times.start() <= loss.time)) {
+            Some(loss) => {
+                let served = self.served(control, region)?;
+                Box::pin(served.replay.log_resend(upload, loss, &*served)).await
+            }
+            None => self.region(region).log_upload(upload).await,
+        }
     }
 
     /// Names a region in the control log, so that its log is published, backed up and erased.

@@ -71,9 +71,12 @@ async fn a_resend_undoes_no_admin_write_and_a_later_capture_does() {
         let payloads = json!([payload(1).await, payload(2).await, payload(3).await]);
         assert_eq!(payloads, json!([null, "reviewed", {"key": "3"}]));
 
-        tablet.poll(&node, &Poll::default()).await.unwrap();
         tablet.upload(&node, &[], &[Tablet::frame((1, 4), None, &[add("1")])]).await;
         assert_eq!(payload(1).await, json!({"key": "1"}));
+        node.ok(CHANGE, json!({"delete": ["t/5"]})).await;
+        tablet.poll(&node, &Poll::default()).await.unwrap();
+        tablet.capture(&node, 5).await;
+        assert_eq!(payload(5).await, json!({"key": "5"}));
         assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
     }
 }

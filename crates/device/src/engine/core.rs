@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Standing, Witness};
+use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, SeqSet, Standing, Witness};
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -151,6 +151,10 @@ impl Tablet for Core {
 
     fn take_standing(&self, standing: &Standing) {
         self.context.table.lock().take_standing(standing, self.context.read_clocks());
+    }
+
+    fn resent(&self, writes: &[(StreamId, SeqSet)]) -> Option<Resent> {
+        self.context.table.lock().resent(writes)
     }
 
     fn witnesses(&self) -> Vec<Witness> {

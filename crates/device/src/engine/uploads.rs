@@ -55,10 +55,13 @@ pub fn read_frame(
         LogName::Deletes(_) => MAX_FRAME_WRITES,
     };
     let (start, mut taken) = (slots[0].number, 0);
+    // The cloud logs a frame in one mode.
+    let held = log.home().and_then(|region| table.home(region).facts.held.as_ref());
+    let was_held = |number| held.is_some_and(|held| held.contains(number));
     let run = slots.iter().zip(start..).zip(seqs).take(most).map_while(|((slot, number), _)| {
         let deleted = writes.deleted_key(slot.number);
         taken += deleted.map_or(slot.location.bytes() as usize, |key| key.len() + DELETE_BYTES);
-        let fits = number == start || taken <= bytes;
+        let fits = number == start || (taken <= bytes && was_held(number) == was_held(start));
         (fits && slot.number == number && !slot.is_expired)
             .then(|| Slot { time: writes.time_of(slot), ..*slot })
     });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellsync_codec::{CellSum, Key};
-use cellsync_protocol::v2::VectorHash;
+use cellsync_protocol::v2::{SeqSet, VectorHash};
 use cellsync_protocol::{Digest, Held};
 use minicbor::{Decode, Encode};
 
@@ -72,6 +72,9 @@ pub struct HomeFacts {
     /// The store's time when the region was last found in step.
     #[n(7)]
     pub in_step_ms: Option<u64>,
+    /// The numbers of the adds that the region held when it confirmed them.
+    #[n(8)]
+    pub held: Option<SeqSet>,
 }
 
 /// The records that local writes hid in one version of a region.

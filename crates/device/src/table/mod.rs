@@ -14,6 +14,7 @@ mod home;
 mod lifts;
 mod overruled;
 mod receipts;
+mod resends;
 mod segments;
 mod spans;
 mod surveys;

@@ -222,6 +222,9 @@ impl Table {
             {
                 home.adds.retain_from(before.number, now);
             }
+            if state == WriteState::Shared {
+                home.note_shared(before.number);
+            }
             home.set_state(at, state);
             // Lifted after this, it would win in the cloud and stay retired here.
             home.adds.make_final(only(home.adds.slots[at].number));

@@ -42,6 +42,12 @@ pub struct Heard {
     /// The folder's time of the last write that the cloud has confirmed and then lacked.
     #[n(6)]
     pub(super) last_lost: Option<u64>,
+    /// The floor and the store's time in the last reply.
+    #[n(7)]
+    pub(super) last_reply: Option<(u64, u64)>,
+    /// The store's time in the last reply before the last restore that may have lost writes.
+    #[n(8)]
+    pub(super) before_loss_ms: Option<u64>,
 }
 
 /// How far surveys have got, in any open.
@@ -107,6 +113,7 @@ impl Table {
         self.observe(highest_time.max(time_floor));
         self.keep_pace_with(time_of(store_ms.min(node_ms.unwrap_or(store_ms))), reading);
         self.clock.edit_lazily().now.store_ms = store_ms;
+        self.note_contact(standing);
         let history = self.heard.history;
         for new in standing.witnesses.iter().filter(|it| Some(it.history) == history) {
             let reach = |it: &Witness| (it.position.slot, it.control.slot);

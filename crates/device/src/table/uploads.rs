@@ -50,7 +50,10 @@ impl Writes {
     }
 
     /// The numbers that `statuses` show as logged, and those that they show as missing.
-    fn logged_and_missing(&self, statuses: &Statuses) -> (RangeSet<u64>, Vec<Range<u64>>) {
+    pub(super) fn logged_and_missing(
+        &self,
+        statuses: &Statuses,
+    ) -> (RangeSet<u64>, Vec<Range<u64>>) {
         let statuses = BTreeMap::from_iter(statuses.iter().map(|(id, status)| (id, status)));
         let (mut logged, mut missing) = (RangeSet::new(), Vec::new());
         for (numbers, stream) in self.streams.iter() {
@@ -173,6 +176,7 @@ impl Table {
         self.deletes.confirm(statuses, moment);
         for home in self.homes.values_mut() {
             home.deletes.confirm(statuses, moment);
+            home.note_held(statuses);
             if home.adds.confirm(statuses, moment) && home.facts.has_left {
                 home.review_held();
             }

@@ -232,6 +232,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         unseen,
         converted_through: last,
         in_step_ms: None,
+        held: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

@@ -68,6 +68,7 @@ fn survey(table: &mut Table, marks: [u64; 2], highest_time: u64, former_regions:
             stream.id,
             StreamStatus {
                 overruled: None,
+                is_held: None,
                 logged: std::iter::once(1..mark + 1).collect(),
                 announced: mark,
             },
@@ -114,6 +115,27 @@ fn adds_that_an_open_dropped_in_the_middle_of_a_stream_are_sent_under_new_ids() 
         converted(ledger(&[(3, None), (2, Some(State::Live))], 5), (1..=5).map(|n| add(n, n)));
     survey(&mut table, [4, 1], 0, &[]);
     assert_eq!(unsent(&table), [(1, 1), (2, 2), (3, 3)]);
+}
+
+/// A known issue: such a ledger is the same as one whose adds were confirmed and have expired.
+#[test]
+#[should_panic(expected = "they pass for expired")]
+fn adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_sent() {
+    let mut ledger = ledger(&[(3, None), (2, Some(State::Live))], 5);
+    ledger.ages.expired = 5;
+    let mut table = converted(ledger, (1..=5).map(|n| add(n, n)));
+    survey(&mut table, [4, 1], 0, &[]);
+    assert_eq!(unsent(&table).len(), 3, "they pass for expired");
+}
+
+/// A known issue: the stream's mark is the same as if its uploads had stepped over them.
+#[test]
+#[should_panic(expected = "they are sent twice")]
+fn adds_that_had_arrived_unconfirmed_when_an_open_dropped_them_are_not_sent_again() {
+    let mut table =
+        converted(ledger(&[(3, None), (2, Some(State::Live))], 5), (1..=5).map(|n| add(n, n)));
+    survey(&mut table, [4, 1], 0, &[]);
+    assert_eq!(unsent(&table), [], "they are sent twice");
 }
 
 #[test]
@@ -174,8 +196,12 @@ fn a_converted_write_that_a_restore_has_lost_passes_its_original_but_not_the_flo
         converted(ledger(&[(3, Some(State::Live))], 3), [add(1, 1), delete(2, 1), add(3, 1)]);
     survey(&mut table, [3, 0], FLOOR, &[]);
     let standing = Standing { highest_time: FLOOR, time_floor: 2 * FLOOR, ..Standing::default() };
-    let status =
-        StreamStatus { overruled: None, logged: std::iter::once(1..2).collect(), announced: 1 };
+    let status = StreamStatus {
+        overruled: None,
+        is_held: None,
+        logged: std::iter::once(1..2).collect(),
+        announced: 1,
+    };
     let findings = Findings { standing, statuses: vec![(FIRST.id, status)], ..Findings::default() };
     table.take_survey(&findings, Default::default(), Duration::from_secs(60));
     assert_eq!(unsent(&table), [(2, FLOOR + 2), (3, FLOOR + 3)]);

@@ -23,7 +23,9 @@ pub use poll::{Download, Health, Poll, PollReply, ROUND_INTERVAL};
 pub use receipts::{Receipt, ReceiptPage, Receipts, VectorHash};
 pub use seq_set::SeqSet;
 pub use standing::{HistoryId, LogPosition, Standing, Witness};
-pub use upload::{Date, Frame, Question, Refusal, Scope, StreamStatus, UploadHead, UploadReply};
+pub use upload::{
+    Date, Frame, Question, Refusal, Resent, Scope, StreamStatus, UploadHead, UploadReply,
+};
 pub use write::{TIME_UNITS_PER_MS, Timestamp, Write, WriteId};
 
 /// Something that travels in an envelope of format 2.

@@ -5,6 +5,7 @@
 //! frames changes no log.
 
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 
 use super::write::list;
 use super::{Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId};
@@ -44,6 +45,26 @@ pub struct UploadHead {
     /// the frames' writes, and the reply should say which.
     #[n(8)]
     pub uncontested_time: Option<u64>,
+    /// Whether the reply should have [`StreamStatus::is_held`].
+    #[n(9)]
+    pub asks_mode: Option<bool>,
+    /// There is none unless the frames have writes that the cloud had confirmed, and has lost.
+    #[n(10)]
+    pub resent: Option<Resent>,
+}
+
+/// What only the device still knows of writes that a restore has lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Resent {
+    /// The highest of their times.
+    #[n(0)]
+    pub time: u64,
+    /// The store's time in the lost history's last reply.
+    #[n(1)]
+    pub store_ms: u64,
+    /// The adds among these frames that were held.
+    #[n(2)]
+    pub held: Vec<(StreamId, SeqSet)>,
 }
 
 /// How far the writes that an open made before its survey were moved, since its calendar was wrong.
@@ -140,6 +161,9 @@ pub struct StreamStatus {
     /// Those of the upload's writes whose ids have later ones, if [`UploadHead::uncontested_time`] was passed.
     #[n(2)]
     pub overruled: Option<SeqSet>,
+    /// Whether the stream's region holds its captures now, if the upload has asked that.
+    #[n(3)]
+    pub is_held: Option<bool>,
 }
 
 /// A write that the cloud will never take.

@@ -52,7 +52,8 @@ async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option
         return Ok(None);
     }
     // Bytes that nothing refers to have no effect, so the token is checked while they travel.
-    let store = upload.store(&chunk.cloud.upload_writer, |_| true).map_err(ApiError::from);
+    let store =
+        upload.store(&chunk.cloud.upload_writer, |_| head.resent.is_none()).map_err(ApiError::from);
     let (upload, access) = tokio::try_join!(biased; store, authorize(chunk, head))?;
     match log_in_regions(chunk, &access, head, (upload, refused)).await {
         Err(error) if error.status == StatusCode::GONE => Ok(None),
@@ -64,7 +65,8 @@ fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
     let head: UploadHead = v2::open(sealed).map_err(ApiError::invalid)?;
     let asked = BTreeSet::from_iter(head.questions.iter().map(|question| question.stream));
     let dates = head.dates.as_ref().map_or(0, Vec::len);
-    if head.questions.len().max(head.announced.len()).max(dates) > MAX_UPLOAD_STREAMS {
+    let held = head.resent.as_ref().map_or(0, |resent| resent.held.len());
+    if head.questions.len().max(head.announced.len()).max(dates).max(held) > MAX_UPLOAD_STREAMS {
         Err(ApiError::invalid(format!(
             "a list in its head may have {MAX_UPLOAD_STREAMS} items at most"
         )))
@@ -164,7 +166,9 @@ async fn log_in_regions(
     let overruled =
         (!contested.is_empty()).then(|| Box::pin(overruled::find(chunk, access, contested)));
     let overruled = OptionFuture::from(overruled).await.unwrap_or_default();
-    let status = |(at, question)| stream_status(question, at, access, &reports, &overruled);
+    let status = |(at, question)| {
+        stream_status(question, at, head.asks_mode == Some(true), access, &reports, &overruled)
+    };
     Ok(UploadReply {
         nonce: head.nonce,
         standing,
@@ -188,6 +192,7 @@ fn shares<'a>(
     for share in [&mut upload, &mut deletes].into_iter().filter(|it| !it.parts.is_empty()) {
         share.announced.clone_from(&head.announced);
         share.can_wait = head.can_wait;
+        share.resent.clone_from(&head.resent);
     }
     let homes = BTreeSet::from_iter(head.questions.iter().map(|it| it.home.as_deref()));
     let concerns_all = head.survey || !deletes.parts.is_empty() || homes.contains(&None);
@@ -211,6 +216,7 @@ fn shares<'a>(
 fn stream_status(
     question: &Question,
     at: usize,
+    asks_mode: bool,
     access: &Access,
     reports: &BTreeMap<&str, RegionReport>,
     overruled: &[v2::WriteId],
@@ -231,5 +237,10 @@ fn stream_status(
         logged: logged.unwrap_or_default(),
         announced: announced.unwrap_or(0),
         overruled: overruled.last().map(|_| overruled),
+        is_held: question
+            .home
+            .as_deref()
+            .filter(|_| asks_mode)
+            .and_then(|home| Some(reports.get(home)?.holds_captures)),
     }
 }

@@ -93,3 +93,14 @@ async fn the_back_offices_times_are_not_reported_as_the_devices_own() {
     node.upsert("north", &["t/a"]).await;
     assert_eq!(device.ask(&node, &asking(&[]), &[]).await.standing.highest_time, 100);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_has_a_converted_first_write_lifted_over_the_back_offices() {
+    let node = Cluster::lone().await;
+    let device = Device::enroll(&node, "north").await;
+    assert_eq!(device.ask(&node, &survey(&[]), &[]).await.standing.highest_time, 0);
+    node.upsert("north", &["t/a"]).await;
+    let time = device.ask(&node, &survey(&[]), &[]).await.standing.highest_time + 1;
+    device.upload(&node, &[home((1, 1), &[delete("a", time)])]).await;
+    assert_eq!(payload(&node, "north", "t/a").await, Value::Null);
+}

@@ -65,3 +65,50 @@ async fn a_delete_can_be_repeated_in_a_region_that_began_after_the_backup() {
     tablet.sync().await;
     assert_eq!((own(&tablet), site.feed("later").await), (set([101]), vec![100, 101]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_held_is_held_again_though_the_backups_region_shares() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    let backup = site.store.fork();
+    for (mode, number) in [("share", 100), ("hold", 101), ("share", 102), ("hold", 103)] {
+        site.call("PUT", "regions/r", json!({"captures": mode})).await;
+        tablet.add([number]);
+        tablet.sync().await;
+    }
+    tablet.add([104]);
+    let tablet = tablet.restart(|_, _| {});
+    tokio::time::advance(MINUTE).await;
+    site.go_back_to(backup).await;
+    accept_loss(&site).await;
+
+    let other = new_image(&tablet);
+    tablet.sync().await;
+    other.sync().await;
+    assert_eq!((own(&tablet), own(&other)), (set(100..105), set([100, 102, 104])));
+    assert_eq!(promote(&site, &["t/101", "t/103"]).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_undoes_a_snapshots_writes_only_if_it_had_come_after_them() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([102]);
+    tablet.sync().await;
+    correct(&tablet, 102, 202);
+    tokio::time::advance(MINUTE).await;
+    site.delete(&["t/102"]).await;
+    let snapshot = site.store.fork();
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    tablet.add([103]);
+    let tablet = tablet.restart(|_, _| {});
+
+    site.go_back_to(snapshot).await;
+    tokio::time::advance(5 * MINUTE).await;
+    site.delete(&["t/100", "t/103"]).await;
+    site.upsert("r", [("t/101".into(), 201)]).await;
+    accept_loss(&site).await;
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([201, 202, 103]));
+}

@@ -130,13 +130,18 @@ impl NewReceipts {
             let Some(pairs) = next else { break };
             for (name, [now, then]) in pairs {
                 let Some(now) = now else { continue };
-                let after = std::mem::replace(&mut previous, name as u64);
+                let (receipts, _) = unmask(&now)?;
+                // Held captures' receipts wait under the next version, whose own may be in a later entry.
+                let waits =
+                    receipts.iter().all(|it| matches!(it, Receipt::Logged { shared: false, .. }));
+                let after =
+                    std::mem::replace(&mut previous, (name as u64).saturating_sub(waits.into()));
                 let (_, masked_then) = then.map(|it| unmask(&it)).transpose()?.unwrap_or_default();
                 let undone = |key| match name as u64 <= base.manifest.version {
                     true => masked_then.get(&key).copied().unwrap_or(0),
                     false => in_force.undone(key, after, name as u64),
                 };
-                let entry = encode(&mask(unmask(&now)?.0, undone));
+                let entry = encode(&mask(receipts, undone));
                 changed.extend((entry != now).then_some((name, Some(entry))));
             }
         }

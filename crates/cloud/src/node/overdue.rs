@@ -1,6 +1,7 @@
 //! Making up for an erasure that fell due while no node ran, before a region publishes anything new.
 
 use cellsync_publisher::{Goal, Publication};
+use cellsync_region::carried::Carried;
 use cellsync_region::history::{Commit, History};
 use cellsync_region::{Op, Replay};
 use cellsync_store::context::Context;
@@ -44,7 +45,8 @@ pub(super) async fn erase_overdue(
     let (log, end) = (replay.region.log(), replay.region.seen().await?.slot);
     // The erasure would expire the targets of the rollbacks that a restore has yet to carry over.
     if context.store.is_unrestored().await? {
-        let is_rollback = |op: &Op| matches!(op, Op::Rollback { .. });
+        let is_rollback =
+            |op: &Op| matches!(op, Op::Rollback { .. } | Op::Carried(Carried::Rollback { .. }));
         let due = log.find(published.slot + 1..=end, |slot| slot.entry.ops.iter().any(is_rollback));
         if !context.has_claim() || due.await?.is_some() {
             return Ok(());

@@ -249,6 +249,8 @@ impl Race<'_> {
         let (cloud, mut lost) = (self.check_cloud().await?, BTreeSet::new());
         for &region in &self.run.tablets[copy].regions {
             ensure!(shown[region] == cloud[region], "the tablet's {region} is {:?}", shown[region]);
+        }
+        for region in REGIONS {
             for (id, &(write, home)) in &last_new {
                 let belongs = home.map_or(self.write_regions.contains(region), |it| it == region);
                 if belongs && cloud[region].get(id).copied() != self.order.get(write).1 {
@@ -261,6 +263,12 @@ impl Race<'_> {
         ensure!(
             counted >= lost.len() as u64,
             "{lost:?} have lost, and the status counts {counted}"
+        );
+        let writes = self.folders[copy].writes.keys();
+        let contested = writes.filter(|&&write| self.order.has_rival(write)).count() as u64;
+        ensure!(
+            counted <= contested,
+            "{counted} writes are overruled, but {contested} have a rival"
         );
         Ok(())
     }

@@ -109,8 +109,8 @@ fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
             "_temporary" => bail!("the job that writes it has not finished: it has _temporary"),
             other
                 if other.starts_with('_')
-                    && other.ends_with(".parquet")
-                    && !other.contains('=') =>
+                    && !other.contains('=')
+                    && has_parts(&entry.path(), MOST_LEVELS) =>
             {
                 bail!(
                     "some readers skip {}, and others read it: rename it without the _, or move it away",
@@ -125,6 +125,13 @@ fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether it is a part, or a folder with one at most so many `levels` down.
+fn has_parts(path: &Path, levels: usize) -> bool {
+    let mut inside = fs::read_dir(path).into_iter().flatten().flatten();
+    path.extension().is_some_and(|ending| ending == "parquet")
+        || (levels > 0 && inside.any(|entry| has_parts(&entry.path(), levels - 1)))
 }
 
 /// The fields that a part's folders name.

@@ -108,6 +108,8 @@ def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
     assert cloud.status()["devices"][0]["regions"] == ["south", "north"]
     assert cloud.retrain()["outcome"] == "too_few_records"
     with pytest.raises(cellsync.ConflictError, match="accept_loss"):
+        cloud.restore()
+    with pytest.raises(cellsync.ConflictError, match="may be the live store"):
         cloud.restore(drill=True)
     assert cloud.restore(accept_loss=True)["north"] > 1 << 32
 

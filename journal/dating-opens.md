@@ -36,7 +36,7 @@ A time that an earlier release has logged in the future says nothing of when it 
 ## After a restore that loses writes
 
 The back office's writes then take the time of the restore, to beat what is sent again. That also beat corrections which no history had ever had. Those are now lifted over the floor, but only if the back office has used it,
-and no other folder has logged a later write. Lifting always would put a lost tablet's delete above its replacement's resent capture. Of earlier opens only deletes and corrections are lifted, as the folder may be a backup whose original had sent them.
+and no other folder has logged a later write. Lifting always would put a lost tablet's delete above its replacement's resent capture. An earlier open's writes stay, as the folder may be a backup whose original had sent them. [Lifting those too failed](bugs/dates-that-reversed-writes.md).
 
 ## What no rule can know
 

@@ -8,4 +8,4 @@
 
 **Tests.** `unsent_corrections_and_deletes_beat_the_back_offices_writes_after_a_lossy_restore`, `a_converted_write_that_a_restore_has_lost_passes_its_original_but_not_the_floor`, and the scripts `office/lossy_restore_makes_unsent_writes_lose.py` and `upgrade/converted_correction_loses_to_its_original.py` in `tests/faults`.
 
-**Cost.** A restored backup's correction, which its original had sent before the loss, is taken for unsent too.
+**Cost.** None. But only the present open's writes are lifted, so [an earlier open's still lose](dates-that-reversed-writes.md).

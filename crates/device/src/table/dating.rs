@@ -36,8 +36,8 @@ struct Bounds {
     latest: u64,
     /// Nor after this, if their calendars are to be believed.
     likely: u64,
-    /// The cloud's time of the next write that has one.
-    next_dated: u64,
+    /// After this, its writes and the next opens' would pass one that has its time already.
+    ceiling: u64,
 }
 
 /// By the starts of their spans. An earlier release's writes are under 0.
@@ -57,7 +57,13 @@ pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
             false => most.min(least + TOLERANCE),
         }
     };
-    let mut votes = [calendar, vote(*store_ms), vote(node_ms.unwrap_or(*store_ms))];
+    let [store, node] = [*store_ms, node_ms.unwrap_or(*store_ms)].map(vote);
+    // The store's time lags by any outage that it hasn't counted. So it outvotes no later clock along
+    // with a calendar that both show to be slow, or with a node of 0.3.0, which doesn't tell its own.
+    if calendar + TOLERANCE < store.min(node) || findings.dates.is_unsupported {
+        return calendar.max(store).max(node);
+    }
+    let mut votes = [calendar, store, node];
     votes.sort_unstable();
     votes[1]
 }
@@ -85,9 +91,17 @@ impl Dater<'_> {
     /// When it began by its calendar, as that was or with the error that it has now. Of the readings
     /// that are possible, the latest loses no correction.
     fn estimate(&self, evidence: &Evidence, earliest: u64, latest: u64) -> Option<u64> {
-        let error = difference(self.now, time_of(self.reading.calendar_ms));
-        let readings = evidence.calendars_ms.map(time_of).into_iter();
-        let readings = readings.flat_map(|time| [time, time.saturating_add_signed(error)]);
+        let calendar = time_of(self.reading.calendar_ms);
+        let error = difference(self.now, calendar);
+        // A dead clock starts each boot at the same date, so a reading near it says nothing.
+        let is_stuck = |time: u64| {
+            calendar + SLACK < self.now
+                && calendar + SLACK >= evidence.known
+                && time.abs_diff(calendar) < self.now.saturating_sub(time)
+        };
+        let readings = evidence.calendars_ms.map(time_of);
+        let corrected = readings.map(|time| time.saturating_add_signed(error));
+        let readings = readings.into_iter().filter(|&time| !is_stuck(time)).chain(corrected);
         let possible = earliest.max(EARLIEST_TIME) - SLACK..=latest.saturating_add(SLACK);
         let estimate = readings.filter(|time| possible.contains(time)).max();
         self.measure(evidence).or(estimate.map(|time| time.min(latest)))
@@ -119,7 +133,7 @@ impl Table {
     pub fn dates_to_ask(&self, findings: Option<&Findings>, reading: Reading) -> Vec<Date> {
         let recorded = |open| findings.and_then(|findings| findings.dates.shift_of(open));
         let open_to_agree_on = |start: u64, span: Span| {
-            span.open.filter(|_| !span.is_agreed && start <= self.clock.time)
+            span.open.filter(|_| !self.is_agreed(span, findings) && start <= self.clock.time)
         };
         let opens =
             Vec::from_iter(self.spans.iter().filter_map(|(at, it)| open_to_agree_on(at, it)));
@@ -130,19 +144,17 @@ impl Table {
         };
         let dated = self.plan_dates(&self.extents(findings), findings, reading).into_iter();
         let dates = dated
+            .filter(|(_, span)| !span.is_agreed)
             .filter_map(|(at, it)| Some(Date { open: open_to_agree_on(at, it)?, shift: it.shift }));
         dates.filter(|date| date.shift != 0).collect()
     }
 
     /// Dates each span, and sets the clock for the writes to come.
     pub(super) fn take_dates(&mut self, findings: &Findings, reading: Reading) {
-        let Standing { history, highest_time, time_floor, .. } = findings.standing;
-        let is_new_history = self.heard.history.is_some_and(|known| known != history);
+        let Standing { highest_time, time_floor, .. } = findings.standing;
         let (extents, mut known) = (self.extents(findings), highest_time.max(time_floor));
-        for (start, mut span) in self.plan_dates(&extents, findings, reading) {
+        for (start, span) in self.plan_dates(&extents, findings, reading) {
             let (_, before) = self.spans.at(start).expect("it has been planned");
-            // A restore may have lost the date, so the next survey records it again.
-            span.is_agreed &= !(is_new_history && before.is_agreed);
             if let Some(extent) = extents.get(&start) {
                 known = known.max(extent.last.saturating_add_signed(span.shift));
                 self.lifts += u64::from(span.shift != before.shift && !span.is_agreed);
@@ -157,6 +169,11 @@ impl Table {
         self.set_clock(agreed_time(findings, reading), reading);
         self.drop_spent_spans(&extents);
         self.share_shifts();
+    }
+
+    /// A restore may have lost a date, so a new history gets it again before any write.
+    fn is_agreed(&self, span: Span, findings: Option<&Findings>) -> bool {
+        span.is_agreed && findings.is_none_or(|it| Some(it.standing.history) == self.heard.history)
     }
 
     fn extents(&self, findings: &Findings) -> Extents {
@@ -196,12 +213,19 @@ impl Table {
 
         // Each open had ended when the next began.
         let (mut bounded, mut bounds) =
-            (Vec::new(), Bounds { latest: now, likely: now, next_dated: u64::MAX });
+            (Vec::new(), Bounds { latest: now, likely: now, ceiling: u64::MAX });
         for (start, mut span) in self.spans.iter().rev() {
             let extent = extents.get(&start).copied();
+            // A date that the cloud has stands, so it bounds the earlier opens that have none.
+            let recorded = span.open.and_then(|open| findings.dates.shift_of(open));
+            let recorded = recorded.filter(|&shift| shift != 0);
+            if recorded.is_some() || extent.is_some_and(|extent| extent.is_announced) {
+                (span.shift, span.evidence) = (recorded.unwrap_or(span.shift), None);
+            }
             if let Some(evidence) = &mut span.evidence {
                 evidence.origin = evidence.origin.min(extent.map_or(u64::MAX, |it| it.first));
                 let wrote_for = extent.map_or(0, |it| it.last - evidence.origin);
+                bounds.ceiling = bounds.ceiling.saturating_sub(wrote_for + 1);
                 let ran = wrote_for.max(time_of(evidence.ran_ms));
                 let [latest, likely] =
                     [bounds.latest, bounds.likely].map(|it| it.saturating_sub(ran));
@@ -210,11 +234,13 @@ impl Table {
             } else if let Some(extent) = extent {
                 let next_dated = extent.first.saturating_add_signed(span.shift);
                 let latest = bounds.latest.min(next_dated);
-                bounds = Bounds { latest, likely: latest, next_dated };
+                bounds = Bounds { latest, likely: latest, ceiling: next_dated };
             }
             bounded.push((start, span, extent, bounds));
         }
 
+        let is_seeded = self.heard.history.is_none()
+            && self.homes.values().any(|it| it.facts.installed.is_some());
         let mut previous = extents.get(&0).map_or(0, |extent| extent.last);
         let plan = |(start, span, extent, bounds): (u64, Span, Option<Extent>, Bounds)| {
             let recorded = span.open.and_then(|open| findings.dates.shift_of(open));
@@ -223,20 +249,28 @@ impl Table {
                 (Some(shift), ..) if shift != 0 => shift,
                 _ if is_announced => span.shift,
                 (_, Some(evidence), _) => {
-                    let date = dater.date(&evidence, previous.max(evidence.known) + 1, bounds);
-                    let wrote_for = extent.map_or(0, |it| it.last - evidence.origin);
-                    difference(
-                        date.min(bounds.next_dated.saturating_sub(wrote_for + 1)),
-                        evidence.origin,
-                    )
+                    // A bundle has no times, so a delete may follow any write that the cloud has.
+                    let deletes = |it: Extent| {
+                        self.deletes
+                            .slots
+                            .iter()
+                            .any(|slot| (it.first..=it.last).contains(&slot.time))
+                    };
+                    let may_follow = is_seeded
+                        && dater.measure(&evidence).is_none()
+                        && extent.is_some_and(deletes);
+                    let seen = if may_follow { findings.standing.highest_time } else { 0 };
+                    let date =
+                        dater.date(&evidence, previous.max(evidence.known).max(seen) + 1, bounds);
+                    difference(date.min(bounds.ceiling), evidence.origin)
                 }
                 // Another copy's date for an earlier open may be later than this one's was.
                 (_, None, Some(extent)) => span.shift.max(difference(previous + 1, extent.first)),
                 (_, None, None) => span.shift,
             };
             previous = previous.max(extent.map_or(0, |it| it.last.saturating_add_signed(shift)));
-            let is_agreed =
-                span.is_agreed || (recorded == Some(shift) && (shift != 0 || is_announced));
+            let is_agreed = self.is_agreed(span, Some(findings))
+                || (recorded == Some(shift) && (shift != 0 || is_announced));
             (start, Span { shift, is_agreed, evidence: None, ..span })
         };
         bounded.into_iter().rev().map(plan).collect()

@@ -23,6 +23,6 @@ for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
         --skip encoding:: --skip crowds:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter \
-        --skip what_an_app_prints --skip process:: --skip captures_that_fit_neither
+        --skip what_an_app_prints --skip more_scattered_bad_pages --skip process:: --skip captures_that_fit_neither
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

@@ -491,7 +491,7 @@ impl<T: Tablet> Syncer<T> {
         download: Option<<T::Region as Region>::Download>,
     ) -> Attempt<bool> {
         Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
-        let mut download = match download {
+        let download = match download {
             Some(download) => download,
             None => {
                 let step = step.clone();
@@ -501,19 +501,19 @@ impl<T: Tablet> Syncer<T> {
         let budget = &turn.budget.clone();
         let source = Remote { link: &self.link, region: &**region, host: &self.host, budget };
         let first = T::Region::first_records(&download);
+        // It stays among the steps between turns, so that a sync's timeout loses none of it.
+        let (is_awaited, entry) = (turn.is_awaited, turn.lane().work.entry(region.name().clone()));
+        let mut kept = entry.insert_entry((step, download));
         let downloaded = tokio::select! {
             biased;
-            part = region.download(&mut download, &source) => part,
+            part = region.download(&mut kept.get_mut().1, &source) => part,
             never = self.clear_errors_as_bytes_come(region) => match never {},
             order = Box::pin(self.until_order(region, first, budget)) => {
-                turn.lane().work.insert(region.name().clone(), (step, download));
                 return self.obey(turn, region, order).await.map(|()| false);
             }
-            () = self.until_turn_is_over(turn.is_awaited) => {
-                turn.lane().work.insert(region.name().clone(), (step, download));
-                return Ok(false);
-            }
+            () = self.until_turn_is_over(is_awaited) => return Ok(false),
         };
+        let (step, download) = kept.remove();
         let part = match downloaded {
             Ok(part) => part,
             Err(error @ cellsync_replica::Error::Source(_)) => {

@@ -46,3 +46,4 @@ The first version counted all as resent until the tablet had caught up. The rand
 A snapshot's deletion of a region is not logged again.
 A tablet of 0.3.0 or earlier names neither a time nor a mode, so its resends still undo a snapshot's writes, and take the backup's mode.
 A rollback to a version before the resend undoes the repeat, and keeps the resend.
+The store's time lags after a reboot of a folder's machine, so a snapshot's write that comes within that lag is still undone. A mere restart used to lose up to a second too, since the time since boot was read in whole seconds.

@@ -43,8 +43,9 @@ impl Clock for SystemClock {
 
     fn boot(&self) -> Option<(String, std::time::Duration)> {
         let read = |path| std::fs::read_to_string(path).ok();
-        let seconds = read("/proc/uptime")?.split('.').next()?.parse().ok()?;
-        Some((read("/proc/sys/kernel/random/boot_id")?, std::time::Duration::from_secs(seconds)))
+        let seconds = read("/proc/uptime")?.split(' ').next()?.parse().ok()?;
+        let since_boot = std::time::Duration::try_from_secs_f64(seconds).ok()?;
+        Some((read("/proc/sys/kernel/random/boot_id")?, since_boot))
     }
 }
 

@@ -25,6 +25,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
 const FEWEST_DATES: usize = 16;
 const MOST_DATES: usize = 128;
 const DATE_BYTES: usize = 20;
+const AHEAD_MS: u64 = 2000;
 
 /// What a stream's status depends on, beside the logs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,6 +114,7 @@ impl<T: Tablet> Syncer<T> {
         let polled = polled.filter(|(standing, _)| {
             let is_read = |region| standing.witnesses.iter().any(|it| it.region == region);
             Basis::of(standing).write_regions.into_iter().all(is_read)
+                && !self.is_ahead_of(standing)
         });
         while self.surveyed.lock().is_void() {
             let mut lane = self.uploads.lock().await;
@@ -132,6 +134,13 @@ impl<T: Tablet> Syncer<T> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the calendar is well ahead of the only clock that a reply tells of. Which of the two is
+    /// wrong then depends on whether the node is of 0.3.0, and asking for a date shows that.
+    fn is_ahead_of(&self, standing: &Standing) -> bool {
+        standing.node_ms.is_none()
+            && (1..self.host.clock.unix_ms().saturating_sub(AHEAD_MS)).contains(&standing.store_ms)
     }
 
     /// Sees one request of a survey through.
@@ -188,6 +197,12 @@ impl<T: Tablet> Syncer<T> {
         }
         let fitting = (uploads.pace.question_bytes() / DATE_BYTES).clamp(FEWEST_DATES, MOST_DATES);
         survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(fitting));
+        if survey.dates.is_empty()
+            && self.is_ahead_of(&findings.standing)
+            && findings.dates.shift_of(0).is_none()
+        {
+            survey.dates.push(Date { open: 0, shift: 0 });
+        }
         if !survey.dates.is_empty() && !findings.dates.is_unsupported {
             uploads.survey = Some(survey);
             return Ok(());

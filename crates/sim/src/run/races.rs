@@ -197,7 +197,7 @@ impl Race<'_> {
             .await
             .required()?;
         let write = self.order.write(&id, tag, self.order.logged());
-        self.times.note_office_write(write, &self.order.logged());
+        self.times.note_office_write(write, &self.order.logged_in(&[region]), &self.order.logged());
         self.order.log(write, region);
         self.check_cloud().await.map(drop)
     }

@@ -34,12 +34,11 @@ impl Times {
         self.made.insert(write, (now, unsynced));
     }
 
-    /// The back office's write follows the tablet's last that is `logged`.
-    pub fn note_office_write(&mut self, write: usize, logged: &WriteSet) {
-        let last = |end: fn(&RangeInclusive<Duration>) -> &Duration| {
-            logged.iter().map(|it| *end(&self.places[it])).max().unwrap_or_default()
-        };
-        self.places.insert(write, last(RangeInclusive::start)..=last(RangeInclusive::end));
+    /// The back office's write follows all that its region has, and no more than is `logged` anywhere.
+    pub fn note_office_write(&mut self, write: usize, in_region: &WriteSet, logged: &WriteSet) {
+        let start = in_region.iter().map(|it| *self.places[it].start()).max();
+        let end = logged.iter().map(|it| *self.places[it].end()).max();
+        self.places.insert(write, start.unwrap_or_default()..=end.unwrap_or_default());
     }
 
     /// Orders the `writes` that a folder has made since its last sync, as the open `present` has synced.

@@ -62,7 +62,9 @@ def main(rig, _):
     if os.environ.get("CONTROL"):
         flip(slot)
     node.kill()
-    print(f"on day {step / 2} the update exits", attempt(rig, "backup", "--store", store, backup)[0])
+    print(
+        f"on day {step / 2} the update exits", attempt(rig, "backup", "--store", store, backup)[0]
+    )
     for _ in range(4):
         said = attempt(rig, "verify", "--store", store)[1]
         for name in re.findall(r"(?:regions|uploads)/[\w/-]+", said):

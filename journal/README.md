@@ -130,3 +130,5 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [One claim on a store](one-claim-on-a-store.md)
 - [Records whose hashes collide](records-that-collide.md)
 - [Stopping by proof](stopping-by-proof.md)
+- [Each open is dated once](dating-opens.md)
+- [A resend counts as earlier than the restored store's admin writes](resends.md)

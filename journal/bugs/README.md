@@ -450,3 +450,125 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An update overwrote a backup's sound attachment with zeros](update-zeroed-a-sound-attachment.md)
 - [What a read error hid passed for absent, or for zeros](zeros-passed-for-data.md)
 - [An import that had been undone said that it took effect](undone-import-said-it-took-effect.md)
+- [An admin write ended captures that waited behind another region's](admin-write-and-another-regions-adds.md)
+- [Some ambiguous strings had only one reading](ambiguous-strings-had-one-reading.md)
+- [The audit missed some reassignments](audit-missed-reassignments.md)
+- [A lost certificate authority was made anew, and the backup took the new one](authority-was-made-anew.md)
+- [Backlogs froze behind nginx](backlog-froze-behind-nginx.md)
+- [A store that served past damage couldn't be backed up](backups-of-a-store-that-serves-past-damage.md)
+- [A brief cut between nodes kept deletes from idle tablets](brief-cut-delayed-deletes.md)
+- [The C library counted escapes towards a payload's limit](c-counted-escapes.md)
+- [Captures that a few huge directions dominate lost recall under dot](captures-with-huge-directions.md)
+- [Bytes that changed after their check gave wrong complete answers](checks-never-lapsed.md)
+- [A closed cloud took the names of lost slots](closed-cloud-forked-its-logs.md)
+- [A CSV import turned distinct codes into one number](codes-became-one-number.md)
+- [A restore revived a deleted region's oldest held captures](collected-held-captures-came-back.md)
+- [A full disk took no delete after a restore](comparison-on-a-full-disk.md)
+- [A few conflicts made a node call a sound bucket unsafe](conflicts-failed-the-probe.md)
+- [A copy of a damaged backup left whole regions out](copy-left-regions-out.md)
+- [A copy of an own capture was called a different record](copy-of-an-own-capture-was-called-different.md)
+- [A saved cursor hid the promotions that a restore had undone](cursor-hid-undone-promotions.md)
+- [A damaged blob of originals was never erased](damaged-blob-was-never-erased.md)
+- [One damaged edition stopped its region](damaged-edition-stopped-a-region.md)
+- [A damaged epoch stopped every new region](damaged-epoch-stopped-new-regions.md)
+- [A damaged floor stopped its log](damaged-floor-stopped-a-log.md)
+- [One damaged slot stopped every region's erasure](damaged-slot-stopped-all-erasure.md)
+- [The first dating of opens lost corrections](dates-that-reversed-writes.md)
+- [A node of 0.3.0 published a region's deletion, and deleted captures returned](deletion-that-an-old-node-published.md)
+- [A destroyed capture kept a full tablet's answers incomplete](destroyed-capture-kept-a-tablet-incomplete.md)
+- [Drills and real restores ran on each other's stores](drill-and-real-restore-mixed.md)
+- [A dry run overlooked held captures](dry-run-overlooked-held-captures.md)
+- [An edition that was put back cost its successors their blobs](edition-that-was-put-back.md)
+- [A failed sync of the folder above a tablet's was ignored](failed-sync-of-the-folder-above.md)
+- [One false version in a poll stranded the fleet](false-version-stranded-the-fleet.md)
+- [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
+- [A feed stopped for good at a lost upload](feed-stopped-at-a-lost-upload.md)
+- [A filter overflowed a small stack](filter-overflowed-a-small-stack.md)
+- [A converted folder's first write lost to the back office's](first-converted-write-lost.md)
+- [An app's floating-point traps ended it in the library's threads](floating-point-traps.md)
+- [Frames that came one at a time into a swollen cell lost recall](frames-in-a-swollen-cell.md)
+- [After a delete during a read error, `get` denied other records](get-denied-a-record-after-a-delete.md)
+- [Half precision loses vectors that have a large offset (open)](half-precision-with-a-large-offset.md)
+- [A hanging cache disk stalled its node's regions](hanging-cache-disk-stalled-regions.md)
+- [A harmless bad sector left the next open incomplete](harmless-sector-was-saved-as-damage.md)
+- [An import passed over parts of its input](import-passed-over-its-input.md)
+- [`import` skipped a folder of parts](import-skipped-a-folder-of-parts.md)
+- [With no free inodes, deletes stopped before 85 KB](inodes-went-to-another-app.md)
+- [A key named `..` couldn't be revoked by its name](key-named-with-dots.md)
+- [A key's use in another region hid a held capture](key-used-in-another-region.md)
+- [In Kotlin, a call after `close()` threw the wrong exception](kotlin-call-after-close.md)
+- [After a brief cut, the status had its error for the rest of a download](last-error-outlasted-its-cause.md)
+- [The time of the last sync could be days too late](last-sync-time-was-too-late.md)
+- [Late writes of `backup` spoiled a finished backup](late-writes-spoiled-a-backup.md)
+- [Writes lost to older ones, as lifts guessed at the calendar](lifts-guessed-at-the-calendar.md)
+- [The limits of a text and of a cursor counted the wrong things](limits-counted-the-wrong-things.md)
+- [A list failed for damage that had cost no record](list-failed-for-damage-to-no-record.md)
+- [A write that lost in a former region, or to a held add, wasn't counted](losers-with-no-receipt.md)
+- [A lost edition forked tablets for good](lost-edition-forked-tablets.md)
+- [One lost slot closed the cloud for good](lost-slot-closed-the-cloud-for-good.md)
+- [A tablet searched an old region whose deletes it no longer got](moves-that-the-tablet-never-heard-of.md)
+- [Near-copies at the centre of a wide leaf were missed](near-copies-in-a-wide-leaf.md)
+- [Some near-ties were excused though they could be mended](near-ties-that-could-be-mended.md)
+- [A node with an empty cache begins a cloud on an empty mount point](new-cloud-on-an-empty-mount-point.md)
+- [A new start-up key was refused in some regions](new-startup-key-was-refused.md)
+- [A tablet that was upgraded on a full disk took no deletes](no-room-for-the-first-journal.md)
+- [A tablet ended when the system had no thread to give](no-thread-to-give.md)
+- [An odd key failed a bucket's listings](odd-key-failed-listings.md)
+- [A snapshot from before the last restore was never closed](older-snapshot-stayed-open.md)
+- [One write had two times](one-write-had-two-times.md)
+- [Three bugs of older tablets that are still open](open-after-an-upgrade.md)
+- [Open bugs of the dates](open-bugs-of-dates.md)
+- [A move in two steps stops deletes behind a node of 0.3.0](open-move-behind-an-old-node.md)
+- [Paging across a move skips a new capture](open-paging-skips-a-new-capture.md)
+- [Open: the record under a wrongly shared capture is lost after 8 days](open-record-under-a-shared-capture.md)
+- [A running node just behind a lost slot gives stale reads](open-running-node-behind-a-gap.md)
+- [Syncs that are shorter than a flush bring no delete](open-syncs-shorter-than-a-flush.md)
+- [Open: visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
+- [Paging across a move skipped another region's record](paging-across-a-move-skipped-a-record.md)
+- [A partitioned Parquet folder got other rows' ids](partitioned-rows-got-other-ids.md)
+- [Promotions kept an import out, and passed the limit on unpublished records](promotions-passed-the-backlog.md)
+- [Python aborted at its exit during a sync's `progress`](python-aborted-at-exit.md)
+- [Python's `export` raised an error of urllib3](python-export-leaked-an-error.md)
+- [Ctrl-C was lost while a bundle was installed](python-lost-ctrl-c-while-seeding.md)
+- [An interrupted sync held the GIL](python-sync-held-the-gil.md)
+- [Python's sync overran its limit with a slow `progress`](python-sync-queued-reports.md)
+- [Python chose a tablet's write region from a set](python-took-a-set-of-regions.md)
+- [A read error during a first download left records twice](read-error-doubled-first-records.md)
+- [A tablet on a read-only disk could not start](read-only-disk-kept-a-tablet-down.md)
+- [A record outside the search kept a typo from being forgiven](record-outside-the-search-stopped-a-typo.md)
+- [On Windows, replacing a bad sector could end the process](repair-on-windows-raced.md)
+- [A repeated enrolment didn't get its first answer](repeated-enrolment-lost-its-answer.md)
+- [A store that an earlier restore had replaced passed for the lost one](replaced-store-passed-for-the-lost-one.md)
+- [A resend undid what a restored cloud had confirmed](resends-undid-admin-writes.md)
+- [Captures that a restore had carried over expired at once](restore-aged-its-captures.md)
+- [A restore dropped entries of the audit](restore-dropped-the-audit.md)
+- [A restore expired the version of a rollback that it was carrying over](restore-expired-its-own-rollback.md)
+- [Backups and restores forgot what no log holds](restore-forgot-notes.md)
+- [A restore traded the certificate authority in silence](restore-traded-the-authority-in-silence.md)
+- [A restore undid a snapshot's rollback](restore-undid-a-snapshots-rollback.md)
+- [No rollback gave back a held capture that 0.2.0 had uploaded](rollback-and-a-capture-of-format-1.md)
+- [A rollback held up reads while it read the log again](rollback-held-up-reads.md)
+- [`enroll --from` took a tablet for the header](roster-lost-its-first-tablet.md)
+- [A restore forgot a tablet's backlog](salvage-forgot-a-backlog.md)
+- [An admin record's own content was a conflict](same-content-as-an-admin-record.md)
+- [A seeded image refused adds and deletes offline](seeded-image-refused-writes.md)
+- [A short retention lost a capture to a rollback](short-retention-and-a-rollback.md)
+- [On SIGTERM a tablet dropped a slow request](sigterm-dropped-a-request.md)
+- [`import` refused files that have one reading](sound-files-were-refused.md)
+- [After 200 opens, an open with one small sync never uploaded](survey-never-fitted-a-short-open.md)
+- [A survey's reply outgrew small syncs](surveys-reply-outgrew-small-syncs.md)
+- [A sync overran its timeout on a slow disk](sync-waited-for-a-slow-disk.md)
+- [A tablet's export wrote JSON Lines under other formats' names](tablet-exported-under-other-names.md)
+- [After three restores, `promote` skipped a live capture](third-restore-forgot-the-first.md)
+- [Four throttled regions stalled all others of their node](throttled-regions-stalled-others.md)
+- [On a full disk, syncs with a timeout never brought a delete](timeout-lost-a-download-in-memory.md)
+- [Very many unreadable pages ended the process](too-many-pages-of-zeros.md)
+- [A twin of the query, or a burst of frames, upset common words](twins-and-bursts-upset-common-words.md)
+- [Typos outranked a code once it was indexed](typos-outranked-an-indexed-code.md)
+- [Sound captures stayed out of searches while a repair couldn't be written](unsaved-repair-hid-captures.md)
+- [A lossy restore made unsent and converted writes lose](unsent-writes-lost-to-a-restore.md)
+- [An update copied a damaged blob, and exited 0](update-took-a-damaged-blob.md)
+- [Payloads whose names vary filled the disk and slowed words](varied-paths-filled-the-disk.md)
+- [Four flipped bits undid a delete](vote-on-the-journal.md)
+- [A region that awaited its first write missed the collection's `hold`](waiting-region-missed-its-default.md)
+- [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)

@@ -5,24 +5,20 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 
 ## Seeds 0 to 1,999, in 0.4.0
 
-`crates/sim/src/open_seeds.rs` names these as expected to fail. None has a direct test.
+`crates/sim/src/open_seeds.rs` names any that is expected to fail. These failed on builds along the way, and now play differently.
 
-| Seed | What is seen | Cause | How sure | New since 0.3.0? |
-| --- | --- | --- | --- | --- |
-| 274 | Straight after a restart, a list fails with "the disk doesn't give some records for now", though the model takes the index for mended. | The open meets an old bad sector. Reading the file again probably finds a damaged blob that holds no record, and marks the records as damaged all the same. | The failed page at the open was observed. The blob is a guess. | Yes, with [the count of failed pages](zeros-passed-for-data.md). |
-| 631 | A tablet comes back with an old disk, deletes a key and adds it again. The cloud confirms the add, but the key's earlier capture wins. | A calendar jumps before those writes, and again before the next sync. `Clock::doubts` then has no sign of a wrong calendar, or it is wrong by under a minute, so nothing is lifted. | The loss is certain. The cause is likely: the trace doesn't say whose calendar jumped. | Probably, as 0.3.0 lifted without such a sign. |
-| 743 | A rollback undoes a promotion, and the tablet doesn't get its held capture back. | The tablet's retention is 5 s, the rollback window 22.6 s, and the rollback comes 19 s after the promotion. So the original has expired, which [is a limit](held-capture-after-a-rollback.md) that the model doesn't know. | The times were observed. The expiry is inferred. | Probably not. |
-| 1135 | After the store goes back to a backup, a sync fails on a full disk, and the tablet then says `complete: false` at its old version. | The restore makes 39 writes pending again. The tablet may lack room to search them, or the originals of some, as a sector of its log was blanked. | a guess | unknown |
-
-These failed on builds shortly before, and now play differently. Only the first row's cause has had a fix.
-
-| Seed | What was seen | Cause | How sure | New since 0.3.0? |
-| --- | --- | --- | --- | --- |
-| 510, 743 | After a restart over a bad sector, a list failed, or an answer was incomplete. | As in 274, or [its fixed form](incomplete-after-an-open-over-a-bad-sector.md). | likely | yes |
-| 868 | The first copy of a `PUT` of a device got the 409 "first sent too long ago". | The control log was collected past the request's place while it waited, which `verdicts::search` can't tell from an old repeat. | a guess | unknown |
-| 1725 | A list gave a record twice, just after a passing read error was set up. | Not found. | | Unknown: 0.3.0's simulator lacked that fault. |
-| 175 | A list failed with "the list can't end". | Not traced. | | unknown |
-| 1655 | A held correction was lost after an old disk and a calendar's jump. | Not traced. It looks like 631. | a guess | probably |
+| Seed | What was seen | What became of it |
+| --- | --- | --- |
+| 631, 1655 | A confirmed correction was lost after an old disk and a calendar's jump. | [Dating opens](../dating-opens.md) has a direct test of 631. The simulator's new rule may also excuse it. |
+| 274, 510 | After a restart over a bad sector, a list failed. | In 274 the sector held records, so the model was wrong. [Another form](list-failed-for-damage-to-no-record.md) is fixed. |
+| 743 | A tablet didn't get its held capture back after a rollback. | It had expired under a short retention. That is fixed. |
+| 1135 | A full tablet stayed incomplete. | [Fixed](destroyed-capture-kept-a-tablet-incomplete.md). |
+| 1725, 429 | A list gave a record twice. | [Fixed](read-error-doubled-first-records.md). 429 only looks the same. |
+| 1108 | A restore lost a rollback. | Its version had been let expire. That is fixed, with no direct test. |
+| 186, 1610 | A region lacked a capture after an admin write. | The model timed that write by all regions, where the cloud now times it by its own. The model was changed. |
+| 472, 1117, 1978 | A tablet became incomplete, or a list failed, at least twice after a bad sector. | Not traced. |
+| 868 | The first copy of a `PUT` of a device got the 409 "first sent too long ago". | Not fixed. Probably the control log was collected past the request's place while it waited. |
+| 175 | A list failed with "the list can't end". | It didn't repeat on three old commits. |
 
 ## Seeds 4,100,000 to 4,111,999, on 4d097d88
 

@@ -213,13 +213,16 @@ fn writes_of(upload: &Upload, mut last_lost: Option<WriteId>) -> Result<Vec<Sent
 }
 
 impl Replay {
-    /// [Logs](super::Region::log_upload) an upload that may have writes from before a `loss`.
+    /// [Logs](super::Region::log_upload) an upload that may have writes from before a `loss`. Once
+    /// the back office has overtaken it, it awaits `pause`, whose value holds that back.
     pub async fn log_resend(
         &self,
         write: Arc<dyn DeviceWrite>,
         loss: Loss,
         published: &dyn PublishedIds,
+        pause: impl Future,
     ) -> Result<Head> {
+        let (mut pause, mut _paused) = (Some(pause), None);
         let Upload { device, parts, fingerprints, .. } = write.upload();
         let deleted = parts.iter().flat_map(|part| &part.deletes).map(|delete| &*delete.key);
         // The empty key names the device even if it deletes nothing.
@@ -262,6 +265,10 @@ impl Replay {
             head = outcome.head;
             if outcome.version.is_some() {
                 return Ok(head);
+            }
+            if let Some(pause) = pause.take() {
+                _paused = Some(pause.await);
+                head = self.region.seen().await?;
             }
         }
         Err(self.region.log.contended())

@@ -114,7 +114,7 @@ impl Cloud {
         match loss.filter(|loss| upload.parts.iter().any(|it| *it.times.start() <= loss.time)) {
             Some(loss) => {
                 let served = self.served(control, region)?;
-                Box::pin(served.replay.log_resend(upload, loss, &*served)).await
+                Box::pin(served.log_resend(upload, loss)).await
             }
             None => self.region(region).log_upload(upload).await,
         }

@@ -7,7 +7,7 @@ use cellsync_protocol::Digest;
 use cellsync_protocol::v2::Timestamp;
 use cellsync_publisher::{Goal, Publication, Published};
 use cellsync_region::history::RawRecord;
-use cellsync_region::{Head, PublishedIds, Region, Replay};
+use cellsync_region::{DeviceWrite, Head, Loss, PublishedIds, Region, Replay};
 use cellsync_store::context::{Context, stopped};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -57,6 +57,11 @@ impl Served {
 
     pub fn log(&self) -> &Arc<Region> {
         &self.replay.region
+    }
+
+    /// See [`Replay::log_resend`].
+    pub async fn log_resend(&self, write: Arc<dyn DeviceWrite>, loss: Loss) -> Result<Head> {
+        self.replay.log_resend(write, loss, self, self.backlog.pause()).await
     }
 
     /// Tells the log which of its rollbacks have changed nothing, at least up to `version`. A damaged

@@ -82,7 +82,7 @@ impl OrderedUpload {
         let log = async || match loss {
             Some(loss) => {
                 let served = cloud.served(control, name)?;
-                Box::pin(served.replay.log_resend(upload.clone(), loss, &*served)).await
+                Box::pin(served.log_resend(upload.clone(), loss)).await
             }
             None => region.log_upload(upload.clone()).await,
         };

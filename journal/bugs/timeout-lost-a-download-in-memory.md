@@ -4,7 +4,7 @@
 
 **Cause.** A full tablet stages its step in memory, and that download belonged to the future that the timeout drops.
 
-**Fix.** A download stays among the steps between turns while it runs.
+**Fix.** A download stays among the steps between turns while it runs. A comparison in memory begins again if the disk has gained room, as it may outgrow the reserve.
 
 **Test.** `tests/faults/index/full_disk_and_short_syncs_bring_no_delete.py` and `download_in_memory_starts_anew_at_each_timeout.py`.
 

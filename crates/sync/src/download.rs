@@ -232,7 +232,9 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         held: Option<HeldReply<T::Region>>,
     ) -> Attempt<Outcome> {
-        if let Some((step, download)) = turn.lane().work.remove(region.name()) {
+        if let Some((step, download)) = turn.lane().work.remove(region.name())
+            && !region.should_begin_again()
+        {
             self.take_step(turn, region, step, Some(download)).await?;
             return Ok(Outcome::default());
         }

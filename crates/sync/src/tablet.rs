@@ -208,6 +208,11 @@ pub trait Region: Send + Sync + 'static {
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
 
+    /// Whether the step that is between two turns should rather begin again. Quick.
+    fn should_begin_again(&self) -> bool {
+        false
+    }
+
     /// Reads from `source` until there is something to install. After
     /// [`cellsync_replica::Error::Source`] it is called again with the same download.
     async fn download(

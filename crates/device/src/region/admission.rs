@@ -102,6 +102,15 @@ impl Region {
         }
     }
 
+    /// Whether a comparison is under way in memory, which it may outgrow, though the disk has more by now.
+    pub(super) fn has_gained_room(&self) -> bool {
+        let Admission { way, compared, free_bytes, .. } = *self.admission.lock();
+        let enough = free_bytes.saturating_add(self.context.tuning.reserve_bytes);
+        way == Way::Reserve
+            && compared.is_some()
+            && self.context.reserve.free_bytes().is_ok_and(|free| free > enough)
+    }
+
     /// Starts a step of a sync.
     pub(super) fn begin_if_room(&self, step: Step) -> Result<cellsync_replica::Result<Download>> {
         let mut replica = self.replica.lock();

@@ -66,6 +66,10 @@ impl cellsync_sync::Region for Region {
         })
     }
 
+    fn should_begin_again(&self) -> bool {
+        self.has_gained_room()
+    }
+
     async fn download(
         &self,
         download: &mut Download,

@@ -572,3 +572,4 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Four flipped bits undid a delete](vote-on-the-journal.md)
 - [A region that awaited its first write missed the collection's `hold`](waiting-region-missed-its-default.md)
 - [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)
+- [Admin writes starved a resend](admin-writes-starved-a-resend.md)

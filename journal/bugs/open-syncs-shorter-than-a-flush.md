@@ -6,4 +6,4 @@
 
 **It is open.** A download [now outlasts a timeout](timeout-lost-a-download-in-memory.md), but its beginning does not. The blocking call should put it among the steps between turns by itself.
 
-**Test.** `tests/faults/index/short_syncs_on_a_slow_disk_never_bring_a_delete.py` is expected to fail.
+**Test.** `tests/faults/index/short_syncs_on_a_slow_disk_never_bring_a_delete.py` is expected to fail. Its flush and its timeout race, and in one of two later runs the delete arrived after 15 syncs. So CI leaves it out, and the bug needs a direct test.

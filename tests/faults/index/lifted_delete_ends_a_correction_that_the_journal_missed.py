@@ -14,6 +14,7 @@ import shutil
 import subprocess
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import status_of, unit
 
@@ -28,8 +29,8 @@ def close(tablet):
 def main(rig, _):
     node, tablet = rig.pair(vectors[:100])
     close(tablet)
-    plain, ask = tablet.env, ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-    library = subprocess.check_output(ask, text=True).strip()
+    plain = tablet.env
+    library = faketime_library()
     tablet.env = plain | {
         "LD_PRELOAD": library,
         "FAKETIME": "+2d",

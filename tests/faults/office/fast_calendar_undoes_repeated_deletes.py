@@ -11,8 +11,8 @@ only tablets of 0.2.0.
 """
 
 import os
-import subprocess
 
+from boots import faketime_library
 from bucket import node_on, staged, vectors
 
 
@@ -22,9 +22,7 @@ def main(rig, _):
     node.upsert("r", ["a"], vectors(1))
     fast, other = rig.tablet("fast", node.url), rig.tablet("other", node.url)
     rig.cli("backup", "--store", live, new)
-    library = subprocess.check_output(
-        ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
-    ).strip()
+    library = faketime_library()
     offset = "+0" if os.environ.get("CONTROL") else "+2h"
     fast.env |= {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
     fast.restart()

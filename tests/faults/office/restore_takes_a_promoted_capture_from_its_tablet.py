@@ -11,9 +11,9 @@ Right: a capture stays in its tablet's searches until it is deleted or overwritt
 """
 
 import os
-import subprocess
 import time
 
+from boots import faketime_library
 from bucket import node_on, staged, vectors
 
 
@@ -24,9 +24,7 @@ def stop(server):
 
 def main(rig, _):
     live, new, photo = rig.dir / "live", rig.dir / "live-2", vectors(1, seed=1)
-    library = subprocess.check_output(
-        ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
-    ).strip()
+    library = faketime_library()
     faked = {
         "LD_PRELOAD": library,
         "FAKETIME_TIMESTAMP_FILE": str(rig.dir / "clock"),

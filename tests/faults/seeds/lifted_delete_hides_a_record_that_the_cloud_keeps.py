@@ -13,9 +13,9 @@ Right: after a sync, the tablet and the cloud agree on `t/k`. Best is that it is
 
 import os
 import shutil
-import subprocess
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import status_of, unit
 
@@ -31,8 +31,7 @@ def close(server):
 
 def set_calendar(tablet, offset):
     """For its next start."""
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-    library = subprocess.check_output(ask, text=True).strip()
+    library = faketime_library()
     tablet.env |= {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
     # A kill would leave faketime's files in /dev/shm.
     tablet.kill = lambda: close(tablet)

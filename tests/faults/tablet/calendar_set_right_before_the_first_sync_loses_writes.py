@@ -7,10 +7,10 @@ Right: an erased tablet's new writes beat its older ones, even if its calendar i
 
 import os
 import shutil
-import subprocess
 import zlib
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import status_of, unit
 
@@ -52,9 +52,8 @@ def close(server):
 
 def set_calendar(tablet, offset):
     """For its next start."""
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     tablet.env |= {
-        "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
+        "LD_PRELOAD": faketime_library(),
         "FAKETIME": offset,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }

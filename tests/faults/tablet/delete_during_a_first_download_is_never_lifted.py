@@ -10,12 +10,12 @@ cloud.
 
 import os
 import shutil
-import subprocess
 import threading
 import time
 import zlib
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from link import Link
 from rig import Refused, status_of, unit
@@ -69,9 +69,8 @@ def close(server):
 
 def set_calendar(tablet, offset):
     """For its next start."""
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     tablet.env |= {
-        "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
+        "LD_PRELOAD": faketime_library(),
         "FAKETIME": offset,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }

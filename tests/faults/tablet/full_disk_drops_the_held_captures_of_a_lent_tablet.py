@@ -12,6 +12,7 @@ import time
 import zlib
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import status_of, unit
 
@@ -50,9 +51,8 @@ def close(server):
 def main(rig, _):
     node, disk, clock = cloud(rig, r="hold", s="share"), rig.dir / "disk", rig.dir / "clock"
     clock.write_text("+0\n")
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     faked = {
-        "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
+        "LD_PRELOAD": faketime_library(),
         "FAKETIME_TIMESTAMP_FILE": str(clock),
         "FAKETIME_NO_CACHE": "1",
     }

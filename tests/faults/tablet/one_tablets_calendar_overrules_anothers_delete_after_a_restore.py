@@ -9,11 +9,11 @@ Right: an admin write loses to what the tablet has written offline since.
 
 import os
 import shutil
-import subprocess
 import time
 import zlib
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import status_of, unit
 
@@ -55,9 +55,8 @@ def close(server):
 
 def set_calendar(tablet, offset):
     """For its next start."""
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     tablet.env |= {
-        "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
+        "LD_PRELOAD": faketime_library(),
         "FAKETIME": offset,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }

@@ -8,10 +8,10 @@ Right: `k` is gone on the tablet and in the cloud.
 
 import os
 import shutil
-import subprocess
 import zlib
 
 import numpy as np
+from boots import faketime_library
 from bucket import staged
 from rig import Refused, status_of, unit
 
@@ -64,9 +64,8 @@ def close(server):
 
 def set_calendar(tablet, offset):
     """For its next start."""
-    ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     tablet.env |= {
-        "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
+        "LD_PRELOAD": faketime_library(),
         "FAKETIME": offset,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }

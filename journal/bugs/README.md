@@ -573,3 +573,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A region that awaited its first write missed the collection's `hold`](waiting-region-missed-its-default.md)
 - [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)
 - [Admin writes starved a resend](admin-writes-starved-a-resend.md)
+- [A lost reply lets a restore share a held capture](open-lost-reply-shares-a-held-capture.md)
+- [A patch overwrites an unsent correction](open-patch-over-an-unsent-correction.md)
+- [After two lossy restores, a resend undoes a patch](open-second-loss-undoes-a-patch.md)
+- [A slightly slow tablet believes one fast node](open-slow-tablet-believes-a-fast-node.md)

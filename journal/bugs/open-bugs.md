@@ -30,7 +30,7 @@ The store:
 ## Seen once
 
 - Beside a running node of 0.3.0, 10 of 21 closures ended badly once the lost objects were put back: with forks, broken chains, or a cloud that stayed closed.
-- After a lossy restore, a patch overwrote the payload of a correction that had never been sent.
+- A lost tablet that was steadily 10 s fast, and rebooted, beat its replacement.
 - An upgraded tablet that hadn't synced hid a read-only region's copy of a record until its sync. A wiped and seeded one hid a newer copy while offline.
 - After a wipe on a read-only disk, a restart showed everything again until the next sync.
 - A lost newest edition had a backup's update refused as one of "another store".
@@ -57,6 +57,9 @@ Independent readers found that these replacements let more through than the test
 | `crates/sim/src/tablet/workload.rs` | `Conflict` on an incomplete tablet, for an id that only the back office wrote. |
 | `crates/sim/src/tablet/{checks,faults}.rs` | Checks other than of `get` and `list` count a passing read error from when it is set up. |
 | `crates/sim/src/model` | `is_uncovered_for` excuses a capture that a rollback uncovered, though it was ended again before the backup. |
+| `crates/sim/src/run/races/times.rs` | Either order of an admin write and a tablet's, between its region's highest time and the highest anywhere. |
+| `crates/sim/src/run/restore.rs` | `is_held_again` is a new excuse, and `!is_whole` excuses any fault of that region's rollbacks. |
+| The publisher's model of receipts in format 1 | The answer as of any later rollback. It also shares code with the product. |
 | `crates/codec/tests/codec/near_ties.rs` | Five cases no longer test the bound on the codes of 0.3.0, which upgraded regions keep. |
 | `crates/publisher/src/draft/encode.rs` | A range of positions in a swollen cell, where one was required. |
 | `crates/index/tests/search/{main,drift}.rs` | Two limits on the codes that are scanned [apply to tighter clusters](../stopping-by-proof.md), and one only after a reopen. |

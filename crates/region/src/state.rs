@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_admin::CaptureMode;
-use cellsync_protocol::v2::WriteId;
+use cellsync_protocol::v2::{Lead, TIME_UNITS_PER_MS, WriteId};
 use cellsync_protocol::{Digest, StreamId, capture_id, split_capture_id};
-use cellsync_store::log::State;
+use cellsync_store::log::{State, Written};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,9 @@ use super::{Cursor, Stream, Timestamps};
 use crate::verdicts::{Done, Fate, Remembers, Verdict, Verdicts};
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
+
+/// A right calendar may be ahead by this much.
+const LEAST_LEAD_MS: u64 = 2000;
 
 /// All that confirming a write needs. It grows with the region's devices, and not with its records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +88,9 @@ pub struct DeviceState {
     /// A checkpoint of release 0.3.0 drops it, and the highest time then counts for every id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) backlog: Option<Backlog>,
+    /// The highest of its own. A checkpoint of release 0.3.0 drops it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lead: Option<Lead>,
 }
 
 /// A back-office write that took effect.
@@ -349,6 +355,17 @@ impl State for RegionState {
     /// Held captures are none: they would wake a region's polls twice a second.
     fn is_news_after(&self, earlier: &RegionState) -> bool {
         self.headline() != earlier.headline()
+    }
+
+    fn note_time(&mut self, entry: &Entry, Written { unix_ms, store_ms }: Written) {
+        let logged_ms = unix_ms.max(store_ms.unwrap_or(0));
+        for upload in entry.ops.iter().filter_map(Op::upload) {
+            let time = self.highest_own_time(&upload.device);
+            if time / TIME_UNITS_PER_MS > logged_ms.saturating_add(LEAST_LEAD_MS) {
+                let lead = &mut self.device_mut(&upload.device).lead;
+                *lead = lead.filter(|it| it.time >= time).or(Some(Lead { time, logged_ms }));
+            }
+        }
     }
 
     fn apply(&mut self, slot: u64, entry: &Entry) {

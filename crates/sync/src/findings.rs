@@ -1,10 +1,10 @@
 //! All that a survey has found out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Date, Standing, StreamStatus};
+use cellsync_protocol::v2::{Clues, Date, Standing, StreamStatus};
 
 /// The replies to a survey's requests, taken together.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,8 @@ pub struct Findings {
     pub is_floor_used: bool,
     /// What the cloud has of the opens that were asked about.
     pub dates: RecordedDates,
+    /// What else it knows that helps to date them.
+    pub clues: Clues,
     /// The statuses of an upload that name beaten writes, which no survey can ask about again.
     pub losers: Vec<(StreamId, StreamStatus)>,
 }
@@ -33,6 +35,8 @@ pub struct RecordedDates {
     is_whole: bool,
     /// Whether a node of release 0.3.0 has answered, which keeps none.
     pub is_unsupported: bool,
+    /// The opens that the next request may give a date, even if its reply is lost.
+    pub proposed: BTreeSet<u64>,
 }
 
 impl RecordedDates {

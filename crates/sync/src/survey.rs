@@ -182,6 +182,7 @@ impl<T: Tablet> Syncer<T> {
         findings.statuses.extend(statuses);
         findings.lacks_a_region = !reply.damaged_regions.is_empty();
         findings.is_floor_used = reply.is_floor_used == Some(true);
+        findings.clues = reply.clues.unwrap_or(findings.clues);
         findings.dates.take_reply(&std::mem::take(&mut survey.dates), reply.shifts);
         // A copy of the folder may have sent the writes of a newer stream, whose times then stand.
         let mut asked = self.tablet.surveyed_streams(Some(&findings.standing));
@@ -204,6 +205,11 @@ impl<T: Tablet> Syncer<T> {
             survey.dates.push(Date { open: 0, shift: 0 });
         }
         if !survey.dates.is_empty() && !findings.dates.is_unsupported {
+            let proposed = survey.dates.iter().filter(|date| date.shift != 0);
+            findings.dates.proposed = proposed.map(|date| date.open).collect();
+            let mut part = findings.clone();
+            part.statuses.retain(|_| budget.left().is_some());
+            self.change_writes(move |tablet| tablet.take_part_of_survey(&part)).await?;
             uploads.survey = Some(survey);
             return Ok(());
         }

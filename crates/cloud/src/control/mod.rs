@@ -19,12 +19,12 @@ mod witness;
 use std::collections::BTreeMap;
 
 pub(crate) use adopt::{Edited, Subject};
-use cellsync_admin::{CaptureMode, Role};
+use cellsync_admin::{Action, CaptureMode, Role};
 use cellsync_protocol::Digest;
 use cellsync_region::verdicts::{Fate, Remembers, Verdict, Verdicts};
 use cellsync_region::{Author, KeyId};
 use cellsync_store::context::{Context, Era};
-use cellsync_store::log::State;
+use cellsync_store::log::{State, Written};
 use collection::Embedding;
 pub(crate) use deletions::Deletion;
 pub(crate) use devices::Device;
@@ -74,8 +74,18 @@ pub(crate) struct Control {
     /// By device, once that has been reassigned. A checkpoint of release 0.3.0 drops them.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     holdings: OrdMap<String, Holdings>,
+    /// When each name got its first token. A checkpoint of release 0.3.0 drops them.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    enrolled_ms: OrdMap<String, u64>,
     #[serde(skip)]
     verdicts: Verdicts,
+}
+
+impl Control {
+    /// A time before which a name had no token, unless a restore may have lost an earlier one.
+    pub fn enrolled_ms(&self, name: &str) -> Option<u64> {
+        self.enrolled_ms.get(name).copied().filter(|_| self.loss_of(name).is_none())
+    }
 }
 
 /// One slot of the log: edits that take effect together.
@@ -170,6 +180,16 @@ impl State for Control {
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
                 Edit::History(history) => self.history = Some(history.clone()),
                 Edit::MayLackTokens => self.may_lack_tokens = true,
+            }
+        }
+    }
+
+    fn note_time(&mut self, entry: &Entry, Written { unix_ms, store_ms }: Written) {
+        let enrols = entry.author.is_some_and(|author| author.action == Action::Enroll);
+        let Some(store_ms) = store_ms.filter(|_| enrols) else { return };
+        for name in entry.edits.iter().filter_map(Edit::device) {
+            if !self.retired_tokens.contains_key(name) {
+                self.enrolled_ms.entry(name.clone()).or_insert(unix_ms.min(store_ms));
             }
         }
     }

@@ -22,7 +22,7 @@ impl Layout for Control {
     }
 
     fn to_old(&self) -> Option<impl Serialize> {
-        let mut old = self.clone();
+        let mut old = Control { enrolled_ms: Default::default(), ..self.clone() };
         old.keys.extend(self.may_lack_tokens.then_some((LACKED_TOKENS, None)));
         self.history.is_none().then_some(old)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_admin::{CaptureMode, RegionSettings};
-use cellsync_protocol::v2::{LogPosition, WriteId};
+use cellsync_protocol::v2::{Lead, LogPosition, WriteId};
 use cellsync_protocol::{StreamId, check_name};
 use cellsync_region::{Head, KnownTime, KnownTimes, Loss, Part, Stream, Upload, Write};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +32,9 @@ pub(crate) struct RegionReport {
     /// Release 0.3.0 doesn't say.
     #[serde(default)]
     pub holds_captures: bool,
+    /// Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub lead: Option<Lead>,
 }
 
 impl Control {
@@ -97,6 +100,7 @@ impl Cloud {
             highest_time: head.state.highest_time(&upload.device),
             streams,
             holds_captures: head.state.mode == CaptureMode::Hold,
+            lead: head.state.devices.get(&upload.device).and_then(|device| device.lead),
             left_out: upload.parts.iter().find_map(first_missing),
         })
     }

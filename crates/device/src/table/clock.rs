@@ -22,6 +22,9 @@ pub struct Clock {
     /// The highest of the cloud's times that it knows to have passed. Earlier releases had only `time`.
     #[n(3)]
     pub known: Option<u64>,
+    /// How far the last survey found the calendar ahead, if at all.
+    #[n(4)]
+    pub calendar_lead: Option<u64>,
 }
 
 /// What the machine's clocks show at one moment.

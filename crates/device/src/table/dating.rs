@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_protocol::v2::{Date, Standing, TIME_UNITS_PER_MS};
+use cellsync_protocol::v2::{Date, Lead, Standing, TIME_UNITS_PER_MS};
 use cellsync_sync::Findings;
 
 use super::clock::time_of;
@@ -19,6 +19,8 @@ pub(super) const EARLIEST_TIME: u64 = 1_735_689_600 * SECOND;
 const TOLERANCE: u64 = 2 * SECOND;
 /// A calendar that is off by no more than this still says roughly when something happened.
 pub(super) const SLACK: u64 = 60 * SECOND;
+/// A survey asks again about so many opens at most, as it must fit into a short one.
+const MOST_ASKED_AGAIN: usize = 16;
 
 /// The kept writes of one span.
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +47,8 @@ type Extents = BTreeMap<u64, Extent>;
 
 /// The median of the calendar, the node's and the store's time, so that one wrong clock is outvoted.
 pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
-    let Findings { standing: Standing { store_ms, node_ms, .. }, exchange_ms, .. } = findings;
+    let Findings { standing, exchange_ms, .. } = findings;
+    let Standing { store_ms, node_ms, highest_time, .. } = standing;
     let calendar = time_of(reading.calendar_ms);
     let vote = |ms: u64| {
         // The cloud read its clock at some point of the exchange.
@@ -60,12 +63,26 @@ pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
     let [store, node] = [*store_ms, node_ms.unwrap_or(*store_ms)].map(vote);
     // The store's time lags by any outage that it hasn't counted. So it outvotes no later clock along
     // with a calendar that both show to be slow, or with a node of 0.3.0, which doesn't tell its own.
-    if calendar + TOLERANCE < store.min(node) || findings.dates.is_unsupported {
+    // But a calendar that is roughly right by the store's time bears that out against a node further off.
+    let is_slow = calendar + TOLERANCE < store.min(node);
+    let bears_out = store.abs_diff(calendar) < SLACK.min(node.saturating_sub(store));
+    if (is_slow && !bears_out) || findings.dates.is_unsupported {
         return calendar.max(store).max(node);
     }
     let mut votes = [calendar, store, node];
     votes.sort_unstable();
-    votes[1]
+    // A store that began under a fast calendar stays ahead. Times that it has given can't be taken back,
+    // so until they have come, only it can order the writes that follow them.
+    let has_given_times = (votes[1] + TOLERANCE..store + TOLERANCE).contains(highest_time);
+    if has_given_times { store } else { votes[1] }
+}
+
+impl Span {
+    /// The shift that the cloud has for its open, by this survey or else by an earlier one.
+    fn recorded(&self, findings: &Findings) -> Option<i64> {
+        let earlier = self.answer.filter(|(history, _)| *history == findings.standing.history);
+        findings.dates.shift_of(self.open?).or(earlier.map(|(_, shift)| shift))
+    }
 }
 
 fn difference(to: u64, from: u64) -> i64 {
@@ -79,6 +96,8 @@ struct Dater<'a> {
     now: u64,
     /// Whether a restore may have lost the date that another copy of the folder gave an open.
     may_have_lost_dates: bool,
+    /// How far the calendar was ahead both at the last survey and at this one.
+    steady_lead: u64,
 }
 
 impl Dater<'_> {
@@ -86,6 +105,13 @@ impl Dater<'_> {
     fn measure(&self, evidence: &Evidence) -> Option<u64> {
         let began = evidence.steady.filter(|began| began.clock == self.reading.steady.clock)?;
         Some(self.now.saturating_sub(time_of(self.reading.steady.ms.checked_sub(began.ms)?)))
+    }
+
+    /// No folder of this name was opened before this.
+    fn enrolled(&self) -> u64 {
+        let Findings { standing, clues, .. } = self.findings;
+        let stores_lead = time_of(standing.store_ms).saturating_sub(self.now);
+        time_of(clues.enrolled_ms.unwrap_or(0)).saturating_sub(stores_lead).max(EARLIEST_TIME)
     }
 
     /// When it began by its calendar, as that was or with the error that it has now. Of the readings
@@ -101,21 +127,34 @@ impl Dater<'_> {
         };
         let readings = evidence.calendars_ms.map(time_of);
         let corrected = readings.map(|time| time.saturating_add_signed(error));
+        let possible = earliest.max(self.enrolled()) - SLACK..=latest.saturating_add(SLACK);
+        // A calendar that was fast before the open and after it was hardly right in between.
+        let readings = readings.map(|time| {
+            Some(time.saturating_sub(self.steady_lead))
+                .filter(|it| possible.contains(it))
+                .unwrap_or(time)
+        });
         let readings = readings.into_iter().filter(|&time| !is_stuck(time)).chain(corrected);
-        let possible = earliest.max(EARLIEST_TIME) - SLACK..=latest.saturating_add(SLACK);
         let estimate = readings.filter(|time| possible.contains(time)).max();
         self.measure(evidence).or(estimate.map(|time| time.min(latest)))
     }
 
-    /// The cloud's time of the moment at which an open began.
-    fn date(&self, evidence: &Evidence, earliest: u64, bounds: Bounds) -> u64 {
+    /// The cloud's time of the moment at which an open began, whose last write came `wrote_for` later.
+    fn date(&self, evidence: &Evidence, wrote_for: u64, earliest: u64, bounds: Bounds) -> u64 {
         let guess = if self.may_have_lost_dates { earliest } else { bounds.likely };
         let mut date = self.estimate(evidence, earliest, bounds.latest).unwrap_or(guess);
         // An earlier release has logged a fast calendar's times, which don't say when it wrote.
         let highest = self.findings.standing.highest_time;
         let ahead = highest.saturating_sub(self.now);
         let must_pass = ahead > SLACK || (ahead >= TIME_UNITS_PER_MS && date + SLACK > highest);
-        let earliest = if must_pass { earliest.max(highest + 1) } else { earliest };
+        let mut earliest = if must_pass { earliest.max(highest + 1) } else { earliest };
+        // Even once such a time has come, it must lose to all that was written after it was logged.
+        if let Some(Lead { time, logged_ms }) = self.findings.clues.lead {
+            let until_logged = time_of(logged_ms).saturating_sub(date);
+            if until_logged <= wrote_for {
+                earliest = earliest.max(time.saturating_sub(until_logged).saturating_add(1));
+            }
+        }
         date = date.max(earliest);
 
         let origin = evidence.origin;
@@ -131,14 +170,18 @@ impl Dater<'_> {
 impl Table {
     /// The opens whose dates have to be looked up, or once all have been, the dates to record.
     pub fn dates_to_ask(&self, findings: Option<&Findings>, reading: Reading) -> Vec<Date> {
-        let recorded = |open| findings.and_then(|findings| findings.dates.shift_of(open));
         let open_to_agree_on = |start: u64, span: Span| {
             span.open.filter(|_| !self.is_agreed(span, findings) && start <= self.clock.time)
         };
-        let opens =
-            Vec::from_iter(self.spans.iter().filter_map(|(at, it)| open_to_agree_on(at, it)));
-        let unknown = opens.iter().filter(|&&open| recorded(open).is_none());
-        let unknown = Vec::from_iter(unknown.map(|&open| Date { open, shift: 0 }));
+        let opens = self.spans.iter().filter_map(|(at, it)| Some((open_to_agree_on(at, it)?, it)));
+        let opens = Vec::from_iter(opens);
+        let is_known = |place: usize, &(open, span): &(u64, Span)| match findings {
+            Some(findings) if place < MOST_ASKED_AGAIN => findings.dates.shift_of(open).is_some(),
+            Some(findings) => span.recorded(findings).is_some(),
+            None => false,
+        };
+        let unknown = opens.iter().enumerate().filter(|&(place, it)| !is_known(place, it));
+        let unknown = Vec::from_iter(unknown.map(|(_, &(open, _))| Date { open, shift: 0 }));
         let Some(findings) = findings.filter(|_| unknown.is_empty() && !opens.is_empty()) else {
             return unknown;
         };
@@ -147,6 +190,17 @@ impl Table {
             .filter(|(_, span)| !span.is_agreed)
             .filter_map(|(at, it)| Some(Date { open: open_to_agree_on(at, it)?, shift: it.shift }));
         dates.filter(|date| date.shift != 0).collect()
+    }
+
+    /// Keeps what a survey has heard of dates, in case a later open has to finish it.
+    pub(super) fn remember_dates(&mut self, findings: &Findings) {
+        let Findings { standing, dates, .. } = findings;
+        for (start, span) in Vec::from_iter(self.spans.iter().filter(|(_, it)| !it.is_agreed)) {
+            let may_change = span.open.is_some_and(|open| dates.proposed.contains(&open));
+            let shift = span.recorded(findings).filter(|_| !may_change);
+            let answer = shift.map(|shift| (standing.history, shift));
+            self.spans.set(start, Some(Span { answer, ..span }));
+        }
     }
 
     /// Dates each span, and sets the clock for the writes to come.
@@ -164,9 +218,10 @@ impl Table {
             }
             self.spans.set(start, Some(span));
         }
-        let clock = self.clock.edit_lazily();
+        let (clock, now) = (self.clock.edit_lazily(), agreed_time(findings, reading));
+        clock.calendar_lead = time_of(reading.calendar_ms).checked_sub(now).filter(|&it| it > 0);
         clock.known = Some(known.max(clock.known.unwrap_or(clock.time)));
-        self.set_clock(agreed_time(findings, reading), reading);
+        self.set_clock(now, reading);
         self.drop_spent_spans(&extents);
         self.share_shifts();
     }
@@ -209,7 +264,9 @@ impl Table {
         let may_have_lost_dates =
             self.heard.history.is_some() && self.heard.time_floor != findings.standing.time_floor;
         let now = agreed_time(findings, reading);
-        let dater = Dater { findings, reading, now, may_have_lost_dates };
+        let lead = time_of(reading.calendar_ms).saturating_sub(now);
+        let steady_lead = lead.min(self.clock.calendar_lead.unwrap_or(0));
+        let dater = Dater { findings, reading, now, may_have_lost_dates, steady_lead };
 
         // Each open had ended when the next began.
         let (mut bounded, mut bounds) =
@@ -217,8 +274,7 @@ impl Table {
         for (start, mut span) in self.spans.iter().rev() {
             let extent = extents.get(&start).copied();
             // A date that the cloud has stands, so it bounds the earlier opens that have none.
-            let recorded = span.open.and_then(|open| findings.dates.shift_of(open));
-            let recorded = recorded.filter(|&shift| shift != 0);
+            let recorded = span.recorded(findings).filter(|&shift| shift != 0);
             if recorded.is_some() || extent.is_some_and(|extent| extent.is_announced) {
                 (span.shift, span.evidence) = (recorded.unwrap_or(span.shift), None);
             }
@@ -243,7 +299,7 @@ impl Table {
             && self.homes.values().any(|it| it.facts.installed.is_some());
         let mut previous = extents.get(&0).map_or(0, |extent| extent.last);
         let plan = |(start, span, extent, bounds): (u64, Span, Option<Extent>, Bounds)| {
-            let recorded = span.open.and_then(|open| findings.dates.shift_of(open));
+            let recorded = span.recorded(findings);
             let is_announced = extent.is_some_and(|extent| extent.is_announced);
             let shift = match (recorded, span.evidence, extent) {
                 (Some(shift), ..) if shift != 0 => shift,
@@ -260,8 +316,9 @@ impl Table {
                         && dater.measure(&evidence).is_none()
                         && extent.is_some_and(deletes);
                     let seen = if may_follow { findings.standing.highest_time } else { 0 };
-                    let date =
-                        dater.date(&evidence, previous.max(evidence.known).max(seen) + 1, bounds);
+                    let earliest = previous.max(evidence.known).max(seen) + 1;
+                    let wrote_for = extent.map_or(0, |it| it.last - evidence.origin);
+                    let date = dater.date(&evidence, wrote_for, earliest, bounds);
                     difference(date.min(bounds.ceiling), evidence.origin)
                 }
                 // Another copy's date for an earlier open may be later than this one's was.
@@ -271,7 +328,8 @@ impl Table {
             previous = previous.max(extent.map_or(0, |it| it.last.saturating_add_signed(shift)));
             let is_agreed = self.is_agreed(span, Some(findings))
                 || (recorded == Some(shift) && (shift != 0 || is_announced));
-            (start, Span { shift, is_agreed, evidence: None, ..span })
+            let answer = span.answer.filter(|_| !is_agreed);
+            (start, Span { shift, is_agreed, evidence: None, answer, ..span })
         };
         bounded.into_iter().rev().map(plan).collect()
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_protocol::v2::TIME_UNITS_PER_MS;
+use cellsync_protocol::v2::{HistoryId, TIME_UNITS_PER_MS};
 use minicbor::{Decode, Encode};
 
 use super::clock::time_of;
@@ -33,6 +33,9 @@ pub struct Span {
     /// It has this until it is dated.
     #[n(3)]
     pub evidence: Option<Evidence>,
+    /// Until it is agreed, the shift that a history had for its open when it was last asked.
+    #[n(4)]
+    pub answer: Option<(HistoryId, i64)>,
 }
 
 /// What an open has seen of the time at which it began.

@@ -170,6 +170,7 @@ impl Table {
     pub fn take_statuses(&mut self, findings: &Findings, retention: Duration) {
         let Findings { standing, statuses, .. } = findings;
         self.take_overruled(&findings.losers);
+        self.remember_dates(findings);
         let last_lost = self.logs_mut().filter_map(|writes| {
             let before = writes.unconfirmed.clone();
             writes.unconfirm(statuses);

@@ -24,7 +24,8 @@ pub use receipts::{Receipt, ReceiptPage, Receipts, VectorHash};
 pub use seq_set::SeqSet;
 pub use standing::{HistoryId, LogPosition, Standing, Witness};
 pub use upload::{
-    Date, Frame, Question, Refusal, Resent, Scope, StreamStatus, UploadHead, UploadReply,
+    Clues, Date, Frame, Lead, Question, Refusal, Resent, Scope, StreamStatus, UploadHead,
+    UploadReply,
 };
 pub use write::{TIME_UNITS_PER_MS, Timestamp, Write, WriteId};
 

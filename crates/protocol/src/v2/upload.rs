@@ -204,6 +204,33 @@ pub struct UploadReply {
     /// as its time, or with 1 if there is no floor.
     #[n(6)]
     pub is_floor_used: Option<bool>,
+    /// It has these if the upload had [`UploadHead::dates`].
+    #[n(7)]
+    pub clues: Option<Clues>,
+}
+
+/// What the cloud knows of a name's past that helps to date its opens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Clues {
+    /// The name had no token before this, and so no folder.
+    #[n(0)]
+    pub enrolled_ms: Option<u64>,
+    /// The highest that the name has had.
+    #[n(1)]
+    pub lead: Option<Lead>,
+}
+
+/// A write's time that had yet to come when the cloud logged it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+pub struct Lead {
+    /// That time.
+    #[n(0)]
+    pub time: u64,
+    /// When it was logged, by the later of the node's calendar and the store's time.
+    #[n(1)]
+    pub logged_ms: u64,
 }
 
 impl Message for UploadReply {

@@ -69,6 +69,9 @@ pub trait State: Clone + Default + Layout + Send + Sync + 'static {
     /// Takes in the entry of slot number `slot`.
     fn apply(&mut self, slot: u64, entry: &Self::Entry);
 
+    /// Takes in when the entry that it has just applied was written.
+    fn note_time(&mut self, _entry: &Self::Entry, _written: Written) {}
+
     /// Takes the place of the state of a later `slot`, which can't be read.
     fn stand_in_for(&mut self, _slot: u64) {}
 
@@ -106,6 +109,7 @@ impl<S: Layout> Layout for Tip<S> {
 impl<S: State> Tip<S> {
     fn advance(&mut self, slot: &Slot<S::Entry>) {
         self.state.apply(slot.number, &slot.entry);
+        self.state.note_time(&slot.entry, slot.written());
         (self.slot, self.digest) = (slot.number, slot.digest);
     }
 }

@@ -224,6 +224,7 @@ impl Network {
             damaged_regions: Vec::new(),
             shifts: None,
             is_floor_used: None,
+            clues: None,
         });
         Deferred { status: 200, headers, body }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use cellsync_protocol::v2::{
-    self, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, codes,
+    self, Clues, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, codes,
 };
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, routes};
 use cellsync_region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
@@ -177,6 +177,10 @@ async fn log_in_regions(
         damaged_regions,
         shifts: shifts.transpose()?,
         is_floor_used: is_floor_used.then_some(true),
+        clues: head.dates.is_some().then(|| Clues {
+            enrolled_ms: access.control().enrolled_ms(&access.device),
+            lead: reports.values().filter_map(|report| report.lead).max(),
+        }),
     })
 }
 

@@ -33,7 +33,8 @@ async fn a_delete_beats_an_earlier_folders_add_whichever_calendar_was_wrong() {
     const FLAT: i64 = -500_000;
     // The hours by which the calendar is ahead at the add, at the delete and at the sync.
     let calendars = [[0, -1, -1], [5, 0, 0], [0, FLAT, FLAT], [0, FLAT, 0], [0, -48, 0]];
-    for (is_backup, hours) in calendars.into_iter().flat_map(|it| [(false, it), (true, it)]) {
+    let rebooted = calendars.into_iter().flat_map(|it| [(false, it, true), (true, it, true)]);
+    for (is_backup, hours, reboots) in rebooted.chain([(false, [0, -48, 0], false)]) {
         let site = Site::new("share").await;
         let first = site.tablet().await;
         first.add([99]);
@@ -45,8 +46,6 @@ async fn a_delete_beats_an_earlier_folders_add_whichever_calendar_was_wrong() {
         first.sync().await;
         advance(MINUTE).await;
 
-        // Across a reboot, this is just what a tablet looks like that was lost two days ago.
-        let reboots = is_backup || hours != [0, -48, 0];
         let second = dates::reopen(second, hours[1] * 3600, reboots);
         second.engine.delete(&["t/100"]).unwrap();
         let second = dates::reopen(second, hours[2] * 3600, reboots);

@@ -238,12 +238,22 @@ async fn a_loser_to_a_held_add_is_counted_though_its_reply_is_lost() {
     assert_eq!(lost.sync().await.overruled_writes, 1, "the loser isn't counted");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot() {
+    correct_under_a_slow_calendar(Duration::ZERO).await;
+}
+
 /// An open bug: disk, clocks and cloud are just as for a tablet that was lost before the add.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the correction has lost")]
-async fn a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot() {
+async fn a_correction_wins_though_its_slow_calendar_showed_a_time_at_which_it_could_have_run() {
+    correct_under_a_slow_calendar(Duration::from_hours(72)).await;
+}
+
+async fn correct_under_a_slow_calendar(since_enrolment: Duration) {
     let site = Site::new("share").await;
     let first = site.tablet().await;
+    advance(since_enrolment).await;
     first.add([100]);
     first.sync().await;
     advance(MINUTE).await;
@@ -305,4 +315,43 @@ async fn a_date_that_a_restore_has_lost_is_recorded_before_its_writes_are_sent_a
     site.delete(&["t/100"]).await;
     old_disk.sync().await;
     assert!(own(&old_disk).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_tablet_whose_calendar_is_steadily_fast_does_not_beat_its_replacement() {
+    for seconds in [10, 3600] {
+        let site = Site::new("share").await;
+        let lost = reopen(site.tablet().await, seconds, true);
+        lost.add([100]);
+        lost.sync().await;
+        let lost = reopen(lost, seconds, true);
+        lost.engine.delete(&["t/100"]).unwrap();
+        advance(3 * SECOND).await;
+        let spare = new_image(&lost);
+        correct(&spare, "100", 200);
+        spare.sync().await;
+        advance(120 * MINUTE).await;
+
+        let found = reopen(lost, seconds, true);
+        assert_eq!(found.sync().await.overruled_writes, 1, "{seconds}");
+        assert_eq!(own(&found), set([200]), "{seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_syncs_in_short_opens_add_up_to_the_dates_of_hundreds_of_opens() {
+    let site = Site::new("share").await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    for number in 100..400 {
+        tablet = reopen(tablet, 5, false);
+        tablet.add([number]);
+        advance(SECOND).await;
+    }
+    for _ in 0..40 {
+        tablet = reopen(tablet, 5, false);
+        let options = cellsync::SyncOptions::within(MINUTE);
+        _ = tablet.engine.sync(cellsync::SyncOptions { max_bytes: Some(10_000), ..options }).await;
+    }
+    assert_eq!(tablet.engine.status().pending, 0);
 }

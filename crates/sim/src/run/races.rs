@@ -166,7 +166,10 @@ impl Race<'_> {
         let seen = tablet.contents(&engine)?.0[home].get(&id).copied();
         ensure!(seen == tag, "the tablet shows {id} as {seen:?}, though it has just written it");
         let folder = &mut self.folders[copy];
-        let write = self.order.write(&id, tag, folder.known.clone());
+        // Its open's survey has yet to come, and must put it above all that is logged by now.
+        let mut beats = folder.known.clone();
+        beats.extend(self.order.logged().into_iter().filter(|_| !folder.has_surveyed));
+        let write = self.order.write(&id, tag, beats);
         folder.writes.insert(write, tag.map(|_| home));
         self.times.note_write(write, world.sim.elapsed(), (!folder.has_surveyed).then_some(open));
         folder.known.insert(write);
@@ -197,7 +200,7 @@ impl Race<'_> {
             .await
             .required()?;
         let write = self.order.write(&id, tag, self.order.logged());
-        self.times.note_office_write(write, &self.order.logged_in(&[region]), &self.order.logged());
+        self.times.note_office_write(&self.order, write, region);
         self.order.log(write, region);
         self.check_cloud().await.map(drop)
     }

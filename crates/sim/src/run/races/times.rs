@@ -1,8 +1,8 @@
 //! Writes take effect in the order in which they were made, as far as any clock can tell.
 //!
 //! With right calendars that holds to the millisecond. A wrong one can be measured only to within the
-//! length of a sync. An open can't be placed at all if it has ended, and its calendar was wrong by
-//! another amount than that of the sync.
+//! length of a sync. An open can't be placed if it has ended, and its calendar was wrong by another
+//! amount than that of the sync. Its writes may then count as later than they were, but never as earlier.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -34,10 +34,17 @@ impl Times {
         self.made.insert(write, (now, unsynced));
     }
 
-    /// The back office's write follows all that its region has, and no more than is `logged` anywhere.
-    pub fn note_office_write(&mut self, write: usize, in_region: &WriteSet, logged: &WriteSet) {
-        let start = in_region.iter().map(|it| *self.places[it].start()).max();
-        let end = logged.iter().map(|it| *self.places[it].end()).max();
+    /// The back office's write follows all that its region has, and an upsert also the tablet's
+    /// deletes elsewhere. It comes before whatever was made after those.
+    pub fn note_office_write(&mut self, order: &Order, write: usize, region: &str) {
+        let deletes = |write: &usize| order.get(*write).1.is_none();
+        let mut followed = order.logged_in(&[region]);
+        if !deletes(&write) {
+            let logged = order.logged().into_iter();
+            followed.extend(logged.filter(|it| deletes(it) && self.made.contains_key(it)));
+        }
+        let start = followed.iter().map(|it| *self.places[it].start()).max();
+        let end = followed.iter().map(|it| *self.places[it].end()).max();
         self.places.insert(write, start.unwrap_or_default()..=end.unwrap_or_default());
     }
 
@@ -65,7 +72,7 @@ impl Times {
             if logged.contains(&write) {
                 continue;
             }
-            let place = unplaced.map_or(made, |_| Duration::ZERO)..=made + late + self.slack;
+            let place = made..=made + late + self.slack;
             for &other in &logged {
                 if self.places[&other].end() < place.start() {
                     order.put_above(write, [other]);

@@ -27,5 +27,5 @@ It doesn't stop a record that matches a deleted one, or one in a distant cell. O
 
 - Receipts and the tree of timestamps name an id by its device and its key. Two ids of one device with one key so share their order of writes: an add of one loses to a later write of the other.
   Only that device, or the back office, can choose such a pair, and no other device's id is touched. A tablet refuses to add one while it still has its capture of the other. Telling them apart takes longer keys in receipts and in the store, and so new formats of both.
-- A tablet hides a region's record behind its own unsettled write by key. Hitting one of 2 million given ids takes about 2^43 tries, and hides that record on that tablet alone.
-- A search's cursor knows the hits and groups that it has shown by 64-bit hashes.
+  Its own unsettled write to one also hides the region's record of the other, though [no other writer's](bugs/own-write-hid-another-writers-record.md).
+- A cursor that has passed through a node of 0.3.0 [knows its hits by 64 bits](bugs/searches-took-equal-hashes-for-one.md).

@@ -5,7 +5,7 @@ use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record};
 use cellsync_kernels::{Isa, dense};
 
 use crate::ReserveHandle;
-use crate::records::{Records, StoredRecord};
+use crate::records::{Records, Row, StoredRecord};
 use crate::search_index::SearchIndex;
 
 /// Immutable, and cheap to clone. It stays readable whatever the writer does next.
@@ -98,8 +98,24 @@ impl Snapshot {
     /// The same commit, with these keys hidden from everything but `cells`. Nothing is written.
     /// It also hides any record that can't be read and may have one of the keys.
     pub fn without(&self, keys: impl IntoIterator<Item = Key>) -> Snapshot {
+        self.without_rows(&self.records.rows_of(keys))
+    }
+
+    /// The same for ids of the form `OWNER/KEY` alone. It reads the records that have those keys.
+    pub fn without_ids_of(&self, owner: &str, keys: impl IntoIterator<Item = Key>) -> Snapshot {
+        let (mut rows, mut of_others) = (self.records.rows_of(keys), Vec::new());
+        rows.sort_unstable();
+        self.records.visit(rows.iter().copied(), |row, record| {
+            let is_owned = record.id.split_once('/').is_some_and(|(it, _)| it == owner);
+            of_others.extend((!is_owned).then_some(row));
+        });
+        rows.retain(|row| !of_others.contains(row));
+        self.without_rows(&rows)
+    }
+
+    fn without_rows(&self, rows: &[Row]) -> Snapshot {
         let mut rest = self.clone();
-        rest.records.hide(&self.records.rows_of(keys));
+        rest.records.hide(rows);
         rest
     }
 

@@ -19,7 +19,7 @@ pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> 
     // Asked first, since the capture may come back meanwhile.
     let is_in_doubt = is_own && core.context.table.lock().may_lack_capture(Key::of(id));
     let wanted = regions.all.iter().filter(|region| only.is_none_or(|name| *region.name == *name));
-    let mut found = wanted.filter_map(|region| get_in(core, region, id).transpose());
+    let mut found = wanted.filter_map(|region| get_in(core, region, id, is_own).transpose());
     let Some((first, first_content)) = found.next().transpose()? else {
         let cause =
             format!("the disk doesn't give some captures for now, and {id:?} may be one of them");
@@ -36,12 +36,19 @@ pub fn get(core: &Core, id: &str, only: Option<&str>) -> Result<Option<Record>> 
 }
 
 /// A region's record, and what tells it from another region's.
-fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<(Record, Content)>> {
+fn get_in(
+    core: &Core,
+    region: &Region,
+    id: &str,
+    is_own: bool,
+) -> Result<Option<(Record, Content)>> {
     loop {
         // A view is published under this lock, so the two are of one moment.
         let state = region.shown_state();
         let (view, slot) = (core.context.view.load(), state.home().capture(Key::of(id)).copied());
         drop(state);
+        // Another writer's id may have the key of a capture.
+        let slot = slot.filter(|_| is_own);
         let Some(shown) = view.region(&region.name) else { return Ok(None) };
         let found = match shown.content_of(id) {
             // Compaction may have moved it.

@@ -57,7 +57,8 @@ impl Records {
     pub fn review(&mut self, table: &Table, region: &Region, mut keys: Vec<Key>) {
         self.touched_meanwhile.iter_mut().for_each(|touched| touched.extend(&keys));
         self.touched_since_noted += keys.len();
-        let may_overlap = |it: &&mut Shown| it.whole.may_have_ids_of(&region.context.device);
+        let device = &region.context.device;
+        let may_overlap = |it: &&mut Shown| it.whole.may_have_ids_of(device);
         let Some(Shown { view, whole, hidden, .. }) = self.shown.as_mut().filter(may_overlap)
         else {
             return;
@@ -71,9 +72,9 @@ impl Records {
             }
         });
         if has_freed {
-            view.snapshot = whole.without(hidden.iter().copied());
+            view.snapshot = whole.without_ids_of(device, hidden.iter().copied());
         } else if !keys.is_empty() {
-            view.snapshot = view.snapshot.without(keys);
+            view.snapshot = view.snapshot.without_ids_of(device, keys);
         }
     }
 }
@@ -175,7 +176,8 @@ impl Region {
         let state = &mut self.state();
         if let Some(records) = &mut state.records.shown {
             records.whole = view.snapshot.clone();
-            view.snapshot = view.snapshot.without(records.hidden.iter().copied());
+            view.snapshot =
+                view.snapshot.without_ids_of(&self.context.device, records.hidden.iter().copied());
             (records.view, records.is_busy) = (view, is_busy);
         }
         self.publish(state);

@@ -104,7 +104,11 @@ impl RegionView {
             in_memtable.map(Held::Unindexed).or_else(|| self.snapshots().find_map(in_index));
         if let (None, Some(unloaded)) = (&found, &self.unloaded) {
             let key = Key::of(id);
-            let take = |capture: &Original| found = Some(Held::Unindexed(capture.clone()));
+            let take = |capture: &Original| {
+                if capture.id == id {
+                    found = Some(Held::Unindexed(capture.clone()));
+                }
+            };
             unloaded.visit_all(|other| other == key, take)?;
         }
         let may_have_it = |index: &Snapshot| {

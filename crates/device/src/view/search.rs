@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::{Space, fingerprint_in};
+use cellsync_codec::{Key, Space, fingerprint_in};
 use cellsync_index::{Like, Plan, SearchRequest};
-use cellsync_protocol::Dtype;
+use cellsync_protocol::{Dtype, split_capture_id};
 
 use super::{Held, RegionView, View};
 use crate::{Error, Found, Hit, Result, Scope};
@@ -33,18 +33,26 @@ impl View {
                 .collect(),
         );
         if let Some(like) = plan.like() {
-            let (point, regions) = self.liked(like, dtype)?;
+            let (point, regions) = self.liked(like, dtype, device)?;
             plan.resolve_like(point, regions);
         }
         let indexes = Vec::from_iter(regions.iter().flat_map(|region| {
             region.snapshots().filter(|index| index.count() > 0).map(|index| (&region.name, index))
         }));
         let mut has_read_all = true;
-        let page = plan.search(&indexes, |visit| {
+        let mut rounds = plan.run_rounds(&indexes, |visit| {
             for region in regions {
                 has_read_all &= region.visit_unindexed(|capture| visit(&region.name, capture));
             }
         });
+        // Only a capture can move, and its namesake in another region must not pass for it.
+        rounds.pin(|hit| {
+            regions.iter().any(|region| match region.name == hit.region {
+                true => region.records.as_ref().is_some_and(|it| it.contains(Key::of(&hit.id))),
+                false => !matches!(region.find(&hit.id), Ok(None)),
+            })
+        });
+        let page = rounds.finish();
         let hits = page.hits.into_iter().map(|(score, hit)| Hit {
             score,
             id: hit.id,
@@ -65,11 +73,16 @@ impl View {
         &self,
         Like { id, region: named }: &Like<'_>,
         dtype: Dtype,
+        device: &str,
     ) -> Result<(Vec<f32>, Vec<Arc<str>>)> {
         let possible = self.regions_in(named.as_deref().map_or(Scope::All, Scope::Region))?;
         let mut copies = Vec::new();
         for region in &self.regions {
             copies.extend(region.content_of(id)?.map(|content| (&region.name, content)));
+        }
+        // A shared capture has its upload's fingerprint, and a copy may have its original's.
+        if dtype == Dtype::F16 && split_capture_id(id).is_some_and(|(owner, _)| owner == device) {
+            copies.iter_mut().for_each(|(_, copy)| copy.fingerprints.clear());
         }
         let is_possible = |name: &str| named.as_deref().is_none_or(|named| named == name);
         let Some((region, liked)) = copies.iter().find(|(name, _)| is_possible(name)) else {

@@ -1,17 +1,19 @@
-//! The `next` of a search: a hash of each hit and group that its pages have shown.
+//! The `next` of a search: the [`Name`] of each hit and group that its pages have shown.
 //!
 //! A last score would be shorter. But a sync may change a record's score, which would repeat the
 //! record, and a neighbour that one page missed would lie before that score for good.
 //!
-//! The text is URL-safe base64 of a [`Header`] in postcard, the hashes, and an xxh3 of all that.
+//! The text is URL-safe base64 of a [`Header`] in postcard, the hashes, which [`Hashes`] they are,
+//! and an xxh3 of all that. Nodes of release 0.3.0 read it too.
 
-use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::name::{MAX_SECOND_HASH, Name, Names, REGION_BITS};
 use super::{RequestError, SearchRequest};
 use crate::DistanceScale;
 
@@ -20,7 +22,34 @@ pub const MAX_PAGED_HITS: usize = 10_000;
 
 /// Nor once they have shown more hits and groups together. So a cursor has under 430 KB, which
 /// leaves room in a request's body.
-const MAX_HASHES: usize = 40_000;
+const MAX_NAMES: usize = 40_000;
+
+/// Which of each name's hashes a cursor has. It takes less room than one, so release 0.3.0 drops it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Hashes {
+    /// Release 0.3.0 has made or continued it.
+    First,
+    Both,
+    /// It has no room for both. So many first ones are left over.
+    Second {
+        strays: u16,
+    },
+}
+
+impl Hashes {
+    /// Release 0.3.0 must take a cursor without first hashes for none.
+    fn checksum(self, body: &[u8]) -> [u8; 8] {
+        xxh3_64_with_seed(body, matches!(self, Hashes::Second { .. }).into()).to_le_bytes()
+    }
+
+    fn of(self, Name(both): &Name) -> &[u64] {
+        match self {
+            Hashes::First => &both[..1],
+            Hashes::Both => both,
+            Hashes::Second { .. } => &both[1..],
+        }
+    }
+}
 
 /// The fields of a [`Cursor`] that come before its hashes.
 type Header = (u64, usize, Option<DistanceScale>);
@@ -35,6 +64,7 @@ pub(super) struct Cursor {
     pub scale: OnceLock<DistanceScale>,
     /// The hashes of the earlier hits and of their groups, rising.
     shown: Vec<[u8; 8]>,
+    hashes: Hashes,
 }
 
 impl Cursor {
@@ -42,7 +72,8 @@ impl Cursor {
     pub fn of(request: &SearchRequest<'_>) -> Result<Cursor, RequestError> {
         let query = query_hash(request);
         let Some(text) = request.after.as_deref().filter(|text| !text.is_empty()) else {
-            return Ok(Cursor { query, hits: 0, scale: OnceLock::new(), shown: Vec::new() });
+            let (scale, shown) = Default::default();
+            return Ok(Cursor { query, hits: 0, scale, shown, hashes: Hashes::Both });
         };
         match Cursor::decode(text) {
             None => Err(RequestError::NotACursor),
@@ -55,36 +86,61 @@ impl Cursor {
     fn decode(text: &str) -> Option<Cursor> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, checksum) = bytes.split_last_chunk()?;
-        (xxh3_64(body).to_le_bytes() == *checksum).then_some(())?;
         let ((query, hits, scale), shown) = postcard::take_from_bytes::<Header>(body).ok()?;
         let scale = scale.map(OnceLock::from).unwrap_or_default();
-        Some(Cursor { query, hits, scale, shown: shown.as_chunks().0.to_vec() })
+        let (shown, rest) = shown.as_chunks();
+        let hashes = postcard::from_bytes(rest).unwrap_or(Hashes::First);
+        (hashes.checksum(body) == *checksum).then_some(())?;
+        Some(Cursor { query, hits, scale, shown: shown.to_vec(), hashes })
     }
 
-    /// Whether an earlier page had the hit or the group with this hash.
-    pub fn has_shown(&self, hash: u64) -> bool {
-        self.has_shown_any(hash..=hash)
+    pub fn names(&self) -> Names {
+        Names(self.query)
     }
 
-    pub fn has_shown_any(&self, hashes: RangeInclusive<u64>) -> bool {
-        let first = self.shown.partition_point(|&it| u64::from_be_bytes(it) < *hashes.start());
-        self.shown.get(first).is_some_and(|&it| hashes.contains(&u64::from_be_bytes(it)))
+    /// Whether an earlier page had the hit or the group with this name.
+    pub fn has_shown(&self, name: Name) -> bool {
+        self.has_shown_but_for(name, 0)
     }
 
-    /// The text of the cursor after a page of so many `hits`, which has shown these `hashes`.
-    pub fn advanced(&self, hits: usize, hashes: &[u64]) -> String {
-        let count = self.shown.len() + hashes.len();
-        let hits = if count > MAX_HASHES { MAX_PAGED_HITS + 1 } else { self.hits + hits };
+    /// The same for a [movable](Names::movable) record, wherever it was then.
+    pub fn has_shown_in_any_region(&self, name: Name) -> bool {
+        self.has_shown_but_for(name, REGION_BITS)
+    }
+
+    fn has_shown_but_for(&self, name: Name, last_bits: u64) -> bool {
+        self.hashes.of(&name).iter().all(|hash| {
+            let rest = |&it: &[u8; 8]| u64::from_be_bytes(it) | last_bits;
+            self.shown.binary_search_by_key(&(hash | last_bits), rest).is_ok()
+        })
+    }
+
+    /// The text of the cursor after a page of so many `hits`, which has shown these `names`.
+    pub fn advanced(&self, hits: usize, names: &[Name]) -> String {
+        let count = names.len()
+            + match self.hashes {
+                Hashes::First => self.shown.len(),
+                Hashes::Both => self.shown.len() / 2,
+                Hashes::Second { strays } => self.shown.len().saturating_sub(strays.into()),
+            };
+        let hits = if count > MAX_NAMES { MAX_PAGED_HITS + 1 } else { self.hits + hits };
         let header: Header = (self.query, hits, self.scale.get().copied());
         let mut bytes = postcard::to_stdvec(&header).expect("plain data");
+        let mut hashes = self.hashes;
         // A cursor past the limit is only ever refused.
         if hits <= MAX_PAGED_HITS {
             let mut shown = self.shown.clone();
-            shown.extend(hashes.iter().map(|hash| hash.to_be_bytes()));
+            if matches!(hashes, Hashes::Both) && 2 * count > MAX_NAMES {
+                shown.retain(|&it| u64::from_be_bytes(it) <= MAX_SECOND_HASH);
+                let strays = shown.len().saturating_sub(count - names.len()) as u16;
+                hashes = Hashes::Second { strays };
+            }
+            shown.extend(names.iter().flat_map(|it| hashes.of(it)).map(|it| it.to_be_bytes()));
             shown.sort();
             bytes.extend(shown.as_flattened());
         }
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(postcard::to_stdvec(&hashes).expect("plain data"));
+        bytes.extend(hashes.checksum(&bytes));
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 }

@@ -1,8 +1,7 @@
 //! The groups that `group_by` puts a record in.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::count::keys_at;
+use super::name::{Name, Names};
 use crate::records::field_index::Kind;
 
 /// One value of the field.
@@ -11,14 +10,14 @@ pub(super) struct Group {
     /// As the field index has it, so `1` and `1.0` are one group.
     pub key: Vec<u8>,
     /// What a cursor knows the group by.
-    pub hash: u64,
+    pub name: Name,
 }
 
 /// A group for each string, number or boolean that a payload has at `field`. Null gives none, as
 /// records whose asset is unknown are not of one asset.
-pub(super) fn groups_of(payload: &str, field: Option<&str>) -> Vec<Group> {
+pub(super) fn groups_of(payload: &str, field: Option<&str>, names: Names) -> Vec<Group> {
     let keys = field.map(|field| keys_at(payload, field)).unwrap_or_default().into_iter();
     keys.filter(|(kind, key)| (*kind, &key[..]) != (Kind::Constant, b"null"))
-        .map(|(kind, key)| Group { kind, hash: xxh3_64_with_seed(&key, kind as u64), key })
+        .map(|(kind, key)| Group { kind, name: names.group(kind as u8, &key), key })
         .collect()
 }

@@ -10,6 +10,7 @@ mod cursor;
 mod groups;
 mod key_counts;
 mod memory;
+mod name;
 mod plan;
 mod request;
 mod rounds;

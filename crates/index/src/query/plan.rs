@@ -4,9 +4,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cursor::Cursor;
+use super::name::Name;
 use super::{Candidate, DEFAULT_K, Like, RequestError, SearchRequest};
 use crate::words::Landmarks;
 use crate::{Filter, TextQuery};
@@ -96,39 +96,31 @@ impl<'a> Plan<'a> {
         self.regions = regions;
     }
 
-    /// What a cursor knows a hit by. A reassignment may move a device's own capture between two
-    /// pages, so only the last bits of its hash depend on its region.
-    pub(super) fn cursor_hash(&self, hit: &Candidate) -> u64 {
-        if self.is_own(hit) {
-            own_hash(&hit.region, &hit.id)
-        } else {
-            record_hash(&hit.region, &hit.id)
+    /// What a cursor knows a hit by. A reassignment may move a device's own capture between two pages.
+    pub(super) fn name_of(&self, hit: &Candidate) -> Name {
+        match self.is_own(hit) {
+            true => self.cursor.names().movable(&hit.region, &hit.id),
+            false => self.pinned_name_of(hit),
         }
+    }
+
+    /// The same for a hit that stays in its region.
+    pub(super) fn pinned_name_of(&self, hit: &Candidate) -> Name {
+        self.cursor.names().record(&hit.region, &hit.id)
     }
 
     /// Whether an earlier page had this record. An own capture has moved only if the region in which
     /// it was shown is no longer searched.
     pub(super) fn has_shown(&self, record: &Candidate) -> bool {
-        let hash = self.cursor_hash(record);
-        let has_moved = || {
-            self.cursor.has_shown_any(hash & !REGION_BITS..=hash | REGION_BITS)
-                && !self.regions.iter().any(|it| self.cursor.has_shown(own_hash(it, &record.id)))
-        };
-        let was_pinned = || self.cursor.has_shown(record_hash(&record.region, &record.id));
-        self.cursor.has_shown(hash) || (self.is_own(record) && (was_pinned() || has_moved()))
+        let (cursor, name) = (&self.cursor, self.name_of(record));
+        let was_in = |region: &str| cursor.has_shown(cursor.names().movable(region, &record.id));
+        let has_moved =
+            || cursor.has_shown_in_any_region(name) && !self.regions.iter().any(|it| was_in(it));
+        let was_pinned = || cursor.has_shown(self.pinned_name_of(record));
+        cursor.has_shown(name) || (self.is_own(record) && (was_pinned() || has_moved()))
     }
 
     pub(super) fn is_own(&self, record: &Candidate) -> bool {
         record.id.split_once('/').is_some_and(|(owner, _)| Some(owner) == self.device)
     }
-}
-
-const REGION_BITS: u64 = (1 << 20) - 1;
-
-fn own_hash(region: &str, id: &str) -> u64 {
-    record_hash("", id) ^ (xxh3_64(region.as_bytes()) & REGION_BITS)
-}
-
-pub(super) fn record_hash(region: &str, id: &str) -> u64 {
-    xxh3_64_with_seed(id.as_bytes(), xxh3_64(region.as_bytes()))
 }

@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::groups::{Group, groups_of};
-use super::plan::record_hash;
+use super::name::Name;
 use super::{Candidate, Plan};
 use crate::Filter;
 use crate::records::field_index::Kind;
@@ -91,10 +91,10 @@ pub struct Rounds<'a> {
     plan: &'a Plan<'a>,
     next: Option<Round>,
     hits: Vec<Candidate>,
-    /// The hashes of the hits and of their groups, for the cursor.
-    shown: Vec<u64>,
-    /// The hashes of the groups that can have no further hit, and of the records met that have no group.
-    settled: FxHashSet<u64>,
+    /// The names of the hits and of their groups, for the cursor.
+    shown: Vec<Name>,
+    /// The names of the groups that can have no further hit, and of the records met that have no group.
+    settled: FxHashSet<Name>,
 }
 
 /// What a round's candidates have shown about the groups.
@@ -154,12 +154,13 @@ impl<'a> Rounds<'a> {
             return;
         }
         let was_shown = plan.has_shown(&candidate);
-        let mut groups = groups_of(&candidate.payload, plan.group_by.as_deref());
+        let mut groups =
+            groups_of(&candidate.payload, plan.group_by.as_deref(), plan.cursor.names());
         let is_taken =
-            |group: &Group| settled.contains(&group.hash) || plan.cursor.has_shown(group.hash);
+            |group: &Group| settled.contains(&group.name) || plan.cursor.has_shown(group.name);
         // A hit of an earlier page may have joined another group since, which still needs a hit.
         let is_best_of_group = if groups.is_empty() {
-            settled.insert(record_hash(&candidate.region, &candidate.id))
+            settled.insert(plan.pinned_name_of(&candidate))
         } else if was_shown || groups.iter().any(is_taken) {
             groups.retain(is_taken);
             false
@@ -168,12 +169,10 @@ impl<'a> Rounds<'a> {
         };
         findings.recurring += usize::from(groups.is_empty());
         if is_best_of_group && !was_shown {
-            shown.extend(
-                groups.iter().map(|group| group.hash).chain([plan.cursor_hash(&candidate)]),
-            );
+            shown.extend(groups.iter().map(|group| group.name).chain([plan.name_of(&candidate)]));
             hits.push(candidate);
         }
-        findings.settled.extend(groups.into_iter().filter(|group| settled.insert(group.hash)));
+        findings.settled.extend(groups.into_iter().filter(|group| settled.insert(group.name)));
     }
 
     fn round_after(
@@ -198,14 +197,13 @@ impl<'a> Rounds<'a> {
         Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()), left_out }
     }
 
-    /// Has the cursor know an own capture by its region too, if it `has_namesake` in another. That one
-    /// must not pass for the capture after a move.
-    pub(super) fn pin(&mut self, mut has_namesake: impl FnMut(&Candidate) -> bool) {
-        for hit in self.hits.iter().filter(|hit| self.plan.is_own(hit) && has_namesake(hit)) {
-            let movable = self.plan.cursor_hash(hit);
-            self.shown.retain(|&hash| hash != movable);
-            self.shown.push(record_hash(&hit.region, &hit.id));
-        }
+    /// Has the cursor know a hit with an own id by its region too, if it `is_pinned`. No record of
+    /// another region then passes for it after a move.
+    pub fn pin(&mut self, mut is_pinned: impl FnMut(&Candidate) -> bool) {
+        let pinned = self.hits.iter().filter(|hit| self.plan.is_own(hit) && is_pinned(hit));
+        let names = pinned.map(|hit| (self.plan.name_of(hit), self.plan.pinned_name_of(hit)));
+        let renamed = FxHashMap::from_iter(names);
+        self.shown.iter_mut().for_each(|name| *name = *renamed.get(name).unwrap_or(name));
     }
 
     /// The page, once no round is left.

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::Key;
-
 use super::{Candidate, HitPage, Plan, Rank, Round, Rounds, text};
 use crate::filter::Selection;
 use crate::search::search_among;
@@ -20,8 +18,17 @@ impl Plan<'_> {
     pub fn search(
         &self,
         indexes: Indexes<'_>,
-        mut unindexed: impl FnMut(VisitUnindexed<'_>),
+        unindexed: impl FnMut(VisitUnindexed<'_>),
     ) -> HitPage {
+        self.run_rounds(indexes, unindexed).finish()
+    }
+
+    /// All of [`Plan::search`] but its last step.
+    pub fn run_rounds(
+        &self,
+        indexes: Indexes<'_>,
+        mut unindexed: impl FnMut(VisitUnindexed<'_>),
+    ) -> Rounds<'_> {
         let filter = self.filter.as_deref();
         let ranker =
             self.text.as_ref().map(|text| text::weigh(text, indexes, filter, &mut unindexed));
@@ -36,11 +43,7 @@ impl Plan<'_> {
                 indexes.iter().map(|(_, index)| index.count_matches(filter)).sum()
             });
         }
-        rounds.pin(|hit| {
-            let mut others = indexes.iter().filter(|(region, _)| **region != hit.region);
-            others.any(|(_, index)| index.contains(Key::of(&hit.id)))
-        });
-        rounds.finish()
+        rounds
     }
 
     /// A round's candidates among some indexes, best first, for a plan without `text`.

@@ -114,12 +114,12 @@ impl Plan<'_> {
     fn first_of_its_groups(&self) -> impl FnMut(&Candidate) -> bool {
         let mut met = FxHashSet::default();
         move |candidate @ Candidate { region, id, payload, .. }| {
-            let groups = groups_of(payload, self.group_by.as_deref());
-            let hashes = Vec::from_iter(groups.iter().map(|group| group.hash));
+            let groups = groups_of(payload, self.group_by.as_deref(), self.cursor.names());
+            let names = Vec::from_iter(groups.iter().map(|group| group.name));
             groups.is_empty()
                 || self.is_liked(region, id)
                 || self.has_shown(candidate)
-                || met.insert(hashes)
+                || met.insert(names)
         }
     }
 }

@@ -9,6 +9,41 @@ use super::split::STOP_WORDS;
 /// The last is Arabic's.
 const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
 
+/// How the units of four letters or more end, in the singular.
+const UNITS: [&str; 31] = [
+    "ampere",
+    "bar",
+    "celsius",
+    "degree",
+    "dollar",
+    "euro",
+    "fahrenheit",
+    "farad",
+    "feet",
+    "foot",
+    "gallon",
+    "gram",
+    "hertz",
+    "hour",
+    "inch",
+    "kcmil",
+    "kelvin",
+    "liter",
+    "litre",
+    "meter",
+    "metre",
+    "mile",
+    "ohm",
+    "pascal",
+    "percent",
+    "pound",
+    "psig",
+    "tonne",
+    "var",
+    "volt",
+    "watt",
+];
+
 fn is_digit(character: char) -> bool {
     Class::of(character) == Class::Digit
 }
@@ -32,7 +67,19 @@ pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
         && !later().is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether a number between `lead` and `rest` surely has no unit and no currency.
+/// Whether `word` says something of the numbers after `lead`, as in `pole 98,101 replaced` and
+/// `poles 98,101 need paint`, and is not what they measure or count.
+fn is_predicate(lead: &str, word: &str) -> bool {
+    let (lead, word) = (lead.trim_end_matches(' '), word.to_ascii_lowercase());
+    let subject = lead[lead.trim_end_matches(is_letter).len()..].to_ascii_lowercase();
+    let is_plural = |it: &str| it.len() >= 4 && it.ends_with('s') && !it.ends_with("ss");
+    let may_be_unit =
+        word.len() < 4 || is_plural(&word) || UNITS.iter().any(|unit| word.ends_with(unit));
+    let is_participle = word.ends_with("ed") || word.ends_with("ing");
+    word.is_ascii() && !may_be_unit && (is_participle || is_plural(&subject))
+}
+
+/// Whether a number between `lead` and `rest` has no unit and no currency.
 fn is_bare(lead: &str, rest: &str) -> bool {
     let is_currency =
         |it| CodePointMapData::<GeneralCategory>::new().get(it) == GeneralCategory::CurrencySymbol;
@@ -40,13 +87,34 @@ fn is_bare(lead: &str, rest: &str) -> bool {
     let word = &rest[..rest.len() - rest.trim_start_matches(is_letter).len()];
     let is_prose = STOP_WORDS.iter().any(|&it| it != "in" && it.eq_ignore_ascii_case(word));
     let is_last = rest.is_empty() || rest.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
-    (is_prose || is_last) && !lead.ends_with(is_letter) && !lead.trim_end().ends_with(is_currency)
+    (is_prose || is_last || is_predicate(lead, word))
+        && !lead.ends_with(is_letter)
+        && !lead.trim_end().ends_with(is_currency)
+}
+
+/// Where the commas of numbers such as `1,132,000` and `132,000.5` lie. None of those may be decimal.
+fn commas_of_long_numbers(text: &str) -> Vec<usize> {
+    let is_in_number = |it: char| it.is_ascii_digit() || it == ',' || it == '.';
+    let (mut commas, mut end) = (Vec::new(), 0);
+    while let Some(comma) = text[end..].find(',').map(|at| end + at) {
+        let start = text[..comma].trim_end_matches(is_in_number).len();
+        end = text.len() - text[comma..].trim_start_matches(is_in_number).len();
+        let start = end - text[start..end].trim_start_matches([',', '.']).len();
+        let number = text[start..end].trim_end_matches([',', '.']);
+        let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+        let mut groups = whole.split(',').map(str::len);
+        if groups.next() <= Some(3) && groups.all(|it| it == 3) && !fraction.contains([',', '.']) {
+            let all = whole.match_indices(',').map(|(at, _)| start + at);
+            commas.extend(all.filter(|&at| !is_decimal_point(text, at)));
+        }
+    }
+    commas
 }
 
 /// `text` without the commas that may group thousands, and `text` with spaces for the decimal points
 /// that may part two numbers. Either is left out if it has none.
 pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
-    let (mut grouping, mut parting) = (Vec::new(), Vec::new());
+    let (mut grouping, mut parting) = (commas_of_long_numbers(text), Vec::new());
     let points = text.match_indices(['.', ',']).filter(|&(at, _)| is_decimal_point(text, at));
     for (at, point) in points {
         let lead = text[..at].trim_end_matches(is_digit);
@@ -81,6 +149,7 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         parting.extend(may_part.then_some(at));
         grouping.extend(matches!((point, digits, decimals), (",", ..=3, 3)).then_some(at));
     }
+    grouping.sort_unstable();
     let edits =
         [(grouping, ""), (parting, " ")].into_iter().filter(|(points, _)| !points.is_empty());
     edits.map(|(points, instead)| {

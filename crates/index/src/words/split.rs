@@ -275,6 +275,22 @@ impl<'a> Word<'a> {
             && !STOP_WORDS.contains(&self.through(self).text())
     }
 
+    /// Whether it is a code's number with a suffix, as `7613-02` is. A time, a date and `132/33kV` are not.
+    fn may_extend_number(self) -> bool {
+        let digits =
+            |piece: &Piece| (piece.class == Class::Digit).then_some(piece.end - piece.start);
+        let is_date = || self.pieces.iter().take(3).map(digits).eq([4, 2, 2].map(Some));
+        let has_unit = || {
+            self.pieces
+                .windows(2)
+                .any(|it| it[0].class == Class::Digit && it[1].gap_before == Gap::None)
+        };
+        self.pieces.len() > 1
+            && digits(&self.pieces[0]) >= Some(3)
+            && !is_date()
+            && (self.pieces[1].gap_before == Gap::Hyphen || !has_unit())
+    }
+
     /// Whether it is letters and a number that get no joint term across a space, as `AT-1000` is.
     pub fn falls_apart_if_spaced(self) -> bool {
         let (label, number) = self.pieces.split_at(1);
@@ -298,11 +314,12 @@ pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
             if before.is_code_with(word) {
                 visit(before.through(word).term());
             }
-            // As in `photos/ARR 7613.jpg`, but not in `bay 16:46` or `sub-feeder 11kV`.
+            // As in `photos/ARR 7613.jpg` and `ARR 7613-02`, but not in `bay 16:46` or `sub-feeder 11kV`.
             let label = Word { pieces: &before.pieces[before.pieces.len() - 1..], ..word };
             let number = Word { pieces: &word.pieces[..1], ..word };
             let has_unit = word.pieces.get(1).is_some_and(|next| next.gap_before == Gap::None);
-            if before.pieces.len() > 1 && !has_unit && label.is_code_with(number) {
+            let is_inner = before.pieces.len() > 1 || word.may_extend_number();
+            if is_inner && !has_unit && label.is_code_with(number) {
                 visit(label.through(number).term().embedded());
             }
         }

@@ -2,10 +2,10 @@
 
 use std::hash::{Hash, Hasher};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 /// The longest text that a term spells out.
 pub(crate) const TERM_BYTES: usize = 24;
+/// The length of the hash of a longer text. No writer can find two texts with one such hash.
+const HASH_BYTES: usize = 16;
 /// The width of a record's [`brevity`].
 pub(crate) const BREVITY_BITS: usize = 4;
 
@@ -74,8 +74,9 @@ impl Term {
     }
 
     fn hashed(mark: u8, text: &[u8]) -> Term {
-        let hash = xxh3_64(text);
-        Term([u64::from(mark) << 56 | hash >> 8, hash << 56, 0])
+        let mut bytes = [mark; TERM_BYTES];
+        bytes[1..=HASH_BYTES].copy_from_slice(&blake3::hash(text).as_bytes()[..HASH_BYTES]);
+        Term::first(&bytes, 1 + HASH_BYTES)
     }
 
     /// Its first `shared` bytes, and then the first `own` of `ending`, unless that is too long.

@@ -79,9 +79,7 @@ impl Thing {
             Thing::Code(code) => [&code[..3], &code[3..]].join(joints.choose(rng).unwrap()),
             Thing::InLongerWord(code) => {
                 let code = Thing::Code(code.clone()).spelling(joints, rng);
-                // `ARR 7613-02` has the form of `bay 16-46`, which is a word and another code.
                 let words = &["photos/@.jpg", "asset:@", "@-02", "@/b"];
-                let words = if code.contains(' ') { &words[..2] } else { words };
                 words.choose(rng).unwrap().replace('@', &code)
             }
         }

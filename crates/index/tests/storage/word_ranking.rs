@@ -127,6 +127,14 @@ fn a_word_before_a_voltage_or_a_time_is_no_correction_of_a_code() {
 }
 
 #[test]
+fn a_typo_is_forgiven_in_a_spaced_code_that_starts_a_longer_word() {
+    let index =
+        notes(&["ARR 7613-02", "see ARR 7613.jpg", "ARR 7613/b", "due 2025-03-15", "bay 132/33kV"]);
+    assert_eq!(corrected(&index, "ARR-7614", json!({})), [0, 1, 2].into());
+    assert_eq!(corrected(&index, "due 2024, bay 133", json!({})), [].into());
+}
+
+#[test]
 fn only_codes_that_no_record_has_count_towards_the_four_typos() {
     let ratings = "2025-03-15 110kV 630A 50Hz";
     let index = notes(&["ARR-1123", "BRK-2245", "CAP-3367", "DIS-4489", "FUS-5501", ratings]);

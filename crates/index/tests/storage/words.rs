@@ -467,6 +467,38 @@ fn thousands_are_found_inside_a_longer_word() {
 }
 
 #[test]
+fn thousands_are_found_before_a_unit_however_many_groups_they_have() {
+    assert_matches("132,000V", &["132000", "132000V"], &[]);
+    for note in ["132,000V/33,000V", "132,000V,33,000V", "3x132,000V", "132,000V.", "to 132,000V"] {
+        assert_matches(note, &["132000"], &[]);
+    }
+    assert_matches("1,132,000V", &["1132000", "1132000V"], &["132000"]);
+    assert_matches("load=1,132,000", &["1132000"], &[]);
+    assert_matches("132,000.5V", &["132000.5"], &["132000"]);
+    assert_matches("7613,100,200V 0.5,100V 1,200,30V", &[], &["100200", "0.5100", "1200"]);
+}
+
+#[test]
+fn two_numbers_may_be_a_list_before_a_word_that_is_no_unit() {
+    for note in ["poles 98,101 replaced", "pole 98,101 leaning", "poles 98,101 need paint"] {
+        assert_matches(note, &["98", "101", "98101"], &[]);
+    }
+    for note in ["reads 21,25 kvar", "reads 21,25 percent", "weighs 21,25 kg", "at 21,25 degrees"] {
+        assert_matches(note, &["21.25"], &["21", "25"]);
+    }
+    assert_matches("serves 13,800 customers", &["13800"], &["13", "800"]);
+}
+
+/// A birthday search found them.
+#[test]
+fn long_words_and_fields_with_one_64_bit_hash_are_told_apart() {
+    let [one, other] = ["averylongwordendgpeonknnafimodfe", "averylongwordendhedpapkpcebdhpmo"];
+    assert_matches(one, &[one], &[other]);
+    let index = index_of([json!({one: "oil"}), json!({other: "oil"})]);
+    assert_eq!(matching(&index, one, "oil"), [0].into());
+}
+
+#[test]
 fn match_needs_the_characters_of_a_script_with_no_spaces_side_by_side() {
     assert_matches("高电压，低电流", &["高电压", "低电流", "电流 高"], &["高电流", "电压低"]);
     assert_matches("เสาเสียหาย", &["เสา", "เสียหาย"], &["สาย"]);

@@ -115,6 +115,18 @@ async fn an_own_capture_and_its_copy_in_another_region_are_one_record() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_is_shared_in_half_precision_and_a_copy_of_its_original_are_one_record() {
+    let site = Site::with_collection("share", json!({"dim": DIM, "dtype": "f16"})).await;
+    upsert(&site, "b", &[given(1, json!({}))]).await;
+    let tablet = site.tablet_of(&["r", "b"]).await;
+    let own = capture(&tablet, given(0, json!("photo")));
+    upsert(&site, "b", std::slice::from_ref(&own)).await;
+    tablet.sync().await;
+    assert!(tablet.engine.get(&own.id).unwrap().is_some());
+    assert!(!ids(&search(&tablet, &like(&own.id, None))).contains(&own.id.as_str()));
+}
+
 /// A known bug: half precision has steps of 0.25 at 300, and the cloud gets nothing finer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "captures are lost")]

@@ -1,5 +1,6 @@
 //! Groups, pages, `like`, text and counts, of a region's records and a tablet's own captures together.
 
+mod collisions;
 mod counts;
 mod groups;
 mod like;

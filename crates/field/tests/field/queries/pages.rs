@@ -188,3 +188,33 @@ async fn another_regions_record_of_an_own_id_is_shown_though_the_tablet_moves_be
     tablet.sync().await;
     assert_eq!(remaining_pages(&tablet, &mut request).len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_capture_is_shown_though_a_page_had_its_id_in_a_region_that_the_tablet_has_left() {
+    for is_added_first in [true, false] {
+        let (site, _) = synced(&assets(10)).await;
+        let namesake = Given { id: "t/900".into(), ..given(902, json!({})) };
+        let mut request = json!({"vector": namesake.vector, "k": 1});
+        upsert(&site, "b", &[namesake]).await;
+        site.call("PUT", "regions/a", json!({"captures": "hold"})).await;
+        let tablet = site.tablet_of(&["a", "b"]).await;
+        tablet.sync().await;
+        let add = || capture(&tablet, given(900, json!({})));
+        is_added_first.then(add);
+        assert_eq!(&*turn_page(&tablet, &mut request)[0].region, "b");
+        (!is_added_first).then(add);
+        site.call("PUT", "devices/t", json!({"regions": ["a"]})).await;
+        tablet.sync().await;
+        assert_eq!(remaining_pages(&tablet, &mut request).len(), 11);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_group_comes_twice_in_pages_of_tens_of_thousands_of_values() {
+    let values = |n: u64| json!({"tags": Vec::from_iter(n * 500..(n + 1) * 500)});
+    let (_site, tablet) = synced(&Vec::from_iter((0..158).map(|n| given(n, values(n / 2))))).await;
+    let mut request = json!({"vector": vector(1, DIM), "k": 15, "group_by": "tags"});
+    let hits = remaining_pages(&tablet, &mut request);
+    let groups = BTreeSet::from_iter(hits.iter().map(|hit| &hit.payload));
+    assert_eq!((hits.len(), groups.len()), (79, 79));
+}

@@ -10,7 +10,7 @@
 
 **Test.** Those in `crates/cloud/tests/node/gone_back/putting_back.rs`.
 
-**Cost.** A closed node lists one folder twice a second, and keeps up to 512 MiB of editions. The audit's newest cursors hold only on that node, and until the cloud opens. A read-only key costs one more read each half second. Beside a node of another release a revocation is logged at once too, as before. A commit that passed its check before the closure, and has been stuck since, is no longer overtaken by such a revocation.
+**Cost.** A closed node lists one folder twice a second, and keeps up to 512 MiB of editions. The audit's newest cursors hold only on that node, and until the cloud opens. A read-only key costs one more read each half second. Beside a node of another release a revocation is logged at once too, as before.
 
 **A test of that fix found five slips.** A closed cloud made bundles of versions that were only in memory, and now makes none. Its audit lacked its revocations, and later misdated them. A node on a backup of it heeded none.
 A stray object among the notes failed a backup. And a running node logged a revocation as soon as the witnessed slot was back, under the name of one still to come. It now waits until the control log has stood still for 2 s,
@@ -18,5 +18,4 @@ and the manual has the nodes stopped, since no node can know that a copy is comp
 
 **The simulator found a worse one.** A collection that was under way at the closure published into memory, and then erased the log's slots. Only reads may now use the overlay.
 
-**Still open.** A node of 0.3.0 that is started after such a revocation doesn't heed it, as it reads only the log: `tests/faults/operations/closed_clouds_revoked_key_works_elsewhere.py`.
-A checkpoint with the revocation in it would reach that node, but two nodes would then read one log differently.
+**Two more followed from it.** [A node of 0.3.0 let such a key in](old-node-let-a-closed-clouds-key-in.md), and [a stuck commit outlived the revocation](stuck-commit-in-a-closed-cloud.md).

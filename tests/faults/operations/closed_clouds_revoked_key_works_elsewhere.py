@@ -4,7 +4,8 @@ The revocation waits under revocations/, which a node heeds only beside `gone-ba
 doesn't copy that. A node of 0.3.0 that was down during the revocation never heeds it, and lets the
 key write once the lost objects are back.
 
-Right: the key gets 401 everywhere. CONTROL=1 revokes it before the snapshot. It needs
+Right: the key gets 401 on every node that starts. One of 0.3.0 may refuse to, but only until a
+later one has opened the cloud. CONTROL=1 revokes the key before the snapshot. It needs
 CELLSYNC_0_3_0_BIN.
 """
 
@@ -51,15 +52,32 @@ def main(rig, _):
     rig.cli("backup", "--store", live, copy)
     node.kill()
     answers = {"a read on the copy": read(node_on(rig, copy))}
-    node.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
-    node.start()
-    answers["a read on 0.3.0"] = read(node)
-    node.kill()
+    new, old = node.args[0], os.environ["CELLSYNC_0_3_0_BIN"]
+
+    def delete(server):
+        body = {"delete": ["a"]}
+        return status_of(lambda: server.call("POST", "/v1/regions/r/changes", body, key=key))
+
+    def try_on_old_node(name, call):
+        node.args[0] = old
+        node.log.unlink()
+        try:
+            node.start()
+        except RuntimeError:
+            assert "update is unfinished" in node.log.read_text()
+            print(f"for {name}, the node refuses to start")
+            return
+        answers[name] = call(node)
+        node.kill()
+
+    try_on_old_node("a read on 0.3.0", read)
     shutil.copytree(later, live, dirs_exist_ok=True, copy_function=add_missing)
-    node.start()
-    answers["a delete on 0.3.0"] = status_of(
-        lambda: node.call("POST", "/v1/regions/r/changes", {"delete": ["a"]}, key=key)
-    )
+    try_on_old_node("a delete on 0.3.0", delete)
+    for name, node.args[0] in (("this release", new), ("0.3.0", old)):
+        node.start()
+        node.upsert("r", ["c"], vectors(1))
+        answers[f"a delete in the open cloud, on {name}"] = delete(node)
+        node.kill()
     print(f"the revoked key gets {answers}")
     return set(answers.values()) != {401}
 

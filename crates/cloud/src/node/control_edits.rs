@@ -91,6 +91,10 @@ impl Cloud {
                     return Ok(entry.verdict.is_some().then_some(entry));
                 }
                 self.check_current_caller(control)?;
+                // Any request may be the one that logs what a closed cloud has confirmed.
+                if entry.confirmed_unix_ms.is_none() {
+                    self.check_caller_against_pending()?;
+                }
                 Ok(Some(entry))
             };
             let tip = self.control.update(entry).await?;

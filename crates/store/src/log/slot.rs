@@ -4,7 +4,7 @@
 //! long body is therefore stored first, in stripes that travel side by side. They are named by
 //! their slot, and so are collected under the same floor, whether or not that slot was won.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::num::NonZero;
 use std::ops::Range;
@@ -160,17 +160,35 @@ pub(super) struct Slots<E> {
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
     /// The digests of slots that the store is known to have had.
     known: Mutex<BTreeMap<u64, Digest>>,
+    /// The numbers of those that this node has begun to create, and doesn't know to be taken.
+    unsettled: Mutex<BTreeSet<u64>>,
 }
 
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known) = Default::default();
-        Slots { store: context.store.clone(), context, folder, stripes, newest, known }
+        let (newest, known, unsettled) = Default::default();
+        Slots { store: context.store.clone(), context, folder, stripes, newest, known, unsettled }
     }
 
     /// Whether `slot` got its number.
     pub async fn create(
+        &self,
+        slot: &Slot<E>,
+        bytes: PutPayload,
+        stripes: Vec<PutPayload>,
+    ) -> Result<bool> {
+        self.unsettled.lock().insert(slot.number);
+        let won = self.race_for(slot, bytes, stripes).await?;
+        self.unsettled.lock().remove(&slot.number);
+        Ok(won)
+    }
+
+    pub fn unsettled(&self) -> BTreeSet<u64> {
+        self.unsettled.lock().clone()
+    }
+
+    async fn race_for(
         &self,
         slot: &Slot<E>,
         bytes: PutPayload,
@@ -303,6 +321,7 @@ impl<E: Layout> Slots<E> {
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.
     pub fn remember(&self, slot: Arc<Slot<E>>) {
         self.note_known(LogPosition { slot: slot.number, digest: slot.digest });
+        self.unsettled.lock().retain(|&number| number > slot.number);
         let mut newest = self.newest.lock();
         newest.insert(slot.number, slot);
         let mut bytes: u64 = newest.values().map(|slot| slot.sealed_bytes).sum();

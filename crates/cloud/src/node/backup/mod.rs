@@ -31,6 +31,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use objects::Content;
 use parking_lot::Mutex;
+pub(super) use run::UNFINISHED_UPDATE;
 pub(crate) use run::{
     Reading, check_first_run_finished, check_not_unfinished, discard_unfinished_update,
     remove_late_writes,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use cellsync_protocol::Digest;
 use cellsync_protocol::v2::LogPosition;
+use cellsync_region::caller::{Caller, Credential, revoked};
 use cellsync_region::verdicts::{Remembers, Verdict};
 use cellsync_region::{Author, Ticket};
 use cellsync_store::log::{Slot, State, Tip};
@@ -18,7 +19,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{CONTROL_LOG, LEASE, PARALLEL_CHECKS};
+use super::{CONTROL_LOG, LEASE, PARALLEL_CHECKS, bar};
 use crate::control::{Control, Edit, Entry, Subject};
 use crate::node::Cloud;
 use crate::requests::Attempt;
@@ -114,7 +115,8 @@ impl Cloud {
         let unix_ms = self.context.host.clock.unix_ms();
         let pending = PendingRevocation { request, since, author, unix_ms, revokee, keys };
         self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
-        // Nodes of 0.3.0 heed only the log.
+        // Nodes of 0.3.0 heed only the log, and the bar stops none that runs already.
+        bar::put_up(&self.context.store).await?;
         if !self.cluster.is_of_one_release() {
             self.edit_subject(Attempt { is_repeatable: true, ..attempt }, subject, decide).await?;
         }
@@ -144,6 +146,14 @@ impl Cloud {
         tip
     }
 
+    /// Fails if this task works for a key that a pending revocation ends.
+    pub(in crate::node) fn check_caller_against_pending(&self) -> Result<()> {
+        let Some(caller) = Caller::current() else { return Ok(()) };
+        let Credential::Key(hash) = caller.credential() else { return Ok(()) };
+        let is_ended = self.closure.revocations.lock().iter().any(|it| it.keys.contains(hash));
+        if is_ended { Err(revoked()) } else { Ok(()) }
+    }
+
     /// The entries that `control` is yet to get, each with its request.
     pub(in crate::node) fn pending_entries(&self, control: &Control) -> Vec<(Digest, Entry)> {
         let all = self.closure.revocations.lock();
@@ -155,7 +165,7 @@ impl Cloud {
     pub(super) async fn log_revocations_once_log_is_back(&self) -> Result<()> {
         if self.read_pending_revocations().await?.is_empty() {
             self.closure.revocations.lock().clear();
-            return Ok(());
+            return bar::lift(&self.context.store).await;
         }
         let (store, log) = (&self.context.store, Path::from(CONTROL_LOG));
         let mut objects = store.list(&log).await?;
@@ -185,6 +195,8 @@ impl Cloud {
         if !all.is_empty() {
             // By then no node trusts a read of the log that lacks them.
             sleep(LEASE).await;
+            // Before the notes, as they are what has this tried again.
+            bar::lift(&self.context.store).await?;
             self.context
                 .store
                 .delete_all(all.iter().map(PendingRevocation::path).collect())

@@ -194,3 +194,67 @@ async fn a_collection_that_the_closure_overtakes_erases_no_slot_that_only_memory
     node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
     assert_eq!(node.region("north").await.1, 2);
 }
+
+/// Release 0.3.0 starts no node and no command on a store with this object, unless it can read that.
+async fn bars_earlier_releases(cluster: &Cluster) -> bool {
+    cluster.stored("").await.get("unfinished-update").is_some_and(|mark| mark[4] > 4)
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_releases_are_kept_off_a_store_and_its_copies_until_a_revocation_is_logged() {
+    let Incident { lost, closed, nodes: [node, _], .. } = Incident::stage().await;
+    let copy = closed.backup_by_command(&node).await;
+    assert!(bars_earlier_releases(&closed).await && bars_earlier_releases(&copy).await);
+    node.node.back_up(copy.objects.clone()).await.unwrap();
+    assert!(bars_earlier_releases(&copy).await);
+
+    let restored = copy.backup();
+    restored.start_idle().await.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    put_back(&lost, &closed, false).await;
+    node.upsert("north", &["c"]).await;
+    node.node.back_up(copy.objects.clone()).await.unwrap();
+    for store in [restored, closed, copy] {
+        assert!(!bars_earlier_releases(&store).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the_closure() {
+    for (log, line, body, listing) in [
+        ("north/slots", CHANGE, json!({"delete": ["a"]}), "/v1/regions/north/records/a"),
+        ("control/slots", "PUT /v1/collection", json!({"captures": "hold"}), "/v1/collection"),
+    ] {
+        let (lost, node, tablet, _) = cloud().await;
+        let key = node.ok("POST /v1/keys", json!({"role": "admin", "name": "leaked"})).await;
+        node.upsert("south", &["a"]).await;
+        let snapshot = lost.backup();
+        Tablet::enroll(&node, "later", "north").await;
+        let seen = witnesses(&tablet, &node).await;
+        lost.kill(&node);
+
+        let (slow, other) = (snapshot.start_idle().await, snapshot.start_idle().await);
+        let state = async || (other.get(listing).await, snapshot.stored("regions/south").await);
+        let (before, leaked) = (state().await, slow.with_key(key["key"].as_str().unwrap()));
+        let until = tokio::time::Instant::now() + seconds(10);
+        *slow.link.mishap.lock() = Some((log, Mishap::Frozen(until)));
+        let ((status, _), _) = tokio::join!(leaked.ask(line, body), async {
+            wait(1).await;
+            assert_eq!(poll(&tablet, &other, &seen).await, closed());
+            other.ok("DELETE /v1/keys/leaked", Value::Null).await
+        });
+        assert_eq!(status, 503, "{line}");
+        wait(20).await;
+        assert!(state().await == before, "{line}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_clouds_revocation_reports_no_success_while_a_node_is_silent() {
+    let Incident { closed, nodes: [node, silent], .. } = Incident::stage().await;
+    let before = closed.stored("regions").await;
+    silent.deaf.send_replace(true);
+    assert_eq!(node.ask("DELETE /v1/devices/t", Value::Null).await.0, 503);
+    closed.kill(&silent);
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    assert!(closed.stored("regions").await == before);
+}

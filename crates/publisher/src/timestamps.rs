@@ -13,6 +13,7 @@ use cellsync_store::Result;
 use minicbor::{Decode, Encode};
 
 use super::Publication;
+use super::snapshot::IdHash;
 use super::storage::{Blobs, Tree, decode_cbor};
 
 /// Names an entry of the tree of timestamps.
@@ -49,10 +50,22 @@ impl From<u128> for CaptureKey {
     }
 }
 
+/// Tells apart one device's ids that have the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct IdCheck(u32);
+
+impl IdCheck {
+    pub fn of(id: &str) -> IdCheck {
+        IdCheck(IdHash::of(id).0 as u32)
+    }
+}
+
 /// A write with a timestamp, as far as ordering it takes.
 #[derive(Clone, Copy, Debug)]
 pub struct StampedWrite {
     pub key: CaptureKey,
+    pub check: IdCheck,
     pub timestamp: Timestamp,
     /// A delete has none.
     pub vector: Option<VectorHash>,
@@ -74,11 +87,24 @@ pub struct IdState {
     /// Whether the winner is a held add that the back office has promoted.
     #[n(3)]
     pub is_promotion: bool,
+    /// Which of the ids with this key the winner wrote. Release 0.3.0 doesn't say, and it then counts for all.
+    #[n(4)]
+    pub owner: Option<IdCheck>,
+    /// The highest timestamp that any other of them may have.
+    #[n(5)]
+    pub others: Option<Timestamp>,
 }
 
 impl Default for IdState {
     fn default() -> IdState {
-        IdState { winner: Timestamp::NONE, vector: None, tombstone: None, is_promotion: false }
+        IdState {
+            winner: Timestamp::NONE,
+            vector: None,
+            tombstone: None,
+            is_promotion: false,
+            owner: None,
+            others: None,
+        }
     }
 }
 
@@ -93,13 +119,26 @@ impl IdState {
         if write.vector.is_none() {
             self.tombstone = self.tombstone.max(Some(write.timestamp));
         }
-        let wins = write.timestamp.beats(self.winner);
-        if wins {
+        let wins = write.timestamp.beats(self.winner_of(write.check));
+        if write.timestamp.beats(self.winner) {
+            if self.owner.replace(write.check) != Some(write.check) {
+                self.others = Some(self.winner).filter(|&it| it != Timestamp::NONE);
+            }
             (self.winner, self.vector) = (write.timestamp, write.vector);
             // No other write of the back office's has a device's timestamp.
             self.is_promotion = !write.is_by_device && !write.timestamp.is_of_cloud();
+        } else if wins {
+            self.others = Some(write.timestamp);
         }
         wins
+    }
+
+    /// No write to that id has a higher timestamp.
+    fn winner_of(&self, id: IdCheck) -> Timestamp {
+        match self.owner {
+            Some(owner) if owner != id => self.others.unwrap_or(Timestamp::NONE),
+            _ => self.winner,
+        }
     }
 
     /// Whether the winner is above an `add`.
@@ -123,7 +162,7 @@ impl Publication {
             })
             .await?;
         let is_beaten = |(id, add): &&(String, Timestamp)| {
-            CaptureKey::of(id).is_some_and(|key| states[&key].beats(*add))
+            CaptureKey::of(id).is_some_and(|key| states[&key].winner_of(IdCheck::of(id)) > *add)
         };
         Ok(adds.iter().filter(is_beaten).map(|(id, _)| id.clone()).collect())
     }

@@ -14,7 +14,7 @@ use super::{Draft, EDIT_BYTES};
 use crate::snapshot::{Original, floats};
 use crate::storage::{Tree, decode_cbor, encode_cbor, unless_damaged};
 use crate::timestamps;
-use crate::timestamps::{CaptureKey, IdState, StampedWrite};
+use crate::timestamps::{CaptureKey, IdCheck, IdState, StampedWrite};
 
 /// How many of an import's ids are looked up at once.
 const IMPORTED_AT_ONCE: usize = 1 << 16;
@@ -37,6 +37,7 @@ impl<'a> ImportedCaptures<'a> {
         self.writes.extend(time.and_then(|&time| {
             Some(StampedWrite {
                 key: CaptureKey::of(id)?,
+                check: IdCheck::of(id),
                 timestamp: Timestamp::of_cloud(time),
                 vector: Some(VectorHash::of(&floats(vector), self.dtype)),
                 is_by_device: false,
@@ -85,9 +86,9 @@ impl Draft<'_> {
                 Change::Delete(_) | Change::DeviceDelete(_) => None,
                 _ => return None,
             };
-            let (key, is_by_device) =
-                (CaptureKey::of(change.id()?)?, change.writer() == Writer::Device);
-            Some(StampedWrite { key, timestamp, vector, is_by_device })
+            let (id, is_by_device) = (change.id()?, change.writer() == Writer::Device);
+            let (key, check) = (CaptureKey::of(id)?, IdCheck::of(id));
+            Some(StampedWrite { key, check, timestamp, vector, is_by_device })
         };
         Ok(changes.iter().map(write).collect())
     }

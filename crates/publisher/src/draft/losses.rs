@@ -162,7 +162,13 @@ impl Draft<'_> {
                     Receipt::Winner { key, timestamp, vector, is_promotion } => {
                         let state = states.entry(CaptureKey { device, id: Key(key) }).or_default();
                         let tombstone = state.tombstone.max(Some(timestamp));
-                        *state = IdState { winner: timestamp, vector, tombstone, is_promotion };
+                        *state = IdState {
+                            winner: timestamp,
+                            vector,
+                            tombstone,
+                            is_promotion,
+                            ..*state
+                        };
                     }
                     Receipt::Cleared { timestamp } => {
                         states =

@@ -142,9 +142,7 @@ async fn any_history_of_colliding_records_arrives_by_packs_merged_packs_and_comp
     }
 }
 
-/// A known bug: receipts and the tree of timestamps can't tell apart one device's ids with one key.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the earlier add has lost")]
 async fn a_devices_two_ids_with_one_key_are_ordered_apart() {
     let (world, node) = region(1).await;
     for (twin, time) in [(2, 20), (3, 10)] {
@@ -154,4 +152,27 @@ async fn a_devices_two_ids_with_one_key_are_ordered_apart() {
             Timestamp::of_device(time, StreamId([1; 12]));
     }
     assert_eq!(world.publish(&node).await.count, 202, "the earlier add has lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_two_ids_with_one_key_follows_its_own_latest_write() {
+    let (world, node) = region(1).await;
+    // Each write's twin, its time, whether it adds, and how many of the twins are records after it.
+    let writes = [
+        (2, 20, false, 0),
+        (3, 10, true, 1),
+        (2, 15, true, 1),
+        (3, 5, false, 1),
+        (3, 30, false, 0),
+        (2, 19, true, 0),
+        (2, 21, true, 1),
+        (3, 25, true, 1),
+    ];
+    for (twin, time, adds, count) in writes {
+        let Change::Upsert(record) = add(twin) else { unreachable!() };
+        world.log([if adds { Change::Share(record) } else { Change::DeviceDelete(record.id) }]);
+        world.model.lock().commits.last_mut().unwrap().changes[0].timestamp =
+            Timestamp::of_device(time, StreamId([1; 12]));
+        assert_eq!(world.publish(&node).await.count, 200 + count, "at {time}");
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cellsync_replica::{Bundle, Provenance};
 use cellsync_store::Result;
 
-use super::storage::decode;
+use super::storage::{decode, unless_damaged};
 use super::{Publication, receipts, receipts_v1};
 
 /// A tablet makes the leaves of a smaller region in about a second.
@@ -32,7 +32,8 @@ impl Publication {
                 ancestors.push((ancestor as u64, Provenance::fingerprint(decode(&digest)?)));
             }
             ancestors.retain(|&(ancestor, _)| ancestor <= version);
-            Ok(Provenance { restored_at, devices, ancestors })
+            let times = receipts::highest_times(blobs, &trees.receipts, version).await;
+            Ok(Provenance { restored_at, devices, ancestors, times: unless_damaged(times)? })
         })
         .await
     }

@@ -97,6 +97,21 @@ pub async fn devices(blobs: &Blobs, tree: &Tree, through: u64) -> Result<Vec<Key
     Ok(devices)
 }
 
+/// The highest time in each device's receipts up to `through`. [`condense`] leaves that as it is.
+pub async fn highest_times(blobs: &Blobs, tree: &Tree, through: u64) -> Result<BTreeMap<Key, u64>> {
+    let mut scan = tree.scan(entry(Key(1), 0), blobs.tuning.blob_bytes);
+    let mut times = BTreeMap::new();
+    while let Some(entries) = scan.next(blobs).await? {
+        for (key, value) in entries.into_iter().filter(|(key, _)| *key as u64 <= through) {
+            let highest = times.entry(Key((key >> 64) as u64)).or_insert(0);
+            for receipt in decode_cbor::<Vec<Receipt>>(&value)? {
+                *highest = receipt.timestamp().time.max(*highest);
+            }
+        }
+    }
+    Ok(times)
+}
+
 /// The highest timestamps among some of a device's receipts, which are read from the last backwards.
 #[derive(Default)]
 struct LaterReceipts {

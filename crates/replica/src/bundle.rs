@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{Cell, Record};
+use cellsync_codec::{Cell, Key, Record};
 use cellsync_host::fetch;
 use cellsync_index::Snapshot;
 use cellsync_protocol::{
@@ -46,12 +46,16 @@ impl Message for BundleHead {
 
 /// The head as it is written. Earlier releases ignore its last bytes, and wrote none.
 #[derive(Serialize, Deserialize)]
-struct HeadSection {
+struct HeadSection<T> {
     head: BundleHead,
     provenance: Option<Provenance>,
+    /// [`Times`], or nothing in a bundle of release 0.3.0.
+    times: T,
 }
 
-impl Message for HeadSection {
+type Times = Option<BTreeMap<Key, u64>>;
+
+impl<T: Serialize> Message for HeadSection<T> {
     const KIND: Kind = Kind::BundleHead;
 }
 
@@ -88,7 +92,9 @@ impl Bundle {
     ) -> impl Stream<Item = Result<Bytes>> + Send {
         let (version, head) = (manifest.version, BundleHead { collection, region, manifest });
         let sections = async move {
-            let head = seal(&HeadSection { head, provenance: source.provenance(version).await? });
+            let mut provenance = source.provenance(version).await?;
+            let times: Times = provenance.as_mut().and_then(|past| past.times.take());
+            let head = seal(&HeadSection { head, provenance, times });
             let table: Table = open(&read_whole(&*source, &Resource::Table { version }).await?)?;
             let mut resources =
                 batches::of_anchors(version, &table, table.anchors.iter().map(|a| a.0).collect());
@@ -113,7 +119,9 @@ impl Bundle {
     /// Checks a whole file, which is best mapped. A hint that is cut or damaged is left out.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
         let head = next_envelope(&mut bytes)?;
-        let provenance = open::<HeadSection>(&head).ok().and_then(|section| section.provenance);
+        let times = open::<HeadSection<Times>>(&head).ok().and_then(|section| section.times);
+        let provenance = open::<HeadSection<()>>(&head).ok().and_then(|section| section.provenance);
+        let provenance = provenance.map(|past| Provenance { times, ..past });
         let head: BundleHead = open(&head)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;

@@ -1,6 +1,8 @@
 //! What a bundle says of its version's past, so that a tablet can tell with no network whether it
 //! may take it.
 
+use std::collections::BTreeMap;
+
 use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held};
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,10 @@ pub struct Provenance {
     /// Each published version from [`Provenance::first_listed`] on, in rising order, with its
     /// [`Provenance::fingerprint`].
     pub ancestors: Vec<(u64, [u8; 4])>,
+    /// By the key of each device's name, the highest time of the writes to its ids up to this version.
+    /// Release 0.3.0 didn't say, so a bundle has them apart.
+    #[serde(skip)]
+    pub times: Option<BTreeMap<Key, u64>>,
 }
 
 impl Provenance {
@@ -37,6 +43,11 @@ impl Provenance {
     /// Whether the cloud had anything to say about a device's writes by this version.
     pub fn has_receipts_for(&self, device: &str) -> bool {
         self.devices.binary_search(&Key::of(device)).is_ok()
+    }
+
+    /// No write to one of a device's ids had a higher time by this version, if the bundle says.
+    pub fn highest_time_of(&self, device: &str) -> Option<u64> {
+        self.times.as_ref().map(|times| times.get(&Key::of(device)).copied().unwrap_or(0))
     }
 
     /// Whether the past of `version` is known not to include `held`.

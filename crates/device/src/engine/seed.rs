@@ -96,6 +96,8 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     if !has_receipts && held.is_some() {
         return Ok(());
     }
+    note_times(core, bundle);
+    region.save_journal_if_room()?;
     if install_bundle(core, region, bundle, has_receipts, watcher).await?.is_err() {
         // That try has found any damage in the replica, and thrown away what was staged.
         region.cursor()?;
@@ -108,6 +110,14 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     }
     // Only the journal can tell later that the replica has gone back.
     region.save_journal_if_room()
+}
+
+/// Has the device's later writes beat those that the bundle shows.
+fn note_times(core: &Core, bundle: &Bundle) {
+    let highest = bundle.provenance().and_then(|past| past.highest_time_of(&core.context.device));
+    // An add that is under way has its time, and isn't in the table yet.
+    let _writing = core.writing.write();
+    core.context.table.lock().note_bundle(highest, core.context.read_clocks());
 }
 
 /// Whether the cloud had any receipts for the device by the bundle's version, if the bundle says.

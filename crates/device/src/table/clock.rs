@@ -25,6 +25,9 @@ pub struct Clock {
     /// How far the last survey found the calendar ahead, if at all.
     #[n(4)]
     pub calendar_lead: Option<u64>,
+    /// Whether `known` covers every bundle that it has taken. Those of release 0.3.0 have no times.
+    #[n(5)]
+    pub knows_bundles: Option<bool>,
 }
 
 /// What the machine's clocks show at one moment.

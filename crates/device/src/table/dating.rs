@@ -296,7 +296,8 @@ impl Table {
         }
 
         let is_seeded = self.heard.history.is_none()
-            && self.homes.values().any(|it| it.facts.installed.is_some());
+            && self.has_installed()
+            && self.clock.knows_bundles != Some(true);
         let mut previous = extents.get(&0).map_or(0, |extent| extent.last);
         let plan = |(start, span, extent, bounds): (u64, Span, Option<Extent>, Bounds)| {
             let recorded = span.recorded(findings);
@@ -305,7 +306,7 @@ impl Table {
                 (Some(shift), ..) if shift != 0 => shift,
                 _ if is_announced => span.shift,
                 (_, Some(evidence), _) => {
-                    // A bundle has no times, so a delete may follow any write that the cloud has.
+                    // An old bundle has no times, so a delete may follow any write that the cloud has.
                     let deletes = |it: Extent| {
                         self.deletes
                             .slots

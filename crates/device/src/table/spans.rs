@@ -153,6 +153,25 @@ impl Table {
         self.spans.pace = Some((origin, steady.ms));
     }
 
+    /// Takes in the `highest` time of the writes that a bundle is about to show, if that says.
+    pub fn note_bundle(&mut self, highest: Option<u64>, reading: Reading) {
+        let knew = self.clock.knows_bundles.unwrap_or(!self.has_installed());
+        self.clock.edit().knows_bundles = Some(knew && highest.is_some());
+        let Some(highest) = highest.filter(|&it| it > self.known_time()) else { return };
+        match self.spans.present() {
+            // The open's earlier writes didn't know of it, so the rest is dated apart.
+            Some((_, Span { open: Some(open), evidence: Some(_), .. })) => {
+                self.clock.edit().known = Some(highest);
+                self.begin_undated_span(open.wrapping_add(1), reading);
+            }
+            _ => self.observe(highest),
+        }
+    }
+
+    pub(super) fn has_installed(&self) -> bool {
+        self.homes.values().any(|home| home.facts.installed.is_some())
+    }
+
     fn begin_span(&mut self, span: Span) {
         // A journal that has lost entries may have a span from after its clock.
         let last = self.spans.at(u64::MAX).map_or(0, |(start, _)| start);

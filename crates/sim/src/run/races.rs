@@ -161,6 +161,19 @@ impl Race<'_> {
             {
                 return Ok(());
             }
+            // It knows that a region which it is yet to download has the key.
+            Err(error) if error.kind() == ErrorKind::Conflict => {
+                let lacked = REGIONS.into_iter().filter(|&it| {
+                    status.regions.iter().any(|name| name == it)
+                        && !status.versions.contains_key(it)
+                });
+                let there = self.order.logged_in(&Vec::from_iter(lacked));
+                let mut known = there.intersection(&self.folders[copy].known);
+                let adds =
+                    |&write: &usize| matches!(self.order.get(write), (it, Some(_)) if it == id);
+                ensure!(known.any(adds), "an add is refused: {error}");
+                return Ok(());
+            }
             outcome => outcome?,
         }
         let seen = tablet.contents(&engine)?.0[home].get(&id).copied();

@@ -355,3 +355,44 @@ async fn small_syncs_in_short_opens_add_up_to_the_dates_of_hundreds_of_opens() {
     }
     assert_eq!(tablet.engine.status().pending, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_seeded_tablets_deletes_beat_what_it_saw_and_lose_to_its_replacement() {
+    for (hours, is_replaced) in [(0, true), (-24, false)] {
+        let site = Site::new("share").await;
+        let first = site.tablet().await;
+        advance(Duration::from_hours(48)).await;
+        first.add([100, 101]);
+        first.sync().await;
+        let lost = with_calendar(new_image(&first), hours);
+        lost.engine.seed(&bundle(&site, "r").await).await.unwrap();
+        lost.engine.delete(&["t/100", "t/101"]).unwrap();
+        advance(MINUTE).await;
+        if is_replaced {
+            let spare = new_image(&first);
+            correct(&spare, "100", 200);
+            spare.sync().await;
+        }
+
+        let found = with_calendar(lost, 0);
+        assert_eq!(found.sync().await.overruled_writes, u64::from(is_replaced), "{hours}");
+        assert_eq!(own(&found), set(is_replaced.then_some(200)), "{hours}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_does_not_raise_the_writes_that_came_before_it() {
+    let site = Site::new("share").await;
+    let lost = site.tablet().await;
+    lost.engine.delete(&["t/100"]).unwrap();
+    advance(MINUTE).await;
+    let spare = new_image(&lost);
+    spare.add([100, 101]);
+    spare.sync().await;
+    lost.engine.seed(&bundle(&site, "r").await).await.unwrap();
+    lost.engine.delete(&["t/101"]).unwrap();
+
+    let found = with_calendar(lost, 0);
+    found.sync().await;
+    assert_eq!(own(&found), set([100]));
+}

@@ -13,10 +13,15 @@ done
 
 # UniFFI frees an object only after its calls have returned, and has no hook for closing one. So
 # `close` and `use` would leave a sync running, and the folder in use. And a call after that would throw
-# an exception that is not cellsync's.
+# an exception that is not cellsync's, as would a string with half of an emoji.
 kotlin=$(find "$target/bindings/kotlin" -name '*.kt')
 awk '/^open class / { is_device = /^open class Device:/ }
     is_device && sub(/IllegalStateException.*already been destroyed"\)/, "CellsyncException.Closed(\"the device is closed\")") {
+        patched++
+    }
+    /^ *encode\(CharBuffer.wrap\(value\)\)$/ {
+        $0 = "try {" $0 "} catch (_: CharacterCodingException) {"
+        $0 = $0 " throw CellsyncException.Invalid(\"a string has half of a surrogate pair\") }"
         patched++
     }
     { print }
@@ -24,6 +29,6 @@ awk '/^open class / { is_device = /^open class Device:/ }
         print "            if (this.handle != 0L) this.shutDown()"
         patched++
     }
-    END { if (patched != 2) { print "the class Device has changed" > "/dev/stderr"; exit 1 } }
+    END { if (patched != 3) { print "the generated Kotlin has changed" > "/dev/stderr"; exit 1 } }
 ' "$kotlin" > "$target/bindings/patched"
 mv "$target/bindings/patched" "$kotlin"

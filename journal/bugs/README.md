@@ -91,7 +91,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A confirmed delete followed a moved tablet, and destroyed its correction](old-delete-ended-a-moved-correction.md)
 - [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
 - [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
-- [An open waited for the index of captures, at a low priority](open-waited-for-a-rebuild.md)
+- [An open waited for the index of captures, at a low priority](an-open-waited-for-a-rebuild.md)
 - [Overlapping uploads made a lost node slow to notice](overlap-made-replies-late.md)
 - [A healthy cloud answered 503 to a write that many others had overtaken](overtaken-write-got-a-503.md)
 - [A delete that a backup owed ended a later capture](owed-delete-ended-a-later-capture.md)
@@ -522,7 +522,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Paging across a move skips a new capture](open-paging-skips-a-new-capture.md)
 - [Open: the record under a wrongly shared capture is lost after 8 days](open-record-under-a-shared-capture.md)
 - [A running node just behind a lost slot gives stale reads](open-running-node-behind-a-gap.md)
-- [Syncs that are shorter than a flush bring no delete](open-syncs-shorter-than-a-flush.md)
+- [Syncs that are shorter than a flush bring no delete](syncs-shorter-than-a-flush.md)
 - [Open: visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
 - [Paging across a move skipped another region's record](paging-across-a-move-skipped-a-record.md)
 - [A partitioned Parquet folder got other rows' ids](partitioned-rows-got-other-ids.md)

@@ -45,6 +45,9 @@ fun main(args: Array<String>) {
         refused<CellsyncException.InUse> { Device.open(folder, options) }
         refused<CellsyncException.Forbidden> { device.delete(listOf("valve")) }
         check("2 values" in refused<CellsyncException.Invalid> { device.search(floatArrayOf(1f, 2f)) })
+        val halfAnEmoji = "leak \uD83D"
+        refused<CellsyncException.Invalid> { device.add(listOf(Capture(photo, key = halfAnEmoji))) }
+        refused<CellsyncException.Invalid> { device.search(text = halfAnEmoji) }
         val cancelled = Cancellation().apply { cancel() }
         refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = cancelled) }
     }

@@ -3,6 +3,7 @@
 A `Device` is a tablet's index. `cellsync.cloud.Cloud` is a client of the cloud's admin API.
 """
 
+from . import _convert  # noqa: F401 - An exit during an import by native code could abort the app.
 from ._native import VERSION, Counted, Device, Exported, Found, Page, Progress, Record, Status
 from .errors import (
     ClosedError,

@@ -1,4 +1,4 @@
-//! Calling the app's own Python code.
+//! Calling Python code, the app's or the package's.
 
 use std::{hint, mem, ptr, thread};
 

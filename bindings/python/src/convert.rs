@@ -5,11 +5,14 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyString};
 
+use crate::callback::call;
+
 /// Calls the function of that name in `cellsync._convert`.
 macro_rules! in_python {
     ($py:expr, $name:ident $arguments:tt) => {{
         static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        FUNCTION.import($py, "cellsync._convert", stringify!($name))?.call1($arguments)?
+        let function = FUNCTION.import($py, "cellsync._convert", stringify!($name))?;
+        call(function, &$arguments.into_pyobject($py)?)?
     }};
 }
 
@@ -63,7 +66,7 @@ pub fn column(
 /// The value of some JSON text.
 pub fn from_json<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
     static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    LOADS.import(py, "json", "loads")?.call1((text,))
+    call(LOADS.import(py, "json", "loads")?, &(text,).into_pyobject(py)?)
 }
 
 /// One string, or any iterable of them.

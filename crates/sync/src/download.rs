@@ -219,10 +219,20 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         work: impl FnOnce(&T, &T::Region) -> V + Send + 'static,
     ) -> V {
-        let lent = turn.lane.take();
-        let value;
-        (value, turn.lane) =
-            self.offload(region, |tablet, region| (work(tablet, region), lent)).await;
+        self.offload_with_steps(turn, region, |tablet, region, _| work(tablet, region)).await
+    }
+
+    /// What `work` leaves among the steps between turns is kept, even if the sync ends meanwhile.
+    async fn offload_with_steps<V: Send + 'static>(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        work: impl FnOnce(&T, &T::Region, &mut Downloads<T::Region>) -> V + Send + 'static,
+    ) -> V {
+        let mut lent = turn.lane.take().expect("a turn is lent out only during an await");
+        let work = |tablet: &T, region: &T::Region| (work(tablet, region, &mut lent.work), lent);
+        let (value, lent) = self.offload(region, work).await;
+        turn.lane = Some(lent);
         value
     }
 
@@ -497,7 +507,12 @@ impl<T: Tablet> Syncer<T> {
             Some(download) => download,
             None => {
                 let step = step.clone();
-                self.offload_in(turn, region, |_, region| region.begin(step)).await?
+                let begin = |_: &T, region: &T::Region, steps: &mut Downloads<T::Region>| {
+                    let download = region.begin(step.clone());
+                    download.map(|it| _ = steps.insert(region.name().clone(), (step, it)))
+                };
+                self.offload_with_steps(turn, region, begin).await?;
+                turn.lane().work.remove(region.name()).expect("it has just begun").1
             }
         };
         let budget = &turn.budget.clone();

@@ -2,6 +2,7 @@
 
 mod sessions;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,9 +19,7 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls12_signature, verify_t
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
-};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
 use crate::failure::REFUSED_CERTIFICATE;
 use crate::{Body, Error, Transport, UploadPieces};
@@ -178,18 +177,20 @@ impl Verifier {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        let mut now = now.max(UnixTime::since_unix_epoch(EARLIEST_TIME));
-        loop {
-            match self.trusted()?.verify_server_cert(end_entity, intermediates, name, ocsp, now) {
-                // Each round passes the start of one more certificate.
-                Err(rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext {
-                    not_before,
-                    ..
-                })) if not_before > now => now = not_before,
-                outcome => return outcome,
-            }
-        }
+        let (trusted, now) = (self.trusted()?, now.max(UnixTime::since_unix_epoch(EARLIEST_TIME)));
+        let check_at =
+            |time| trusted.verify_server_cert(end_entity, intermediates, name, ocsp, time);
+        // The verifiers of Windows and iOS don't say that a certificate is not yet valid.
+        let starts = intermediates.iter().chain([end_entity]).filter_map(start_of_validity);
+        let later: BTreeSet<_> = starts.filter(|&start| start > now).collect();
+        later.into_iter().fold(check_at(now), |outcome, start| outcome.or_else(|_| check_at(start)))
     }
+}
+
+fn start_of_validity(certificate: &CertificateDer<'_>) -> Option<UnixTime> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let seconds = certificate.validity().not_before.timestamp().try_into().ok()?;
+    Some(UnixTime::since_unix_epoch(Duration::from_secs(seconds)))
 }
 
 impl ServerCertVerifier for Verifier {
@@ -265,10 +266,55 @@ mod tests {
             (date_time_ymd(from, 1, 2), date_time_ymd(to, 1, 2));
         let certificate = params.signed_by(&KeyPair::generate().unwrap(), issuer).unwrap();
         let now = Duration::from_secs(date_time_ymd(year, 6, 1).unix_timestamp() as u64);
-        let (verifier, name) =
-            (Verifier::new(Some(trusted.pem().as_bytes())).unwrap(), "cloud".try_into());
-        let now = UnixTime::since_unix_epoch(now);
-        verifier.verify_server_cert(certificate.der(), &[], &name.unwrap(), &[], now).is_ok()
+        let (now, name) = (UnixTime::since_unix_epoch(now), "cloud".try_into().unwrap());
+        let accepts =
+            |it: &Verifier| it.verify_server_cert(certificate.der(), &[], &name, &[], now).is_ok();
+        let mut verifier = Verifier::new(Some(trusted.pem().as_bytes())).unwrap();
+        let is_accepted = accepts(&verifier);
+        let terse: Arc<dyn ServerCertVerifier> = Arc::new(Terse(verifier.trusted.take().unwrap()));
+        verifier.trusted = terse.into();
+        assert_eq!(accepts(&verifier), is_accepted, "the system's verifier makes a difference");
+        is_accepted
+    }
+
+    /// Like the verifiers of Windows and iOS, it doesn't say that a certificate is not yet valid.
+    #[derive(Debug)]
+    struct Terse(Arc<dyn ServerCertVerifier>);
+
+    impl ServerCertVerifier for Terse {
+        fn verify_server_cert(
+            &self,
+            own: &CertificateDer<'_>,
+            intermediates: &[CertificateDer<'_>],
+            name: &ServerName<'_>,
+            ocsp: &[u8],
+            now: UnixTime,
+        ) -> Result<ServerCertVerified, rustls::Error> {
+            let outcome = self.0.verify_server_cert(own, intermediates, name, ocsp, now);
+            outcome.map_err(|_| rustls::CertificateError::Expired.into())
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            own: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.0.verify_tls12_signature(message, own, signed)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            own: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.0.verify_tls13_signature(message, own, signed)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.0.supported_verify_schemes()
+        }
     }
 
     #[test]

@@ -1,6 +1,10 @@
 //! Syncs that get nowhere must end, and the next must know why.
 
-use cellsync::{Error, SyncOptions};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
+use cellsync::{Engine, Error, Host, SyncOptions};
 use serde_json::json;
 
 use crate::site::{MINUTE, SECOND, Site, Tablet, vector};
@@ -63,4 +67,38 @@ async fn short_syncs_leave_a_frozen_node() {
         let (pending, is_stale) = (tablet.engine.status().pending, tablet.found().contains(&7));
         assert_eq!((pending, is_stale), (0, false), "{frozen}, {captures}");
     }
+}
+
+#[test]
+fn syncs_that_each_end_during_their_first_change_of_the_disk_bring_a_delete() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap();
+    runtime.block_on(end_each_sync_at_a_change_of_the_disk());
+}
+
+async fn end_each_sync_at_a_change_of_the_disk() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    let Tablet { disk, link, options, engine } = tablet;
+    drop(engine);
+    let host =
+        Host { clock: link.clock.clone(), threads: true, ..Host::simulated(disk.clone(), 7) };
+    let engine = Engine::open(host, link.clone(), "/tablet".as_ref(), &options).unwrap();
+    let tablet = Tablet { disk, link, options, engine };
+    site.delete(&["r7"]).await;
+    for _ in 0..10 {
+        let (changes, mut sync) = (tablet.disk.counters().changes, pin!(tablet.try_sync(MINUTE)));
+        poll_fn(|context| {
+            if tablet.disk.counters().changes > changes {
+                return Poll::Ready(());
+            }
+            // The only blocking thread is busy meanwhile, so no work on the disk is done at once.
+            let (_until_polled, polled) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || polled.recv());
+            sync.as_mut().poll(context).map(drop)
+        })
+        .await;
+    }
+    assert!(!tablet.found().contains(&7));
 }

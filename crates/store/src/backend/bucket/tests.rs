@@ -297,3 +297,34 @@ async fn keys_that_no_object_can_have_are_left_out_of_a_listing() {
     assert_eq!(Vec::from_iter(listed.iter().map(|object| object.location.as_ref())), own);
     assert_eq!(store.any_number_after(&"slots".into(), 2).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_gateways_page_for_a_store_that_is_down_is_no_request_to_slow_down() {
+    let mock = Mock::start().await;
+    let store = mock.open(mock.settings(&[], false).unwrap(), SHORT_TIMEOUT).await.unwrap();
+    let page = axum::response::Html("<h1>503 Service Unavailable</h1>No server is available.");
+    mock.intercept(move |_| Some((StatusCode::SERVICE_UNAVAILABLE, page).into_response()));
+    // A call that is throttled waits for five minutes.
+    let name = "name".into();
+    let read = tokio::time::timeout(Duration::from_mins(2), store.get(&name)).await;
+    assert!(matches!(read, Ok(Err(Error::Store(_)))), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_delete_fails_by_its_outcome_and_not_by_an_errors_name_in_its_key() {
+    let mock = Mock::start().await;
+    let store = open(&mock, &[]).await.unwrap();
+    for name in ["SlowDown", "InternalError"] {
+        let deleted = format!("<Deleted><Key>live/{name}</Key></Deleted>");
+        let refused =
+            "<Error><Key>live/b</Key><Code>AccessDenied</Code><Message>No</Message></Error>";
+        for (other, is_deleted) in
+            [("<Deleted><Key>live/b</Key></Deleted>", true), (refused, false)]
+        {
+            let answer = format!("<DeleteResult>{deleted}{other}</DeleteResult>");
+            mock.intercept(move |_| Some(answer.clone().into_response()));
+            let outcome = store.delete_all(vec![name.into(), "b".into()]).await;
+            assert_eq!(outcome.is_ok(), is_deleted, "{outcome:?}");
+        }
+    }
+}

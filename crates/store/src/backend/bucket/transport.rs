@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::http::header::CONTENT_LENGTH;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{Method, Response, StatusCode};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
@@ -79,14 +79,11 @@ impl HttpService for Transport {
             THROTTLE_PAUSES.build().take_while(|_| began.elapsed() < THROTTLE_PATIENCE);
         loop {
             let response = self.send(request.clone(), activity.clone()).await?;
-            let is_throttled = matches!(
-                response.status(),
-                StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
-            );
-            let Some(pause) = is_throttled.then(|| pauses.next()).flatten() else {
-                return match is_listing(&request) && response.status().is_success() {
-                    true => whole_listing(response).await,
-                    false => Ok(response),
+            let Some(pause) = asks_to_slow_down(&response).then(|| pauses.next()).flatten() else {
+                return match response.status().is_success() {
+                    true if has_parameter(&request, "list-type") => whole_listing(response).await,
+                    true if has_parameter(&request, "delete") => unnamed_deletions(response).await,
+                    _ => Ok(response),
                 };
             };
             activity.iter().for_each(|activity| activity.note_throttled(pause));
@@ -134,8 +131,31 @@ impl Transport {
     }
 }
 
-fn is_listing(request: &HttpRequest) -> bool {
-    request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"))
+/// A page of HTML with 503 is not the store's own answer, but a gateway's whose store is down.
+fn asks_to_slow_down(response: &HttpResponse) -> bool {
+    let kind = response.headers().get(CONTENT_TYPE);
+    let is_page = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"));
+    response.status() == StatusCode::TOO_MANY_REQUESTS
+        || (response.status() == StatusCode::SERVICE_UNAVAILABLE && !is_page)
+}
+
+fn has_parameter(request: &HttpRequest, name: &str) -> bool {
+    let mut parameters = request.uri().query().unwrap_or_default().split('&');
+    parameters.any(|parameter| parameter.split('=').next() == Some(name))
+}
+
+/// The library fails a delete whose answer has `SlowDown` or `InternalError` anywhere, also in a key
+/// that was deleted. It needs only the keys that were not.
+async fn unnamed_deletions(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = with_entries_replaced(&body.bytes().await?, &[b"Deleted"], |_| {
+        b"<Deleted><Key/></Deleted>"
+    });
+    Ok(Response::from_parts(head, body.map_err(broken_transfer)?.into()))
+}
+
+fn broken_transfer(fault: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Interrupted, fault)
 }
 
 /// The root of a listing's XML, and what says whether it goes on.
@@ -159,14 +179,9 @@ async fn whole_listing(response: HttpResponse) -> Result<HttpResponse, HttpError
         Ok(Listing::ListBucketResult { is_truncated, next_continuation_token })
             if !is_truncated || !next_continuation_token.is_empty() =>
         {
-            let body = without_odd_keys(&body)
-                .map_err(|fault| HttpError::new(HttpErrorKind::Interrupted, fault))?;
-            Ok(Response::from_parts(head, Bytes::from(body).into()))
+            Ok(Response::from_parts(head, without_odd_keys(&body).map_err(broken_transfer)?.into()))
         }
-        _ => {
-            let fault = std::io::Error::other("the answer is no whole listing");
-            Err(HttpError::new(HttpErrorKind::Interrupted, fault))
-        }
+        _ => Err(broken_transfer(std::io::Error::other("the answer is no whole listing"))),
     }
 }
 
@@ -178,22 +193,31 @@ struct Listed {
 }
 
 /// The library fails a whole listing over one key that is no path, such as `a//b`. No node makes one.
-fn without_odd_keys(listing: &[u8]) -> quick_xml::Result<Vec<u8>> {
-    let (mut reader, mut kept) = (quick_xml::Reader::from_reader(listing), Vec::new());
+fn without_odd_keys(listing: &[u8]) -> quick_xml::Result<Bytes> {
+    let is_odd = |Listed { key }| Path::parse(key).is_err();
+    with_entries_replaced(listing, &[b"Contents", b"CommonPrefixes"], |entry| {
+        if quick_xml::de::from_reader(entry).is_ok_and(is_odd) { b"" } else { entry }
+    })
+}
+
+/// XML in which `replace` has had each whole element with one of `names`.
+fn with_entries_replaced(
+    xml: &[u8],
+    names: &[&[u8]],
+    replace: impl Fn(&[u8]) -> &[u8],
+) -> quick_xml::Result<Bytes> {
+    let (mut reader, mut kept) = (quick_xml::Reader::from_reader(xml), Vec::new());
     loop {
         let start = reader.buffer_position() as usize;
         let is_entry = match reader.read_event()? {
-            Event::Eof => return Ok(kept),
-            Event::Start(tag) if matches!(tag.name().0, b"Contents" | b"CommonPrefixes") => {
+            Event::Eof => return Ok(kept.into()),
+            Event::Start(tag) if names.contains(&tag.name().0) => {
                 reader.read_to_end(tag.name()).map(|_| true)?
             }
             _ => false,
         };
-        let text = &listing[start..reader.buffer_position() as usize];
-        let is_odd = |Listed { key }| Path::parse(key).is_err();
-        if !(is_entry && quick_xml::de::from_reader(text).is_ok_and(is_odd)) {
-            kept.extend_from_slice(text);
-        }
+        let text = &xml[start..reader.buffer_position() as usize];
+        kept.extend_from_slice(if is_entry { replace(text) } else { text });
     }
 }
 

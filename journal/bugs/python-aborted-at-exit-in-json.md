@@ -1,0 +1,11 @@
+# Python aborted at its exit during an `add` or a `list`
+
+**How it showed.** An independent test of clients found it: an app whose daemon thread was in either call died of a signal in about one exit of 15.
+
+**Cause.** [An earlier fix](python-aborted-at-exit.md) guarded only the app's callbacks. The binding also runs Python code to convert vectors and JSON.
+
+**Fix.** Every function that the binding calls goes through that guard, and the package imports its conversions before native code can. Python code that the interpreter runs unasked, such as a finalizer or a path's `__fspath__`, is still outside it.
+
+**Test.** `tests/faults/apps/python_crashes_at_exit_during_an_add_or_list.py`.
+
+**Cost.** None.

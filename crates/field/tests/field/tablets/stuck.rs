@@ -76,6 +76,7 @@ fn syncs_that_each_end_during_their_first_change_of_the_disk_bring_a_delete() {
     runtime.block_on(end_each_sync_at_a_change_of_the_disk());
 }
 
+#[expect(clippy::disallowed_methods, reason = "it occupies the thread that a host offloads to")]
 async fn end_each_sync_at_a_change_of_the_disk() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

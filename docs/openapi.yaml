@@ -18,7 +18,7 @@ security:
 paths:
   /healthz:
     get:
-      summary: Answers 200 while the node can reach the store, and 503 while it can't
+      summary: Answers 200 while the node can reach the store, and 503 while it can't or while it stands aside
       security: []
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -638,7 +638,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                above: {type: integer, description: "A version to pass, if a clock was wrong."}
+                above: {type: integer, description: "A version that every region must pass too."}
                 accept_loss:
                   type: boolean
                   default: false

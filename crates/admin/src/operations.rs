@@ -31,7 +31,7 @@ pub enum Retrained {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Restore {
-    /// Makes every version higher than this too. It is needed only if a node's clock was wrong.
+    /// Makes every version higher than this too.
     pub above: u64,
     /// Accepts that whatever was revoked or deleted after the backup is undone, except as far as it is
     /// carried over from the lost store.

@@ -10,6 +10,8 @@ use crate::{Error, Result};
 
 /// Ends the secret of a token that was issued while no node ran that forgets retired ones.
 const REMEMBERED: &[u8; 4] = b"kept";
+/// Comes before that, with one byte that counts the tokens of its name which had been wiped by then.
+const COUNTED: &[u8; 4] = b"wipe";
 /// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
 const FORGOTTEN: Digest = Digest([0; 16]);
 
@@ -31,6 +33,12 @@ pub(crate) struct RetiredToken {
     secret: Digest,
     /// Whether a tablet that shows it is ordered to erase its records.
     wipe: bool,
+}
+
+/// How many tokens of its name had been wiped when a secret was issued. Release 0.3.0 doesn't say.
+fn wiped_before(secret: &[u8]) -> Option<u8> {
+    let (&count, rest) = secret.strip_suffix(REMEMBERED)?.split_last()?;
+    rest.ends_with(COUNTED).then_some(count)
 }
 
 impl Device {
@@ -80,14 +88,23 @@ impl Control {
     /// Whether a tablet that shows `token` is to erase its records.
     pub fn orders_wipe(&self, token: &Token) -> bool {
         let retired = |secret| self.retired(&token.device).iter().find(|old| old.secret == secret);
-        // Any other that is unknown was issued after the backup that this store was restored from.
-        // Its tablet may have the only copy of captures that were confirmed since.
-        let may_be_forgotten = !token.secret.ends_with(REMEMBERED)
-            && !self.may_lack_tokens
-            && self.holder(token).is_none()
-            && self.collection_id == Some(token.collection.id);
-        let forgotten = || retired(FORGOTTEN).filter(|_| may_be_forgotten);
-        retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
+        if let Some(known) = retired(Digest::of(&token.secret)) {
+            return known.wipe;
+        }
+        if self.holder(token).is_some() || self.collection_id != Some(token.collection.id) {
+            return false;
+        }
+        if !token.secret.ends_with(REMEMBERED) {
+            return !self.may_lack_tokens && retired(FORGOTTEN).is_some_and(|old| old.wipe);
+        }
+        // It was issued after the backup that this store was restored from. If it followed the wipe, its
+        // tablet is the replacement, which may have the only copy of captures that were confirmed since.
+        wiped_before(&token.secret).is_some_and(|count| count < self.wiped_tokens(&token.device))
+    }
+
+    fn wiped_tokens(&self, name: &str) -> u8 {
+        let wiped = self.retired(name).iter().filter(|old| old.wipe && old.secret != FORGOTTEN);
+        wiped.count().try_into().unwrap_or(u8::MAX)
     }
 
     /// The hash of the secret that a revoked device had last, if that is known.
@@ -95,15 +112,23 @@ impl Control {
         self.retired(name).last().map(|last| last.secret).filter(|&secret| secret != FORGOTTEN)
     }
 
-    /// The secret of a new token, made of one that was `derived` from its request. It is marked,
-    /// unless a release before 0.2.0 has answered an earlier copy of the request with it as it is.
-    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32]) -> [u8; 32] {
-        let plain = Digest::of(&derived);
-        let is_issued = self.devices.get(name).is_some_and(|device| device.secret == Some(plain));
-        if !is_issued && !self.has_retired(name, plain) {
-            *derived.last_chunk_mut().expect("it is longer") = *REMEMBERED;
-        }
-        derived
+    /// The secret of a new token, made of one that was `derived` from its request. It keeps the marks
+    /// that any earlier copy of the request got. It `counts_wipes` only if every node could repeat that.
+    pub fn secret_to_issue(&self, name: &str, derived: [u8; 32], counts_wipes: bool) -> [u8; 32] {
+        let ending_in = |marks: &[u8]| {
+            let mut secret = derived;
+            secret[derived.len() - marks.len()..].copy_from_slice(marks);
+            secret
+        };
+        let counting = |count: u8| ending_in(&[&COUNTED[..], &[count], REMEMBERED].concat());
+        let (wiped, tokens) = (self.wiped_tokens(name), self.tokens(name));
+        let mut forms =
+            [derived, ending_in(REMEMBERED)].into_iter().chain((0..=wiped).map(counting));
+        let issued = forms.find(|form| {
+            let secret = Digest::of(form);
+            tokens.iter().any(|token| token.secret == secret)
+        });
+        issued.unwrap_or(if counts_wipes { counting(wiped) } else { ending_in(REMEMBERED) })
     }
 
     /// Whether the device's last token was revoked with an order to wipe.

@@ -45,9 +45,10 @@ pub(super) async fn enroll(
     }
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
+    let counts_wipes = cloud.cluster.is_of_one_release();
     let secret = |control: &Control, device: &Enrolment| {
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-        control.secret_to_issue(&device.name, derived)
+        control.secret_to_issue(&device.name, derived, counts_wipes)
     };
     let enroll = async |attempt: Attempt| {
         if devices.iter().any(|device| device.first.is_some()) {

@@ -162,15 +162,18 @@ async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
     let mut token: Token = tablet.token.parse().unwrap();
     token.secret = [7; 32];
     let forgotten = Tablet { token: token.expose(), ..tablet.clone() };
-    // One of this release's that it doesn't know was issued after the backup that it now runs on.
-    let mut later: Token = tablet.token.parse().unwrap();
-    later.secret[0] ^= 1;
-    let later = Tablet { token: later.expose(), ..tablet.clone() };
     token.collection.id += 1;
     let strangers = Tablet { token: token.expose(), ..tablet.clone() };
     assert!(!is_ordered_to_wipe(&forgotten, &node).await);
     node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
     let heir = replace(&node, &tablet).await;
+    // One of this release's that it doesn't know was issued after the backup that it now runs on.
+    let mut later: Token = heir.token.parse().unwrap();
+    later.secret[0] ^= 1;
+    let mut of_0_3 = later.clone();
+    of_0_3.secret[..28].fill(7);
+    let [later, of_0_3] = [later, of_0_3].map(|it| Tablet { token: it.expose(), ..tablet.clone() });
+    assert!(!is_ordered_to_wipe(&of_0_3, &node).await);
     assert!(is_ordered_to_wipe(&forgotten, &node).await);
     assert!(
         !is_ordered_to_wipe(&strangers, &node).await && !is_ordered_to_wipe(&later, &node).await
@@ -198,6 +201,38 @@ async fn a_backups_wipe_spares_the_tablet_that_has_got_its_name_since() {
         restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
         assert!(!is_ordered_to_wipe(&heir, &restored).await);
         assert!(is_ordered_to_wipe(&stolen, &restored).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_after_a_lossy_restore_reaches_the_lost_tokens_that_no_wipe_had_preceded() {
+    for is_name_in_backup in [true, false] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start().await;
+        let first = Tablet::enroll(&node, if is_name_in_backup { "t" } else { "u" }, "north").await;
+        let restored = lost.backup().start_idle().await;
+        let stolen = match is_name_in_backup {
+            true => replace(&node, &first).await,
+            false => Tablet::enroll(&node, "t", "north").await,
+        };
+        node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+        let heir = replace(&node, &stolen).await;
+
+        restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        if !is_name_in_backup {
+            Tablet::enroll(&restored, "t", "north").await;
+        }
+        assert!(!is_ordered_to_wipe(&stolen, &restored).await);
+        for _ in 0..2 {
+            restored.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+        }
+        let renewed = replace(&restored, &heir).await;
+        assert!(
+            is_ordered_to_wipe(&stolen, &restored).await,
+            "the stolen tablet keeps its records"
+        );
+        assert!(!is_ordered_to_wipe(&heir, &restored).await);
+        renewed.poll(&restored, &Poll::default()).await.unwrap();
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Snapshot {
     pub versions_from: u64,
     /// The version of the last restore, or 0.
     pub restored_at: u64,
-    /// The last version that unshared a capture, and so changed earlier receipts of sync format 1.
+    /// The last version in which a restore unshared a capture, or otherwise changed earlier receipts of sync format 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unshared_at: Option<u64>,
     /// The catalog at the end of each recent epoch, by its version.

@@ -3,9 +3,12 @@
 //! An entry records only what took effect. Repeats were dropped before it was written, so replaying
 //! the log decides nothing.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use bytes::Bytes;
 use cellsync_admin::RegionSettings;
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId};
 use cellsync_store::log::Piece;
@@ -110,6 +113,9 @@ pub enum Op {
         /// Release 0.3.0 skips it.
         #[serde(default)]
         held_until: DeviceTimes,
+        /// Each device's first capture that stays, for a tablet that reads no times. Release 0.3.0 doesn't say.
+        #[serde(default)]
+        spared: Option<BTreeMap<String, Position>>,
     },
     /// No later slot has frames from a lower generation of this device's uploads in format 1.
     Generation {
@@ -137,6 +143,10 @@ pub struct LoggedUpload {
     /// The archived streams that it goes on with, as they were before it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recalled: Vec<(StreamId, Stream)>,
+    /// If a restore holds its adds again, a [`Batch`](super::Batch) of the lost store's records under
+    /// their ids. Release 0.3.0 skips it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covered: Option<Bytes>,
 }
 
 /// Consecutive writes of one stream.

@@ -2,6 +2,8 @@
 
 mod packed;
 
+use std::collections::BTreeMap;
+
 use cellsync_admin::Record;
 use cellsync_protocol::Digest;
 use cellsync_protocol::v1::Position;
@@ -59,10 +61,12 @@ pub enum Change {
     Remove { id: String, by: Writer },
     /// A lost history ended the captures with this id. A record with it stays.
     EndCapture(String),
-    /// A lost history ended each device's held captures up to a time. Records stay.
-    EndCaptures { times: DeviceTimes },
+    /// A lost history ended each device's held captures up to a time, or before the first that is
+    /// `spared`. Records stay.
+    EndCaptures { times: DeviceTimes, spared: Option<BTreeMap<String, Position>> },
     /// A lost history held this capture, which was shared here some time `after` that version.
-    Unshare { capture: PackedRecord, after: u64 },
+    /// It had the record `covered` under the same id.
+    Unshare { capture: PackedRecord, after: u64, covered: Option<Box<RawRecord>> },
 }
 
 impl Change {

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_store::Result;
+use cellsync_store::log::{ATTEMPTS, Body};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +138,34 @@ impl Region {
     /// [`Rewind`] after it.
     pub fn is_lost_time(&self, slot: u64) -> bool {
         self.log.seen().is_some_and(|head| head.state.lost_times.has_slot(slot))
+    }
+
+    /// Refuses the cursors so far that have passed the capture at this `place` of the feed, since a
+    /// history that parted after the slot `fork` had promoted it. It logs a lost time of no slots.
+    pub async fn refuse_cursors_past(&self, place: u64, fork: u64) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let head = self.head().await?;
+            let refuses = |lost: &LostTime| {
+                *lost.slots.end() > fork && lost.first_unpromoted.is_some_and(|it| it <= place)
+            };
+            if head.state.lost_times.0.iter().any(refuses) {
+                return Ok(());
+            }
+            let rewind = Rewind {
+                backup_slot: head.slot + 1,
+                backup_version: head.state.version,
+                epoch: head.state.epoch,
+                acknowledged: head.state.acknowledged,
+                upload_periods: OrdMap::new(),
+                lost_times: None,
+                first_unpromoted: Some(place),
+            };
+            let entry = Entry { ops: vec![Op::Rewind(rewind)], ..self.plan(&head, &[]).await.0 };
+            if self.log.append(&head, entry, Body::default()).await?.is_some() {
+                return Ok(());
+            }
+        }
+        Err(self.log.contended())
     }
 
     /// Takes the `lost` store's slots from the `backup`'s head up to `end`, as a lost time. It returns

@@ -1,5 +1,6 @@
 //! Reading the log back as the changes that it made.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -174,6 +175,14 @@ fn decode(
                 }
             }
             Op::Carried(Carried::InFirstMode { upload, after }) => {
+                let mut records = BTreeMap::new();
+                for change in
+                    upload.covered.as_deref().map(Batch::decode).transpose()?.into_iter().flatten()
+                {
+                    if let Change::Upsert(record) = change {
+                        records.insert(record.id.clone(), Box::new(record));
+                    }
+                }
                 for run in &upload.runs {
                     let (times, adds) =
                         packed_captures(&upload.device, run, body(), 0..run.adds(), collection)?;
@@ -182,7 +191,10 @@ fn decode(
                         changes.extend(end.map(unstamped));
                         let change = match upload.shared {
                             true => Change::PackedShare(add),
-                            false => Change::Unshare { capture: add, after: *after },
+                            false => {
+                                let covered = records.get(&add.id).cloned();
+                                Change::Unshare { capture: add, after: *after, covered }
+                            }
                         };
                         changes.push((upload.timestamp(run, time), change));
                     }
@@ -200,8 +212,9 @@ fn decode(
             Op::Restore { .. } => changes.push(unstamped(Change::Restore)),
             Op::Rollback { to, .. } => changes.push(unstamped(Change::Rollback(Undo::to(*to)))),
             Op::Delete { .. } => changes.push(unstamped(Change::Clear { times: times() })),
-            Op::DeletedBefore { held_until, .. } => {
-                changes.push(unstamped(Change::EndCaptures { times: held_until.clone() }))
+            Op::DeletedBefore { held_until, spared, .. } => {
+                let (times, spared) = (held_until.clone(), spared.clone());
+                changes.push(unstamped(Change::EndCaptures { times, spared }))
             }
             Op::Carried(carried) => {
                 // An overtaken upload's frames are only for the feed.

@@ -2,7 +2,10 @@
 //!
 //! It is decided against one head, and holds only if it wins the very next slot.
 
+use std::collections::BTreeMap;
+
 use cellsync_admin::{Action, RegionSettings};
+use cellsync_protocol::v1::Position;
 use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, split_capture_id};
 use cellsync_store::Result;
@@ -11,7 +14,7 @@ use cellsync_store::log::Body;
 use super::acts::{SentRun, SentWrite};
 use super::carried::{Carried, Effect, Removal, Writer};
 use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
-use super::history::{Change, Undo};
+use super::history::{Change, RawRecord, Undo};
 use super::upload::bounds;
 use super::{Batch, DeviceTimes, Head, Region, RegionState, Stream, Timestamps};
 use crate::{Author, KeyId};
@@ -66,6 +69,7 @@ impl Salvaged {
 
     /// Logs consecutive `writes` of `sent` with their own ids and timestamps, in the mode that they met
     /// at first. The `stream` is theirs as of the head. No copy of them was logged until `after` that version.
+    /// Those that are held again lie over the records `covered`.
     pub fn upload(
         &mut self,
         sent: &SentRun,
@@ -73,6 +77,7 @@ impl Salvaged {
         (effect, cloud_time): (Effect, Option<u64>),
         stream: &Stream,
         after: u64,
+        covered: Vec<RawRecord>,
     ) {
         let (first, last) = (writes[0].seq, writes[writes.len() - 1].seq);
         let frames =
@@ -101,6 +106,7 @@ impl Salvaged {
             announced: Vec::new(),
             awaited: sent.awaited.iter().copied().filter(is_awaited).collect(),
             recalled: Vec::from_iter(is_archived.then(|| (sent.stream, stream.clone()))),
+            covered: (!covered.is_empty()).then(|| Batch::of_upserts(covered.into_iter()).bytes),
         };
         self.push(match effect {
             Effect::Whole => Op::Upload(upload),
@@ -178,11 +184,17 @@ impl Salvaged {
         ids: Vec<String>,
         first_kept: Option<(u64, u64)>,
         held_until: DeviceTimes,
+        spared: BTreeMap<String, Position>,
         timestamps: Timestamps,
         origin: u64,
     ) {
         let (slot, captures) = first_kept.unwrap_or((self.head.slot + 1, self.state.captures));
-        self.push_from(origin, |_| Op::DeletedBefore { slot, captures, held_until });
+        self.push_from(origin, |_| Op::DeletedBefore {
+            slot,
+            captures,
+            held_until,
+            spared: Some(spared),
+        });
         self.push(Op::Reused(0..=self.state.version));
         let body = self.body.push([Batch::of_deletes(ids).bytes]);
         self.push_from(origin, |request| Op::Change { request, body, upserts: false, timestamps });

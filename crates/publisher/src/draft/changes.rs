@@ -84,7 +84,13 @@ impl Draft<'_> {
                     self.clear().await?
                 }
                 Change::Unshare { .. } => self.snapshot.unshared_at = Some(self.version),
-                Change::EndCaptures { times } => Box::pin(self.end_captures(times)).await?,
+                Change::EndCaptures { times, spared } => {
+                    // A receipt goes in among earlier ones, which must then be read again.
+                    if spared.as_ref().is_some_and(|spared| !spared.is_empty()) {
+                        self.snapshot.unshared_at = Some(self.version);
+                    }
+                    Box::pin(self.end_captures(times)).await?
+                }
                 Change::Restore => self.snapshot.restored_at = self.version,
                 _ => net.add(change),
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_protocol::split_capture_id;
-use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::v2::{Timestamp, VectorHash};
 use cellsync_region::carried::Writer;
 use cellsync_region::history::{Change, History, LoggedChange, PackedRecord, RawRecord, Undo};
 use cellsync_region::{DeviceTimes, Undone};
@@ -30,7 +30,7 @@ pub(super) struct Replayed {
 
 impl Draft<'_> {
     /// Replays the ids of these `unshares` up to the slot `last`. If the versions before their
-    /// captures can't be read, it starts from `fallback`, and the older records stay gone.
+    /// captures can't be read, it starts from `fallback`, and from the lost store's records.
     pub(super) async fn replay_unshared(
         &self,
         unshares: &[&Change],
@@ -173,17 +173,32 @@ impl Draft<'_> {
         let mut states = timestamps::read(&self.blobs, &base.trees.timestamps, keys).await?;
 
         // Only a fallback is so new that its record may be the capture itself.
-        let older_captures = writes.iter().filter_map(|logged| match &logged.change {
-            Change::Unshare { capture, after } if *after < base.manifest.version => {
-                Some(capture.clone())
+        let older = writes.iter().filter_map(|logged| match &logged.change {
+            Change::Unshare { capture, after, covered } if *after < base.manifest.version => {
+                Some((capture.clone(), (logged.timestamp, covered.as_deref())))
             }
             _ => None,
         });
-        let older_captures = PackedRecord::unpack_all(older_captures.collect())?;
+        let (older_captures, under): (Vec<_>, Vec<_>) = older.unzip();
+        let older_captures = PackedRecord::unpack_all(older_captures)?;
         let mut changes = Vec::from_iter(ids.iter().map(|&id| Change::Delete(id.into())));
         for original in originals.values() {
             let record = RawRecord::from(decode::<Original>(original)?);
-            changes.extend((!older_captures.contains(&record)).then_some(Change::Upsert(record)));
+            let Some(at) = older_captures.iter().rposition(|capture| *capture == record) else {
+                changes.push(Change::Upsert(record));
+                continue;
+            };
+            // The lost store may have promoted the capture, which no restore carries over.
+            let (timestamp, covered) = under[at];
+            let covered = covered.filter(|it| !older_captures.contains(it));
+            if let Some(state) = CaptureKey::of(&record.id).and_then(|key| states.get_mut(&key))
+                && state.winner == timestamp
+                && let Some(time) = timestamp.time.checked_sub(1)
+            {
+                state.winner = Timestamp::of_cloud(time);
+                state.vector = covered.map(|it| VectorHash::of(&it.vector, self.shared.dtype));
+            }
+            changes.extend(covered.cloned().map(Change::Upsert));
         }
 
         let stamped = self.stamped_writes(&Vec::from_iter(&writes)).await?;

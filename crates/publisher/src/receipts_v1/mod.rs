@@ -166,6 +166,8 @@ pub struct NewReceipts {
     rewritten: BTreeMap<IdHash, String>,
     /// Each device's adds that a restore holds again.
     unshared: BTreeMap<Key, BTreeSet<Position>>,
+    /// Each device's adds before which a restore has put a deletion of the region.
+    spared: BTreeMap<Key, BTreeSet<Position>>,
 }
 
 impl NewReceipts {
@@ -192,10 +194,10 @@ impl NewReceipts {
                 Change::Delete(id) | Change::DeviceDelete(id) | Change::Remove { id, .. } => {
                     records.remove(&IdHash::of(id));
                 }
-                Change::Clear { .. } => {
+                Change::Clear { .. } | Change::EndCaptures { spared: Some(_), .. } => {
                     let mut devices = self.writers.clone();
                     devices.extend(with_entries(blobs, &parent.receipts_v1, KNOWN..=KNOWN).await?);
-                    self.cleared(devices, version);
+                    self.cleared(devices, version, &logged.change);
                 }
                 _ => {}
             }
@@ -288,8 +290,13 @@ impl NewReceipts {
         }
     }
 
-    /// Tells `devices` that the region was deleted.
-    fn cleared(&mut self, devices: BTreeSet<Key>, version: u64) {
+    /// Tells `devices` of a `deletion` of the region.
+    fn cleared(&mut self, mut devices: BTreeSet<Key>, version: u64, deletion: &Change) {
+        if let Change::EndCaptures { spared: Some(spared), .. } = deletion {
+            for (name, &add) in spared.iter().filter(|(name, _)| devices.remove(&Key::of(name))) {
+                self.spared.entry(Key::of(name)).or_default().insert(add);
+            }
+        }
         for device in devices {
             let receipts = self.receipts.entry((device, version)).or_default();
             receipts.push(Receipt::Touched(Receipt::whole_region()));
@@ -319,8 +326,54 @@ impl NewReceipts {
         for (device, adds) in self.unshared {
             mark_held(blobs, tree, device, adds, edits).await?;
         }
+        for (device, adds) in self.spared {
+            clear_before(blobs, tree, device, adds, edits).await?;
+        }
         Ok(())
     }
+}
+
+/// A device's entries, as `edits` leave them.
+async fn edited_entries(
+    blobs: &Blobs,
+    tree: &Tree,
+    device: Key,
+    edits: &Edits,
+) -> Result<BTreeMap<u128, Bytes>> {
+    let mut all = BTreeMap::from_iter(entries(blobs, tree, device, KNOWN, u64::MAX).await?);
+    let edited = edits.range(entry(device, KNOWN)..=entry(device, u64::MAX));
+    all.retain(|key, _| !edits.contains_key(key));
+    all.extend(edited.filter_map(|(key, value)| Some((*key, value.clone()?))));
+    Ok(all)
+}
+
+/// Puts a deletion of the region just before the first receipt of each of these `adds`.
+async fn clear_before(
+    blobs: &Blobs,
+    tree: &Tree,
+    device: Key,
+    mut adds: BTreeSet<Position>,
+    edits: &mut Edits,
+) -> Result<()> {
+    let mut marks = BTreeMap::new();
+    for (key, value) in edited_entries(blobs, tree, device, edits).await? {
+        let mut receipts = Vec::new();
+        for receipt in decode::<Vec<Receipt>>(&value)? {
+            if let Receipt::Logged { upto, shared } = receipt {
+                let mark = marks.entry(upto.stream).or_insert(0);
+                for add in adds.extract_if(Position { seq: 0, ..upto }..=upto, |_| true) {
+                    let upto = Position { seq: add.seq - 1, ..add };
+                    receipts.extend((upto.seq > *mark).then_some(Receipt::Logged { upto, shared }));
+                    receipts.push(Receipt::Touched(Receipt::whole_region()));
+                }
+                *mark = upto.seq.max(*mark);
+            }
+            receipts.push(receipt);
+        }
+        let cleared = encode(&receipts);
+        edits.extend((cleared != value).then_some((key, Some(cleared))));
+    }
+    Ok(())
 }
 
 /// Splits the receipts that call these `adds` shared, so that they call them held. Their tablet
@@ -332,12 +385,8 @@ async fn mark_held(
     adds: BTreeSet<Position>,
     edits: &mut Edits,
 ) -> Result<()> {
-    let mut all = BTreeMap::from_iter(entries(blobs, tree, device, KNOWN, u64::MAX).await?);
-    let edited = edits.range(entry(device, KNOWN)..=entry(device, u64::MAX));
-    all.retain(|key, _| !edits.contains_key(key));
-    all.extend(edited.filter_map(|(key, value)| Some((*key, value.clone()?))));
     let mut marks = BTreeMap::new();
-    for (key, value) in all {
+    for (key, value) in edited_entries(blobs, tree, device, edits).await? {
         let mut receipts = Vec::new();
         for receipt in decode::<Vec<Receipt>>(&value)? {
             let Receipt::Logged { upto, shared } = receipt else {

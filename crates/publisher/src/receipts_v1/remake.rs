@@ -14,7 +14,7 @@ use cellsync_store::Result;
 use futures::TryStreamExt;
 
 use super::undo::{REREAD, masking};
-use super::{KNOWN, NewReceipts, mark_held, no_receipts, shared_id};
+use super::{KNOWN, NewReceipts, clear_before, mark_held, no_receipts, shared_id};
 use crate::Publication;
 use crate::import::read_staged;
 use crate::receipts::{entries, entry};
@@ -57,6 +57,9 @@ pub async fn remake(
         }
         if let Some(adds) = replayed.new.unshared.remove(&device) {
             mark_held(&blobs, &tree, device, adds, &mut edits).await?;
+        }
+        if let Some(adds) = replayed.new.spared.remove(&device) {
+            clear_before(&blobs, &tree, device, adds, &mut edits).await?;
         }
         let gap = unknown_through.min(last_lost);
         if gap > KNOWN {
@@ -163,7 +166,9 @@ impl ReplayedReceipts {
                     let untold = self.uploaders().into_iter().filter(|_| read.is_none());
                     self.unread_imports.extend(untold.map(|device| (device, version)));
                 }
-                Change::Clear { .. } => self.new.cleared(self.uploaders(), version),
+                Change::Clear { .. } | Change::EndCaptures { spared: Some(_), .. } => {
+                    self.new.cleared(self.uploaders(), version, change)
+                }
                 _ => {}
             }
         }

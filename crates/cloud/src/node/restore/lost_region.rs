@@ -39,6 +39,8 @@ pub(super) struct LostRegion {
     pub was_restored: bool,
     /// The settings that an operator has chosen in it since then.
     pub chosen: RegionSettings,
+    /// As in [`Survey`].
+    promoted: Vec<String>,
     graft: Option<Graft>,
 }
 
@@ -141,6 +143,7 @@ impl Cloud {
             backup_goes_on,
             was_restored: survey.has_restore,
             chosen: survey.chosen,
+            promoted: survey.promoted,
             graft,
         };
 
@@ -244,7 +247,14 @@ impl Cloud {
                 report.count(counts);
                 region.common = Some(end.slot);
             }
-            return Box::pin(self.salvage(&region, lost, false, report)).await;
+            Box::pin(self.salvage(&region, lost, false, report)).await?;
+            if region.graft.is_none() && !region.promoted.is_empty() {
+                let head = own.head().await?;
+                if let Some(place) = self.first_held(&region.name, &head, &region.promoted).await? {
+                    own.refuse_cursors_past(place, region.common.unwrap_or(head.slot)).await?;
+                }
+            }
+            return Ok(());
         }
         Err(own.log().contended())
     }

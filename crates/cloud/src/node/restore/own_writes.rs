@@ -374,6 +374,16 @@ impl OwnWrites {
         }))
     }
 
+    /// Each device's first capture in the feed that is none of the `lost` ones.
+    pub fn first_new_captures(&self, lost: &WriteSet) -> BTreeMap<String, Position> {
+        let writes = self.by_key.values().flatten().filter(|it| it.is_new_to(lost));
+        let by_place = BTreeMap::from_iter(writes.filter_map(|write| match &write.name {
+            Some(WriteId::Device(device, add)) => Some((write.feed_place?, (device.clone(), *add))),
+            _ => None,
+        }));
+        by_place.into_values().rev().collect()
+    }
+
     /// Every id that has been written, but for those of imports.
     pub fn ids(&self) -> impl Iterator<Item = &String> {
         self.ids.values()

@@ -133,9 +133,7 @@ async fn a_capture_is_held_again_though_the_version_before_it_has_been_collected
     assert!(promoted(&snapshot, "t/1").await);
 }
 
-/// A known issue: see journal/bugs/open-record-under-a-shared-capture.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older record is gone")]
 async fn the_record_under_a_wrongly_shared_capture_is_back_though_its_version_is_collected() {
     let Tuning { collect_interval, publish, .. } = Tuning::tiny();
     let lost = Cluster::new(Tuning { collect_interval, publish, ..Tuning::default() });
@@ -149,6 +147,104 @@ async fn the_record_under_a_wrongly_shared_capture_is_back_though_its_version_is
     wait(900).await;
     restore(&snapshot, &lost, false).await.unwrap();
     assert_eq!(present(&snapshot, "t%2F1").await, "t%2F1", "the older record is gone");
+    assert_eq!(snapshot.get(RECORD).await["payload"], json!({"of": "t/1"}));
+
+    let version = snapshot.region("north").await.0;
+    assert!(promoted(&snapshot, "t/1").await);
+    snapshot.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+    assert_eq!(snapshot.get(RECORD).await["payload"], json!({"of": "t/1"}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_either_store_had_deleted_is_not_back_from_under_a_wrongly_shared_capture() {
+    for is_deleted_by_snapshot in [false, true] {
+        let Tuning { collect_interval, publish, .. } = Tuning::tiny();
+        let lost = Cluster::new(Tuning { collect_interval, publish, ..Tuning::default() });
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a", "t/1"]).await;
+        node.region("north").await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let snapshot = lost.backup().start().await;
+        node.hold("north").await;
+        let deleter = if is_deleted_by_snapshot { &snapshot } else { &node };
+        deleter.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+        tablet.capture(&node, 1).await;
+        tablet.capture(&snapshot, 1).await;
+        wait(900).await;
+        restore(&snapshot, &lost, false).await.unwrap();
+        assert_eq!(present(&snapshot, "a t%2F1").await, "a", "{is_deleted_by_snapshot}");
+    }
+}
+
+async fn all_receipts(tablet: &Tablet, node: &Member) -> Vec<Receipt> {
+    let all = seal(&Resource::Receipts { after: 0, through: node.region("north").await.0 });
+    let fetch = format!("POST {}", routes::fetch("north", 0));
+    let answer = node.with_key(&tablet.token).send_bytes(&fetch, all).await;
+    open::<Receipts>(answer.body()).unwrap().0
+}
+
+/// Such a receipt ends even the held captures whose slots are collected, and whose ids nobody knows.
+#[tokio::test(start_paused = true)]
+async fn an_old_tablet_hears_of_a_lost_deletion_of_its_region_before_its_later_captures() {
+    for has_later_capture in [false, true] {
+        let (lost, node, tablet) = cloud("hold").await;
+        node.upsert("south", &["a"]).await;
+        tablet.capture(&node, 1).await;
+        let cursor = node.get("/v1/regions/north/captures").await["next"].take();
+        node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+        let snapshot = lost.backup().start_idle().await;
+        node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+        node.ok("DELETE /v1/regions/north", Value::Null).await;
+        node.hold("north").await;
+        node.ok("PUT /v1/devices/t", json!({"regions": ["north"]})).await;
+        if has_later_capture {
+            tablet.capture(&snapshot, 2).await;
+        }
+        snapshot.upsert("north", &["a"]).await;
+        snapshot.region("north").await;
+        let step = async |poll| match tablet.poll(&snapshot, &poll).await.unwrap().next {
+            Next::Step(step) => step,
+            _ => panic!("no step"),
+        };
+        let held = step(Poll::default()).await.target.held();
+        restore(&snapshot, &lost, false).await.unwrap();
+
+        let receipts = all_receipts(&tablet, &snapshot).await.into_iter();
+        let told = Vec::from_iter(receipts.filter_map(|receipt| match receipt {
+            Receipt::Logged { upto, .. } => Some(Some(upto.seq)),
+            Receipt::Touched(key) => (key == Receipt::whole_region()).then_some(None),
+        }));
+        assert_eq!(told, [Some(1), None, Some(2)][..2 + usize::from(has_later_capture)]);
+        let poll = Poll { holds: Some(held), receipts_through: held.version, ..Poll::default() };
+        assert!(!has_later_capture || step(poll).await.receipts_after == Some(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_was_written_to_refuses_a_cursor_past_an_undone_promotion() {
+    let (lost, node, tablet) = cloud("hold").await;
+    let read_on = async |node: &Member| {
+        let page = node.get("/v1/regions/north/captures").await;
+        format!("GET /v1/regions/north/captures?after={}", page["next"].as_str().unwrap())
+    };
+    let mut reads = Vec::new();
+    for seq in 1..=3 {
+        tablet.capture(&node, seq).await;
+        reads.push(read_on(&node).await);
+    }
+    let snapshot = lost.backup().start_idle().await;
+    assert!(promoted(&node, "t/2").await);
+    snapshot.upsert("north", &["a"]).await;
+
+    for _ in 0..2 {
+        restore(&snapshot, &lost, false).await.unwrap();
+        reads.push(read_on(&snapshot).await);
+        for (read, status) in reads.iter().zip([200, 410, 410, 200, 200]) {
+            assert_eq!(snapshot.ask(read, Value::Null).await.0, status, "{read}");
+        }
+    }
+    assert!(promoted(&snapshot, "t/2").await);
+    assert_eq!(present(&snapshot, "a t%2F2").await, "a t%2F2");
 }
 
 /// A 0.2.0 tablet searches no capture that its receipts call shared.
@@ -177,10 +273,7 @@ async fn an_old_tablets_receipts_call_a_capture_held_once_a_restore_has_held_it_
         step(Poll { holds: Some(held), receipts_through: held.version, ..Poll::default() }).await;
     assert_eq!((next.restored, next.receipts_after), (true, Some(0)), "it keeps its old receipts");
 
-    let all = seal(&Resource::Receipts { after: 0, through: snapshot.region("north").await.0 });
-    let fetch = format!("POST {}", routes::fetch("north", 0));
-    let answer = snapshot.with_key(&tablet.token).send_bytes(&fetch, all).await;
-    let Receipts(receipts) = open(answer.body()).unwrap();
+    let receipts = all_receipts(&tablet, &snapshot).await;
     let logged = receipts.into_iter().filter_map(|receipt| match receipt {
         Receipt::Logged { upto, shared } => Some((upto.seq, shared)),
         Receipt::Touched(_) => None,

@@ -11,6 +11,7 @@
 //! Each commit holds only if it wins the slot after the head that it was decided on, so nodes may
 //! run meanwhile. What an earlier run has logged is found in the log, and is not logged again.
 
+mod covered;
 mod repeat;
 mod whole_region;
 
@@ -41,6 +42,9 @@ struct Salvage<'a> {
     log: Arc<Region>,
     /// There is none while the collection has no records.
     served: Option<Arc<Served>>,
+    /// The same of the lost store.
+    lost_served: Option<Arc<Served>>,
+    unpublished: OnceCell<covered::Unpublished>,
     lost: &'a LostRegion,
     /// The last of the restored store's slots that is the backup's.
     fork: u64,
@@ -102,10 +106,16 @@ impl Cloud {
             }
         };
         let control = &self.control.refresh().await?.state;
-        let devices = lost.control.state.devices.iter();
+        let theirs = &lost.control.state;
+        let devices = theirs.devices.iter();
         let awaited = devices.filter(|(_, device)| region.has_hole && !device.is_revoked());
         let mut salvage = Salvage {
             served: control.collection().map(|_| self.served(control, name)).transpose()?,
+            lost_served: theirs
+                .collection()
+                .map(|_| lost.cloud.served(theirs, name))
+                .transpose()?,
+            unpublished: OnceCell::new(),
             log,
             lost: region,
             fork,
@@ -369,7 +379,17 @@ impl Salvage<'_> {
             let writes = rest.split_off(..alike.len()).expect("each write has an effect");
             let Some(effect) = alike[0] else { continue };
             let copies = writes.iter().filter_map(|it| self.own.version_before(run, it));
-            commit.upload(run, writes, effect, &stream, copies.min().unwrap_or(head.state.version));
+            let (after, mut covered) = (copies.min().unwrap_or(head.state.version), Vec::new());
+            let is_held_again = effect.0 == Effect::InFirstMode && !run.shared;
+            for SentWrite { id, .. } in writes.iter().filter(|_| is_held_again) {
+                // The restored store may have ended that record itself.
+                if self.later(id, Timestamp::NONE, progress) != Later::Writes
+                    && self.rolled_back_to(progress).is_none()
+                {
+                    covered.extend(Box::pin(self.lost_record(id)).await?);
+                }
+            }
+            commit.upload(run, writes, effect, &stream, after, covered);
             if effect.0 == Effect::InFirstMode {
                 progress
                     .held_again

@@ -141,7 +141,9 @@ impl Salvage<'_> {
         held_until.retain(|_, until| *until > 0);
         let origin = deletion.first_version();
         commit.remove(under_captures, origin);
-        commit.delete_older_part(ids, first_kept, held_until, deletion.timestamps.clone(), origin);
+        let (spared, timestamps) =
+            (self.own.first_new_captures(&progress.passed), deletion.timestamps.clone());
+        commit.delete_older_part(ids, first_kept, held_until, spared, timestamps, origin);
         Ok(())
     }
 

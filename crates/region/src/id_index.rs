@@ -34,7 +34,7 @@ const LARGEST_SPAN: u64 = FAN_OUT.pow(3);
 /// Segments aren't merged past this many ids, so that reading one takes little memory.
 const MAX_SEGMENT_IDS: usize = 1 << 20;
 /// It is in each name. Earlier releases' segments leave out patches, or imports and rollbacks too.
-const EDITION: u8 = 3;
+const EDITION: u8 = 4;
 const PARALLEL_SEGMENTS: usize = 4;
 /// The segments or the slots that a search reads at once.
 const PARALLEL_READS: usize = 64;
@@ -44,7 +44,7 @@ const PARALLEL_READS: usize = 64;
 pub struct Fingerprint(pub(super) [u8; 4]);
 
 impl Fingerprint {
-    /// Stands for every id, in a slot that has an import or a rollback.
+    /// Stands for every id, in a slot that has an import, a rollback or the region's deletion.
     pub const WHOLE_REGION: Fingerprint = Fingerprint([0; 4]);
 
     pub fn of(id: &str) -> Fingerprint {

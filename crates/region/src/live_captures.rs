@@ -213,7 +213,9 @@ impl Replay {
                 Act::Upsert(record) => all.extend(of_capture(&record.id)),
                 Act::Patch { id, .. } => all.extend(of_capture(&id)),
                 Act::Remove(removal) => all.extend(of_capture(&removal.id)),
-                Act::Import(_) | Act::Rollback { .. } => _ = all.insert(Fingerprint::WHOLE_REGION),
+                Act::Import(_) | Act::Rollback { .. } | Act::DeleteRegion => {
+                    _ = all.insert(Fingerprint::WHOLE_REGION)
+                }
                 _ => {}
             }
         }

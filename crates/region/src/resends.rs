@@ -63,8 +63,9 @@ struct Later {
     patch: Option<String>,
     /// The highest of the device's writes after that record.
     by_device: Option<Timestamp>,
-    /// Whether the log has any write of the device's to it. That is looked up only in format 1.
-    was_written: bool,
+    /// Whether the back office needed no lost add to write it: the log has an earlier write of the
+    /// device's, which is looked up only in format 1, or the whole region was deleted.
+    is_explained: bool,
 }
 
 /// What a search of some slots has found.
@@ -73,8 +74,8 @@ struct Found {
     /// By id.
     later: BTreeMap<String, Later>,
     has_rollback: bool,
-    /// The lowest time that an import in force has given the device's ids.
-    import_time: Option<u64>,
+    /// The lowest time that an import in force, or the region's deletion, has given the device's ids.
+    sweep_time: Option<u64>,
 }
 
 /// The ids to look for among imports' rows, and where those are kept.
@@ -140,7 +141,7 @@ impl Resend {
         let unchecked = self.checked_slot + 1..=last_office_slot(&head.state);
         let found =
             self.replay.later_writes(&self.upload().device, &self.wanted, unchecked, None).await;
-        !found.is_ok_and(|it| it.later.is_empty() && !it.has_rollback && it.import_time.is_none())
+        !found.is_ok_and(|it| it.later.is_empty() && !it.has_rollback && it.sweep_time.is_none())
     }
 
     /// What has to follow `op`, which logs this upload and has led to `state`.
@@ -152,7 +153,7 @@ impl Resend {
             let Some(run) = upload.runs.iter().find(|run| run.has(sent.name)) else { continue };
             let timestamp = upload.timestamp(run, sent.time);
             // It may be new. But the back office can have known an id only from its first add.
-            let is_first_add = sent.is_add && !self.later[&sent.id].was_written;
+            let is_first_add = sent.is_add && !self.later[&sent.id].is_explained;
             if upload.is_of_format_1() && !sent.is_known_lost && !is_first_add {
                 corrected.insert(&*sent.id);
             }
@@ -169,7 +170,8 @@ impl Resend {
                 changes.push(change);
             }
         }
-        if changes.is_empty() {
+        // Deletes alone leave a deleted region so, which a change would not.
+        if changes.is_empty() || state.is_deleted() {
             return None;
         }
         let Batch { bytes, has_upserts: upserts, .. } = Batch::of_changes(changes);
@@ -236,11 +238,11 @@ impl Replay {
                 let mut found = self.later_writes(device, &wanted, slots.clone(), None).await?;
                 // Writes in format 1 have no times of their own.
                 let may_beat = |time| parts.iter().any(|it| !(1..=time).contains(it.times.end()));
-                if found.later.is_empty() && !found.import_time.is_some_and(may_beat) {
+                if found.later.is_empty() && !found.sweep_time.is_some_and(may_beat) {
                     return Ok(Default::default());
                 }
                 let mut sent = writes_of(write.upload(), loss.last_write);
-                if let (Ok(sent), Some(_)) = (&sent, found.import_time) {
+                if let (Ok(sent), Some(_)) = (&sent, found.sweep_time) {
                     found =
                         self.later_writes(device, &wanted, slots, Some((sent, published))).await?;
                 }
@@ -282,7 +284,7 @@ impl Replay {
             for (.., act) in acts {
                 let Act::Upload(run) = act else { continue };
                 for write in run.writes {
-                    later.entry(write.id).and_modify(|later| later.was_written = true);
+                    later.entry(write.id).and_modify(|later| later.is_explained = true);
                 }
             }
         }
@@ -310,7 +312,7 @@ impl Replay {
     }
 
     /// The back office's writes in `slots` to the `wanted` ids of a device, if no rollback has undone them.
-    /// It leaves imports aside, unless it is told how to read those.
+    /// It leaves imports and the region's deletion aside, unless it is told the ids and how to read those.
     async fn later_writes(
         &self,
         device: &str,
@@ -322,7 +324,7 @@ impl Replay {
             return Ok(Default::default());
         }
         let (mut found, mut undone) = (BTreeMap::<String, Later>::new(), Undone::default());
-        let (mut ended, mut has_rollback, mut import_time) = (BTreeSet::new(), false, None);
+        let (mut ended, mut has_rollback, mut sweep_time) = (BTreeSet::new(), false, None);
         let (floor, read) = (self.region.log.floor().await?, |slot| self.acts_on(wanted, slot));
         let mut reads = self.search_log(wanted, slots, floor, &read);
         'search: while let Some((is_promotion, acts)) = reads.try_next().await? {
@@ -345,9 +347,19 @@ impl Replay {
                         has_rollback = true;
                         continue;
                     }
+                    Act::DeleteRegion => {
+                        sweep_time = Some(timestamps.of(&capture_id(device, "")).time);
+                        let sent = imports.iter().flat_map(|(sent, _)| *sent);
+                        for Sent { id, .. } in sent.filter(|it| is_open(&it.id)) {
+                            let later = found.entry(id.clone()).or_default();
+                            later.record = Some((Change::Delete(id.clone()), timestamps.of(id)));
+                            later.is_explained = true;
+                        }
+                        break 'search;
+                    }
                     _ if is_promotion || undone.has(version) => continue,
                     Act::Import(parts) => {
-                        import_time = Some(timestamps.of(&capture_id(device, "")).time);
+                        sweep_time = Some(timestamps.of(&capture_id(device, "")).time);
                         let Some((sent, published)) = imports else { continue };
                         let ids =
                             Vec::from_iter(sent.iter().map(|it| &*it.id).filter(|id| is_open(id)));
@@ -379,7 +391,7 @@ impl Replay {
             }
         }
         found.retain(|_, later| later.record.is_some() || later.patch.is_some());
-        Ok(Found { later: found, has_rollback, import_time })
+        Ok(Found { later: found, has_rollback, sweep_time })
     }
 
     /// Whether a slot is a promotion, and those of its acts that may concern the `wanted` ids. Each has

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{Question, SeqSet, UploadHead, WriteId, seal};
+use cellsync_protocol::v2::{Question, Resent, SeqSet, UploadHead, WriteId, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 
 use crate::inquiry::Inquiry;
@@ -156,6 +156,10 @@ impl BatchPlan {
                     if !frames.is_empty() && questions + frames.len() + sealed.len() > max_bytes {
                         break 'full;
                     }
+                    if tablet.resent(&frame).is_some_and(|it| !tell(&mut head, it)) {
+                        is_full = true;
+                        break 'full;
+                    }
                     frames.extend(sealed);
                     for write in &frame.writes {
                         (lowest, highest_sent) =
@@ -169,8 +173,6 @@ impl BatchPlan {
         }
         ask(&mut head, carried.questions());
         head.uncontested_time = Some(if lowest <= self.highest_heard { 0 } else { highest_sent });
-        let writes = carried.0.iter().map(|(&id, (_, seqs))| (id, seqs.clone()));
-        head.resent = tablet.resent(&Vec::from_iter(writes));
         let body = [seal(&head), frames].concat().into();
         Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full, highest_sent })
     }
@@ -182,6 +184,22 @@ const QUESTION_BYTES: usize = BARE_QUESTION_BYTES + cellsync_protocol::MAX_NAME_
 
 pub fn question_bytes(question: &Question) -> usize {
     BARE_QUESTION_BYTES + question.home.as_ref().map_or(0, String::len)
+}
+
+/// Adds what is known of another frame's writes, unless the head tells of another restore.
+fn tell(head: &mut UploadHead, Resent { time, store_ms, held, version }: Resent) -> bool {
+    let told = head.resent.get_or_insert(Resent { store_ms, version, ..Resent::default() });
+    if told.version != version {
+        return false;
+    }
+    told.time = told.time.max(time);
+    for (stream, seqs) in held {
+        match told.held.last_mut().filter(|(last, _)| *last == stream) {
+            Some((_, all)) => seqs.ranges().for_each(|seqs| all.insert(seqs)),
+            None => told.held.push((stream, seqs)),
+        }
+    }
+    true
 }
 
 /// Adds the questions that the head lacks.

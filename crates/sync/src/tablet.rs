@@ -46,8 +46,8 @@ pub trait Tablet: Send + Sync + 'static {
         bytes: usize,
     ) -> Result<Option<Frame>, LocalError>;
 
-    /// What it knows of these `writes`, if a restore has lost any of them.
-    fn resent(&self, _writes: &[(StreamId, SeqSet)]) -> Option<Resent> {
+    /// What it knows of a frame's writes, if they are from before a restore that has lost some.
+    fn resent(&self, _frame: &Frame) -> Option<Resent> {
         None
     }
 

@@ -112,7 +112,10 @@ impl Cloud {
         upload: Arc<Upload>,
     ) -> Result<Head> {
         let loss = control.loss_of(&upload.device).map(|loss| match &upload.resent {
-            Some(told) => Loss { time: told.time, store_ms: Some(told.store_ms), ..loss },
+            Some(told) => {
+                let version = told.version.map_or(loss.version, |it| it.min(loss.version));
+                Loss { time: told.time, store_ms: told.store_ms, version, ..loss }
+            }
             None => loss,
         });
         match loss.filter(|loss| upload.parts.iter().any(|it| *it.times.start() <= loss.time)) {

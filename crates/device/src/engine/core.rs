@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, SeqSet, Standing, Witness};
+use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, Standing, Witness};
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -153,8 +153,8 @@ impl Tablet for Core {
         self.context.table.lock().take_standing(standing, self.context.read_clocks());
     }
 
-    fn resent(&self, writes: &[(StreamId, SeqSet)]) -> Option<Resent> {
-        self.context.table.lock().resent(writes)
+    fn resent(&self, frame: &Frame) -> Option<Resent> {
+        self.context.table.lock().resent(frame)
     }
 
     fn witnesses(&self) -> Vec<Witness> {

@@ -40,6 +40,7 @@ fn save_lifts(core: &Core) -> Result<()> {
 }
 
 /// The first of a stream's `seqs`, and as many after it as fit in about `bytes` and can be read.
+/// They count as sent from then on.
 pub fn read_frame(
     core: &Core,
     stream: StreamId,
@@ -47,6 +48,18 @@ pub fn read_frame(
     bytes: usize,
 ) -> Result<Option<Frame>> {
     save_lifts(core)?;
+    Ok(make_frame(core, stream, seqs, bytes)?.inspect(|Frame { first, writes, .. }| {
+        let last = WriteId { stream, seq: first.seq + writes.len() as u64 - 1 };
+        core.context.table.lock().note_sent(last);
+    }))
+}
+
+fn make_frame(
+    core: &Core,
+    stream: StreamId,
+    seqs: Range<u64>,
+    bytes: usize,
+) -> Result<Option<Frame>> {
     let (context, first) = (&core.context, WriteId { stream, seq: seqs.start });
     let table = context.table.lock();
     let Some((log, writes, slots)) = table.run_from(first) else { return Ok(None) };
@@ -55,13 +68,11 @@ pub fn read_frame(
         LogName::Deletes(_) => MAX_FRAME_WRITES,
     };
     let (start, mut taken) = (slots[0].number, 0);
-    // The cloud logs a frame in one mode.
-    let held = log.home().and_then(|region| table.home(region).facts.held.as_ref());
-    let was_held = |number| held.is_some_and(|held| held.contains(number));
     let run = slots.iter().zip(start..).zip(seqs).take(most).map_while(|((slot, number), _)| {
         let deleted = writes.deleted_key(slot.number);
         taken += deleted.map_or(slot.location.bytes() as usize, |key| key.len() + DELETE_BYTES);
-        let fits = number == start || (taken <= bytes && was_held(number) == was_held(start));
+        let fits =
+            number == start || (taken <= bytes && table.are_resent_alike(log, [&slots[0], slot]));
         (fits && slot.number == number && !slot.is_expired)
             .then(|| Slot { time: writes.time_of(slot), ..*slot })
     });

@@ -75,6 +75,9 @@ pub struct HomeFacts {
     /// The numbers of the adds that the region held when it confirmed them.
     #[n(8)]
     pub held: Option<SeqSet>,
+    /// Whether the region holds its captures, as the last reply about an add said.
+    #[cbor(n(9), default)]
+    pub is_holding: bool,
 }
 
 /// The records that local writes hid in one version of a region.

@@ -99,25 +99,25 @@ impl Table {
     /// they beat what is sent again. What no history has ever had must still beat them.
     ///
     /// An earlier open's writes stay, as another copy of the folder may have sent or overruled them. So does
-    /// a final add, which may have been sent with no reply, unless it still waits behind its key's delete.
+    /// a write that this one may have sent.
     /// Final writes can be lifted only while the floor `is_new`, since the cloud logs no request from before it.
     pub(super) fn lift_over_floor(&mut self, findings: &Findings, is_new: bool) {
         let Findings { standing, statuses, .. } = findings;
         let announced = BTreeMap::from_iter(statuses.iter().map(|(id, it)| (*id, it.announced)));
-        let (deleted, last_lost) =
-            (BTreeSet::from_iter(self.latest_deletes()), self.heard.last_lost);
-        let is_waiting =
-            |it: &&Slot| !self.deletes.is_confirmed(it.number) && Some(it.time) > last_lost;
-        let waiting =
-            BTreeSet::from_iter(self.deletes.slots.iter().filter(is_waiting).map(|it| it.key));
+        let (deleted, mut never_sent) =
+            (BTreeSet::from_iter(self.latest_deletes()), BTreeSet::new());
+        for (log, writes) in self.logs() {
+            let slots = writes.unconfirmed.iter().flat_map(|it| writes.within(it.clone()));
+            let slots = slots.filter(|slot| self.loss_of(log, slot).is_none());
+            never_sent.extend(slots.map(|slot| writes.write_id(slot)));
+        }
         let is_unsent = |writes: &Writes, slot: &Slot| {
             let (id, is_provisional) = (writes.write_id(slot), writes.is_provisional(slot.number));
-            !writes.is_confirmed(slot.number)
-                && Some(slot.time) > last_lost
+            never_sent.contains(&id)
                 && announced.get(&id.stream) < Some(&id.seq)
                 && writes.time_of(slot) > EARLIEST_TIME.max(standing.highest_time)
                 && slot.number > writes.last_at_open
-                && (is_provisional || (is_new && waiting.contains(&slot.key)))
+                && (is_provisional || is_new)
         };
         // No write may pass a later one of its key.
         let mut last_kept = BTreeMap::new();

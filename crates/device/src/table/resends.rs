@@ -1,20 +1,58 @@
 //! What the device tells the cloud of the writes that a restore has lost, so that they count as at first.
 
-use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Resent, SeqSet, Standing};
-use cellsync_sync::Statuses;
+use std::collections::BTreeSet;
+use std::ops::Range;
 
-use super::writes::only;
-use super::{Home, Table};
+use cellsync_protocol::v2::{Frame, Resent, SeqSet, Standing, WriteId};
+use cellsync_sync::{Findings, Statuses};
+use minicbor::{Decode, Encode};
+
+use super::writes::runs;
+use super::{Home, LogName, Slot, Table, Writes};
+
+/// A restore that may have lost writes.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(super) struct Loss {
+    /// The floor that it gave the device's times.
+    #[n(0)]
+    floor: u64,
+    /// The first version of the history that told of it.
+    #[n(1)]
+    version: u64,
+    /// The store's time in the last reply before it.
+    #[n(2)]
+    last_reply_ms: Option<u64>,
+    /// Whether it has lost a confirmed write, which shows that the histories had parted by that reply.
+    #[n(3)]
+    has_lost_confirmed: bool,
+    /// The numbers of the writes that the cloud may have had before it.
+    #[n(4)]
+    sent: Vec<(LogName, SeqSet)>,
+}
+
+impl Loss {
+    fn sent_in(&self, log: LogName<&str>) -> impl Iterator<Item = &SeqSet> {
+        self.sent.iter().filter(move |(it, _)| it.map(String::as_str) == log).map(|(_, sent)| sent)
+    }
+}
 
 impl Home {
     /// Notes which of the adds that `statuses` are about to confirm are held.
     pub(super) fn note_held(&mut self, statuses: &Statuses) {
+        let is_own = |id| self.adds.streams.iter().any(|(_, stream)| stream.id == id);
+        let mode = statuses.iter().find_map(|(id, status)| status.is_held.filter(|_| is_own(*id)));
+        if let Some(is_holding) = mode.filter(|&it| it != self.facts.is_holding) {
+            self.facts.edit_lazily().is_holding = is_holding;
+        }
         let holding = statuses.iter().filter(|(_, status)| status.is_held == Some(true));
         let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(holding.cloned()));
         for numbers in &logged & &self.adds.unconfirmed {
-            self.facts.edit().held.get_or_insert_default().insert(numbers);
+            self.set_held(numbers);
         }
+    }
+
+    fn set_held(&mut self, numbers: Range<u64>) {
+        self.facts.edit().held.get_or_insert_default().insert(numbers);
     }
 
     /// Takes a receipt's word that an add is shared, as its region may have changed its mode since.
@@ -27,39 +65,116 @@ impl Home {
 }
 
 impl Table {
-    /// Keeps the time of the last reply before each restore that may have lost writes.
-    pub(super) fn note_contact(&mut self, &Standing { time_floor, store_ms, .. }: &Standing) {
-        // A reply of the lost history may come late.
-        if self.heard.last_reply.is_some_and(|(floor, _)| floor > time_floor) {
-            return;
+    /// Takes what any reply says of restores. It must come before that reply's statuses are taken.
+    pub(super) fn note_contact(&mut self, standing: &Standing) {
+        let &Standing { time_floor: floor, store_ms, history, .. } = standing;
+        let known = self.heard.losses.last().map_or(0, |loss| loss.floor);
+        // Only a restore that may have lost writes moves the floor.
+        if floor > known {
+            let before = self.heard.last_reply.filter(|&(earlier, _)| earlier < floor);
+            let (last_reply_ms, sent) = (before.map(|(_, ms)| ms), self.perhaps_sent());
+            let version = history.version;
+            self.add_loss(Loss { floor, version, last_reply_ms, has_lost_confirmed: false, sent });
         }
-        let last = self.heard.edit_lazily().last_reply.replace((time_floor, store_ms));
-        // Only such a restore moves the floor.
-        if let Some((_, store_ms)) = last.filter(|&(floor, _)| floor < time_floor) {
-            self.heard.edit().before_loss_ms = Some(store_ms);
+        // A reply of the lost history may come late.
+        if floor >= known {
+            self.heard.edit_lazily().last_reply = Some((floor, store_ms));
         }
     }
 
-    /// See [`cellsync_sync::Tablet::resent`].
-    pub fn resent(&self, sent: &[(StreamId, SeqSet)]) -> Option<Resent> {
-        let (store_ms, last_lost) = self.heard.before_loss_ms.zip(self.heard.last_lost)?;
-        let mut resent = Resent { store_ms, ..Resent::default() };
-        for (log, writes) in self.logs() {
-            let held = log.home().and_then(|region| self.home(region).facts.held.as_ref());
-            for (stream, seqs) in sent {
-                let mut were_held = SeqSet::default();
-                for at in seqs.ranges().flat_map(|seqs| writes.positions_in(*stream, seqs)) {
-                    let slot = &writes.slots[at];
-                    if slot.time <= last_lost && writes.time_of(slot) <= self.heard.time_floor {
-                        resent.time = resent.time.max(writes.time_of(slot));
-                    }
-                    if held.is_some_and(|held| held.contains(slot.number)) {
-                        were_held.insert(only(writes.write_id(slot).seq));
-                    }
-                }
-                resent.held.extend(were_held.last().map(|_| (*stream, were_held)));
+    fn add_loss(&mut self, loss: Loss) {
+        for (region, home) in self.homes.iter_mut().filter(|(_, home)| home.facts.is_holding) {
+            let unanswered = SeqSet::from_iter(home.adds.unconfirmed.iter().cloned());
+            for sent in loss.sent_in(LogName::Adds(region)) {
+                unanswered.intersection(sent).ranges().for_each(|numbers| home.set_held(numbers));
             }
         }
-        (resent.time > 0 || !resent.held.is_empty()).then_some(resent)
+        let has_kept_writes = |loss: &&Loss| {
+            self.logs().any(|(log, writes)| {
+                let sent = loss.sent_in(log).flat_map(SeqSet::ranges);
+                sent.flat_map(|numbers| writes.within(numbers)).any(|slot| !slot.is_expired)
+            })
+        };
+        let earlier = self.heard.losses.iter().filter(has_kept_writes).cloned();
+        self.heard.edit().losses = earlier.chain([loss]).collect();
+    }
+
+    /// The numbers of each log's writes that the cloud may have had from this folder.
+    fn perhaps_sent(&self) -> Vec<(LogName, SeqSet)> {
+        let last_confirmed = self.logs().filter_map(|(_, writes)| {
+            writes.slots.iter().rfind(|slot| writes.is_confirmed(slot.number)).map(|slot| slot.time)
+        });
+        let last_confirmed = last_confirmed.max().max(self.heard.last_lost);
+        // Deletes go first, so a correction is tried before its delete is confirmed only once the link fails.
+        let is_recent = |slot: &Slot| Some(slot.time) > last_confirmed;
+        let waiting = self.deletes.slots.iter().filter(|delete| is_recent(delete));
+        let waiting = BTreeSet::from_iter(waiting.map(|delete| delete.key));
+        let sent_in = |(log, writes): (LogName<&str>, &Writes)| {
+            let is_unsent = |slot: &&Slot| match writes.is_provisional(slot.number) {
+                true => log.home().is_none_or(|region| {
+                    !self.home(region).remains.is_confirmed(writes.write_id(slot))
+                }),
+                false => {
+                    slot.number > writes.last_at_open.max(writes.last_sent)
+                        || (is_recent(slot) && waiting.contains(&slot.key))
+                }
+            };
+            let unconfirmed = writes.unconfirmed.iter().flat_map(|it| writes.within(it.clone()));
+            let unsent = SeqSet::from_iter(runs(unconfirmed.filter(is_unsent)));
+            (log.map(|&it| it.to_owned()), SeqSet::from_iter(unsent.missing(1..writes.last + 1)))
+        };
+        self.logs().filter(|(_, writes)| !writes.slots.is_empty()).map(sent_in).collect()
+    }
+
+    /// Notes that the cloud lacks writes which it had confirmed, up to this `time` of the folder.
+    pub(super) fn note_lost(&mut self, time: u64, findings: &Findings) {
+        let heard = self.heard.edit();
+        heard.last_lost = heard.last_lost.max(Some(time));
+        if let Some(loss) = heard.losses.last_mut() {
+            loss.has_lost_confirmed |= !findings.lacks_a_region;
+        }
+    }
+
+    /// Notes that a request is about to carry a stream's writes up to this one.
+    pub fn note_sent(&mut self, last: WriteId) {
+        let Some((log, _, [slot, ..])) = self.run_from(last) else { return };
+        let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
+        let writes = self.log_mut(log.map(String::as_str));
+        writes.last_sent = writes.last_sent.max(number);
+    }
+
+    /// The first restore that may have lost a write.
+    pub(super) fn loss_of(&self, log: LogName<&str>, slot: &Slot) -> Option<&Loss> {
+        self.heard.losses.iter().find(|loss| {
+            self.log(log).time_of(slot) <= loss.floor
+                && loss.sent_in(log).any(|sent| sent.contains(slot.number))
+        })
+    }
+
+    fn was_held(&self, log: LogName<&str>, slot: &Slot) -> bool {
+        let held = log.home().and_then(|region| self.home(region).facts.held.as_ref());
+        held.is_some_and(|held| held.contains(slot.number))
+    }
+
+    /// Whether one frame may have both writes, as the cloud treats all of a frame's alike.
+    pub fn are_resent_alike(&self, log: LogName<&str>, slots: [&Slot; 2]) -> bool {
+        let [a, b] =
+            slots.map(|it| (self.was_held(log, it), self.loss_of(log, it).map(|loss| loss.floor)));
+        a == b
+    }
+
+    /// See [`cellsync_sync::Tablet::resent`].
+    pub fn resent(&self, &Frame { first, ref writes, .. }: &Frame) -> Option<Resent> {
+        let Some((log, _, [slot, ..])) = self.run_from(first) else { return None };
+        let is_held_again = self.was_held(log, slot) && !self.heard.losses.is_empty();
+        let seqs = std::iter::once(first.seq..first.seq + writes.len() as u64).collect();
+        let held = Vec::from_iter(is_held_again.then_some((first.stream, seqs)));
+        let mut times = writes.iter().map(|write| write.time);
+        let Some(loss) = self.loss_of(log, slot) else {
+            let is_under_floor = times.any(|time| (1..=self.heard.time_floor).contains(&time));
+            return (is_under_floor || is_held_again).then(|| Resent { held, ..Resent::default() });
+        };
+        let store_ms = loss.last_reply_ms.filter(|_| loss.has_lost_confirmed);
+        Some(Resent { time: times.max()?, store_ms, held, version: Some(loss.version) })
     }
 }

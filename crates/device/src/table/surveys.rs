@@ -14,6 +14,7 @@ use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::time_of;
+use super::resends::Loss;
 use super::writes::runs;
 use super::{Home, Reading, Reread, Slot, Table, Writes};
 use crate::upgrade;
@@ -45,9 +46,9 @@ pub struct Heard {
     /// The floor and the store's time in the last reply.
     #[n(7)]
     pub(super) last_reply: Option<(u64, u64)>,
-    /// The store's time in the last reply before the last restore that may have lost writes.
-    #[n(8)]
-    pub(super) before_loss_ms: Option<u64>,
+    /// The last restore that may have lost writes, after any others that may have lost kept ones.
+    #[cbor(n(9), default)]
+    pub(super) losses: Vec<Loss>,
 }
 
 /// How far surveys have got, in any open.
@@ -169,6 +170,7 @@ impl Table {
     /// Has the statuses of a survey, or of a part of one, replace what the device believed.
     pub fn take_statuses(&mut self, findings: &Findings, retention: Duration) {
         let Findings { standing, statuses, .. } = findings;
+        self.note_contact(standing);
         self.take_overruled(&findings.losers);
         self.remember_dates(findings);
         let last_lost = self.logs_mut().filter_map(|writes| {
@@ -178,7 +180,7 @@ impl Table {
             lost.flat_map(|numbers| writes.within(numbers)).map(|slot| slot.time).max()
         });
         if let Some(time) = last_lost.max() {
-            self.heard.edit().last_lost = self.heard.last_lost.max(Some(time));
+            self.note_lost(time, findings);
         }
         self.confirm(statuses, retention);
         self.homes.values_mut().for_each(Home::review_held);

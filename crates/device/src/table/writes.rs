@@ -151,6 +151,8 @@ pub struct Writes {
     pub(super) last: u64,
     /// What `last` was when the device was opened.
     pub(super) last_at_open: u64,
+    /// The highest number that a request of this open has carried.
+    pub(super) last_sent: u64,
     pub(super) streams: RangeMap<u64, Stream>,
     /// The same in each of a table's logs.
     pub(super) shifts: Shifts,

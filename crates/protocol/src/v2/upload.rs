@@ -48,7 +48,7 @@ pub struct UploadHead {
     /// Whether the reply should have [`StreamStatus::is_held`].
     #[n(9)]
     pub asks_mode: Option<bool>,
-    /// There is none unless the frames have writes that the cloud had confirmed, and has lost.
+    /// There is none unless the frames have writes from before a restore that has lost some.
     #[n(10)]
     pub resent: Option<Resent>,
 }
@@ -56,15 +56,18 @@ pub struct UploadHead {
 /// What only the device still knows of writes that a restore has lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Resent {
-    /// The highest of their times.
+    /// The highest of their times, or 0 if none of these writes was sent before.
     #[n(0)]
     pub time: u64,
-    /// The store's time in the lost history's last reply.
+    /// The store's time in the lost history's last reply, if the two are known to have parted by then.
     #[n(1)]
-    pub store_ms: u64,
+    pub store_ms: Option<u64>,
     /// The adds among these frames that were held.
     #[n(2)]
     pub held: Vec<(StreamId, SeqSet)>,
+    /// A version that came after they were first sent, and so did all above it.
+    #[n(3)]
+    pub version: Option<u64>,
 }
 
 /// How far the writes that an open made before its survey were moved, since its calendar was wrong.

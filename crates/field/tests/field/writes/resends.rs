@@ -1,6 +1,10 @@
 //! A write that a restore has lost counts, when it is sent again, as it did at first.
 
+use cellsync_protocol::{sealed_len, v2};
+use object_store::memory::InMemory;
+
 use super::*;
+use crate::link::Delivery;
 
 async fn accept_loss(site: &Site) {
     site.call("POST", "restore", json!({"accept_loss": true})).await;
@@ -111,4 +115,161 @@ async fn a_resend_undoes_a_snapshots_writes_only_if_it_had_come_after_them() {
     accept_loss(&site).await;
     tablet.sync().await;
     assert_eq!(own(&tablet), set([201, 202, 103]));
+}
+
+fn has_add(upload: &[u8]) -> bool {
+    let frames = &upload[sealed_len(upload).unwrap()..];
+    let first = sealed_len(frames).and_then(|len| v2::open::<v2::Frame>(&frames[..len]));
+    first.is_ok_and(|frame| frame.writes[0].payload.is_some())
+}
+
+/// Treats the uploads as `delivery` says from the first that has an add, `count` times.
+fn spoil_uploads_of_adds(tablet: &Tablet, delivery: fn() -> Delivery, mut count: u32) {
+    let mut has_begun = false;
+    tablet.link.intercept(move |request| {
+        let is_upload = request.uri().path().ends_with("/upload");
+        has_begun |= is_upload && has_add(request.body());
+        if !is_upload || !has_begun || count == 0 {
+            return Delivery::Passes;
+        }
+        count -= 1;
+        delivery()
+    });
+}
+
+async fn lose_store(site: &mut Site, backup: InMemory) {
+    tokio::time::advance(MINUTE).await;
+    site.go_back_to(backup).await;
+    accept_loss(site).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_since_the_restore_leaves_a_correction_that_was_never_sent() {
+    for (restarts, has_lost_writes) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut site = Site::new("share").await;
+        let mut tablet = site.tablet().await;
+        tablet.add([100, 101]);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        if has_lost_writes {
+            correct(&tablet, 101, 201);
+            tablet.sync().await;
+        }
+        correct(&tablet, 100, 200);
+        if restarts {
+            tablet = tablet.restart(|_, _| {});
+        }
+        lose_store(&mut site, backup).await;
+        patch(&site, "t/100", 300).await;
+        patch(&site, "t/101", 301).await;
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([200, 301]), "{restarts}, {has_lost_writes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_leaves_an_unsent_correction_whose_delete_had_gone_ahead() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    let backup = site.store.fork();
+    tablet.add(1000..3000);
+    (100..102).for_each(|key| correct(&tablet, key, key + 100));
+    spoil_uploads_of_adds(&tablet, || Delivery::RequestCut(0), u32::MAX);
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    lose_store(&mut site, backup).await;
+    patch(&site, "t/100", 300).await;
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"], 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_was_sent_with_no_reply_gets_the_patch_since_the_restore() {
+    for restarts in [false, true] {
+        let mut site = Site::new("share").await;
+        let mut tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        correct(&tablet, 100, 200);
+        spoil_uploads_of_adds(&tablet, || Delivery::ReplyCut(0), u32::MAX);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        if restarts {
+            tablet = tablet.restart(|_, _| {});
+        }
+        lose_store(&mut site, backup).await;
+        patch(&site, "t/100", 300).await;
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([300]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_capture_is_held_again_though_the_reply_to_its_upload_was_lost() {
+    for lost_replies in [1, u32::MAX] {
+        let mut site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        let backup = site.store.fork();
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        tablet.add([100]);
+        spoil_uploads_of_adds(&tablet, || Delivery::ReplyCut(0), lost_replies);
+        assert_eq!(tablet.try_sync(MINUTE).await.is_ok(), lost_replies == 1);
+        lose_store(&mut site, backup).await;
+        tablet.link.heal();
+        tablet.sync().await;
+        assert_eq!(promote(&site, &["t/100"]).await, 1, "{lost_replies}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_two_restores_lose_gets_only_the_patches_that_followed_its_first_upload() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    let first = site.store.fork();
+    correct(&tablet, 100, 200);
+    tablet.sync().await;
+    correct(&tablet, 101, 201);
+    lose_store(&mut site, first).await;
+    patch(&site, "t/100", 300).await;
+    patch(&site, "t/101", 301).await;
+    let second = site.store.fork();
+    tokio::time::advance(MINUTE).await;
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([300, 201]));
+
+    let tablet = tablet.restart(|_, _| {});
+    lose_store(&mut site, second).await;
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([300, 201]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_brings_back_no_capture_of_a_region_that_a_snapshot_has_deleted() {
+    for mode in ["share", "hold"] {
+        let mut site = Site::new(mode).await;
+        site.insert("s", [0]).await;
+        let tablet = site.tablet().await;
+        let snapshot = site.store.fork();
+        tablet.add([100, 101]);
+        tablet.sync().await;
+        correct(&tablet, 101, 201);
+        tablet.sync().await;
+        tablet.add([102]);
+
+        site.go_back_to(snapshot).await;
+        tokio::time::advance(5 * MINUTE).await;
+        site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        site.call("DELETE", "regions/r", Value::Null).await;
+        accept_loss(&site).await;
+        site.call("PUT", "regions/r", json!({"captures": mode})).await;
+        site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set([102]), "{mode}");
+    }
 }

@@ -8,4 +8,4 @@
 
 **Test.** `a_lost_deletion_ends_held_captures_whose_slots_are_collected_and_spares_later_ones`.
 
-**Cost.** One optional field, which 0.3.0 skips. A tablet of 0.2.0 reads no times, and still finds such captures.
+**Cost.** One optional field, which 0.3.0 skips. A tablet of 0.2.0 reads no times, and [needed a fix of its own](old-tablet-missed-a-lost-deletion.md).

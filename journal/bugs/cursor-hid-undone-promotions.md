@@ -8,4 +8,4 @@
 
 **Test.** `a_cursor_past_a_capture_whose_promotion_is_undone_is_refused`.
 
-**Cost.** One search of the backup's log for those ids. A region that is salvaged, and not grafted, still takes such a cursor, so step 5 stays.
+**Cost.** One search of the backup's log for those ids. A region that is salvaged, and not grafted, [was mended later](salvage-took-a-cursor-past-promotions.md).

@@ -19,7 +19,7 @@ still 2, so after `restore --accept-loss` the replacement was wiped, with the on
 So `restore --accept-loss` of a backup in an earlier format also limits wipes to known tokens, for good. At first it only
 stripped the backup's own wipes, and a second tester showed that repeating one erased the replacement after all. `a_backups_wipe_spares_the_tablet_that_has_got_its_name_since` tests both.
 
-**What remains.** An unmarked replacement that polls such a backup before `restore` has run is still wiped. After a restore without the lost store, a token that was issued after the backup can't be wiped.
+**What remains.** An unmarked replacement that polls such a backup before `restore` has run is still wiped. After a restore without the lost store, a token that was issued after the backup [couldn't be wiped until 0.4.0](wipe-missed-a-token-from-after-the-backup.md).
 
 **Tests.** `a_wipe_reaches_every_earlier_token_and_the_status_speaks_of_the_last`, `a_wipe_reaches_a_token_that_an_older_release_forgot`
 and `a_restore_takes_over_every_token_and_region_of_a_device`.

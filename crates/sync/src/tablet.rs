@@ -51,6 +51,9 @@ pub trait Tablet: Send + Sync + 'static {
         None
     }
 
+    /// Notes whether the frames that were read since the last call may have been logged. Quick.
+    fn settle_frames(&self, _may_be_logged: bool) {}
+
     /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
     fn steady_ms(&self) -> u64 {
         0

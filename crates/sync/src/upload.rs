@@ -280,6 +280,7 @@ impl<T: Tablet> Syncer<T> {
             queue = renewed;
         }
         let destination = queue.destination().clone();
+        self.tablet.settle_frames(true);
         let Some(batch) = self.read_batch(uploads, queue, goal, budget).await? else {
             return Ok(Uploaded::Nothing);
         };
@@ -332,6 +333,10 @@ impl<T: Tablet> Syncer<T> {
         answer: Answer,
     ) -> Attempt<bool> {
         uploads.pace.answered(self.link.logging_time());
+        // The cloud logs nothing that was sent under an earlier floor.
+        if answer.0.standing.time_floor > uploads.time_floor {
+            self.tablet.settle_frames(false);
+        }
         let (logged, all) = carried.logged_of_all(&answer.1);
         let UploadReply { refused, damaged_regions, .. } = &answer.0;
         let is_explained = logged > 0 || refused.is_some() || !damaged_regions.is_empty();

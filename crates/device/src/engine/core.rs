@@ -157,6 +157,10 @@ impl Tablet for Core {
         self.context.table.lock().resent(frame)
     }
 
+    fn settle_frames(&self, may_be_logged: bool) {
+        self.context.table.lock().settle_frames(may_be_logged);
+    }
+
     fn witnesses(&self) -> Vec<Witness> {
         self.context.table.lock().heard.witnesses.clone()
     }

@@ -115,7 +115,8 @@ impl Table {
                     !self.home(region).remains.is_confirmed(writes.write_id(slot))
                 }),
                 false => {
-                    slot.number > writes.last_at_open.max(writes.last_sent)
+                    slot.number
+                        > writes.last_at_open.max(writes.last_sent).max(writes.last_in_flight)
                         || (is_recent(slot) && waiting.contains(&slot.key))
                 }
             };
@@ -140,7 +141,15 @@ impl Table {
         let Some((log, _, [slot, ..])) = self.run_from(last) else { return };
         let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
         let writes = self.log_mut(log.map(String::as_str));
-        writes.last_sent = writes.last_sent.max(number);
+        writes.last_in_flight = writes.last_in_flight.max(number);
+    }
+
+    /// See [`cellsync_sync::Tablet::settle_frames`].
+    pub fn settle_frames(&mut self, may_be_logged: bool) {
+        for writes in self.logs_mut() {
+            let last = std::mem::take(&mut writes.last_in_flight);
+            writes.last_sent = writes.last_sent.max(if may_be_logged { last } else { 0 });
+        }
     }
 
     /// The first restore that may have lost a write.

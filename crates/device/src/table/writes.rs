@@ -151,8 +151,9 @@ pub struct Writes {
     pub(super) last: u64,
     /// What `last` was when the device was opened.
     pub(super) last_at_open: u64,
-    /// The highest number that a request of this open has carried.
+    /// The highest number that this open's earlier requests may have got logged, and that of its last.
     pub(super) last_sent: u64,
+    pub(super) last_in_flight: u64,
     pub(super) streams: RangeMap<u64, Stream>,
     /// The same in each of a table's logs.
     pub(super) shifts: Shifts,

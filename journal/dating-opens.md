@@ -31,7 +31,8 @@ An executable model played 20,000 histories of one name's folders for each colum
 - **Small errors count when they matter.** A calendar that is slow by under 2 s is corrected only if the cloud has a later write of the name.
 - **A node of 0.3.0 keeps no dates.** A tablet then moves no write back, saves a forward shift before it sends anything, and records it at a later survey.
 
-A time that an earlier release has logged in the future says nothing of when it was written, so new opens are dated above it.
+A time that an earlier release has logged in the future says nothing of when it was written, so new opens are dated above it, [also once it has come](bugs/fast-time-that-had-come.md).
+A date is also bounded by [the name's enrolment](bugs/date-from-before-the-enrolment.md) and by [a bundle's times](bugs/seeded-tablet-beat-its-replacement.md).
 
 ## After a restore that loses writes
 
@@ -43,9 +44,9 @@ and no other folder has logged a later write. Lifting always would put a lost ta
 Take a folder with an unsent delete that is stamped noon, between its last contact and another folder's add at one o'clock. It has rebooted since, and its calendar is right now.
 Either it is a lost tablet that wrote at noon, or a restored one that wrote at two with a slow calendar, which was then set. Disk, clocks and cloud are the same in both, and the right answers differ.
 The rule believes the calendar, as that history takes one fault fewer. The delete counts in `overruled_writes`.
-Release 0.3.0 chose the other way. `a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot` is expected to fail.
+Release 0.3.0 chose the other way. [The open bug](bugs/open-calendars-that-leave-no-trace.md) has this pair of histories, and two more.
 
 ## What is left
 
-- Two live copies may date one open differently, if the first finds its calendar right and is cut off before it uploads. It adopts the other's date only at its next survey.
+- Two live copies [may date one open differently](bugs/open-two-copies-date-one-open.md), if the first finds its calendar right and is cut off before it uploads. It adopts the other's date only at its next survey.
 - A lift is not recorded. A backup from before one, of an earlier release's folder or across a lossy restore, still has those writes with their first times.

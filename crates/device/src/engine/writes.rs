@@ -109,6 +109,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     {
         check_reach(core, index, id.as_ref(), *hash)?;
     }
+    check_twins(core, &keys)?;
     // Even a delete of nothing must make sure that a failed add doesn't turn up later.
     let lender = core.replica_reserve();
     for region in &regions.all {
@@ -141,6 +142,32 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     })?;
     core.show_news();
     context.upload_is_due.notify_one();
+    Ok(())
+}
+
+/// The table knows an id by its hash, so a delete would end another id that has the same.
+fn check_twins(core: &Core, keys: &[(Key, &str)]) -> Result<()> {
+    let (regions, view) = (core.regions.load(), core.context.view.load());
+    let mut first_with = HashMap::with_capacity(keys.len());
+    for (index, &(hash, key)) in keys.iter().enumerate() {
+        let check = |other: &str| match other == key {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!(
+                "record {index}: the key {key:?} has the same hash as {other:?}; delete that one first"
+            ))),
+        };
+        check(first_with.entry(hash).or_insert(key))?;
+        let id = capture_id(&core.context.device, key);
+        for region in &regions.all {
+            let number = region.state().home().capture(hash).map(|slot| slot.number);
+            let shows_id = || view.region(&region.name).is_some_and(|it| it.get(&id).is_some());
+            if let Some(number) = number.filter(|_| !shows_id())
+                && let Ok(Some(original)) = region.read_one(number)
+            {
+                check(&original.key)?;
+            }
+        }
+    }
     Ok(())
 }
 

@@ -334,3 +334,37 @@ async fn an_add_is_no_retry_of_one_whose_key_only_has_the_same_hash() {
     tablet.engine.add(&twins[..1]).unwrap();
     assert_eq!(tablet.engine.add(&twins[1..]).unwrap_err().kind(), ErrorKind::Conflict);
 }
+
+const TWINS: [&str; 2] = ["t/k-agcaofiakccijnpk", "t/k-olfjacmjmnmkepdh"];
+
+/// A tablet that holds a capture of the first twin.
+async fn with_first_twin(site: &Site) -> Tablet {
+    let tablet = site.tablet().await;
+    tablet.engine.add(&[Capture::new(&vector(100, site.dim)).key(&TWINS[0][2..])]).unwrap();
+    tablet.sync().await;
+    tablet
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_no_capture_whose_key_only_has_the_same_hash() {
+    let site = Site::new("hold").await;
+    let tablet = with_first_twin(&site).await;
+    let count = tablet.engine.status().count;
+    for ids in [&TWINS[1..], &TWINS] {
+        assert_eq!(tablet.engine.delete(ids).unwrap_err().kind(), ErrorKind::Invalid);
+    }
+    assert_eq!(tablet.engine.status().count, count);
+    TWINS.iter().for_each(|id| tablet.engine.delete(&[id]).unwrap());
+    assert_eq!(tablet.engine.status().count, count - 1);
+}
+
+/// An open bug: a receipt names its id by the hash.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the capture has ended")]
+async fn the_back_offices_delete_ends_no_held_capture_whose_key_only_has_the_same_hash() {
+    let site = Site::new("hold").await;
+    let tablet = with_first_twin(&site).await;
+    let count = tablet.engine.status().count;
+    site.delete(&TWINS[1..]).await;
+    assert_eq!(tablet.sync().await.count, count, "the capture has ended");
+}

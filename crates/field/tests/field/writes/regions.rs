@@ -87,6 +87,17 @@ async fn a_record_from_before_the_tablets_first_write_takes_its_own_content_and_
     assert_eq!((refusal.kind(), tablet.engine.status().pending), (ErrorKind::Conflict, 0));
 }
 
+/// An open bug: no receipt gives the tablet such a record's vector.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Conflict")]
+async fn a_record_from_before_the_tablets_enrolment_takes_its_own_content() {
+    let site = Site::new("share").await;
+    site.upsert("r", [("t/100".into(), 100)]).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.try_add("100", 100).unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_delete_follows_a_wiped_tablet_to_a_region_that_it_has_already() {
     let site = Site::new("share").await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::link::carries_writes;
 
 /// A machine whose system counts the time since its boot, with a calendar that is so far ahead.
 #[derive(Debug)]
@@ -343,12 +344,12 @@ async fn small_syncs_in_short_opens_add_up_to_the_dates_of_hundreds_of_opens() {
     let site = Site::new("share").await;
     let mut tablet = site.tablet().await;
     tablet.sync().await;
-    for number in 100..400 {
+    for number in 100..1000 {
         tablet = reopen(tablet, 5, false);
         tablet.add([number]);
         advance(SECOND).await;
     }
-    for _ in 0..40 {
+    for _ in 0..60 {
         tablet = reopen(tablet, 5, false);
         let options = cellsync::SyncOptions::within(MINUTE);
         _ = tablet.engine.sync(cellsync::SyncOptions { max_bytes: Some(10_000), ..options }).await;
@@ -395,4 +396,79 @@ async fn a_bundle_does_not_raise_the_writes_that_came_before_it() {
     let found = with_calendar(lost, 0);
     found.sync().await;
     assert_eq!(own(&found), set([100]));
+}
+
+/// An open bug: disk, clocks and cloud are just as for a new image whose calendar has since jumped ahead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost tablet has won")]
+async fn a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement() {
+    let site = Site::new("share").await;
+    let lost = reopen(site.tablet().await, 10, true);
+    lost.engine.delete(&["t/100"]).unwrap();
+    advance(3 * SECOND).await;
+    let spare = new_image(&lost);
+    spare.add([100]);
+    spare.sync().await;
+    advance(MINUTE).await;
+    let found = reopen(lost, 10, true);
+    found.sync().await;
+    assert_eq!(own(&found), set([100]), "the lost tablet has won");
+}
+
+/// An open bug: the cloud has no record that the original left its open's times as they were.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted capture is back")]
+async fn a_copy_does_not_date_an_add_above_the_originals_final_delete() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let copy = tablet.copy(1);
+    tablet.link.intercept(|request| match carries_writes(request) {
+        true => Delivery::RequestCut(0),
+        false => Delivery::Passes,
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    advance(20 * MINUTE).await;
+    tablet.link.heal();
+    reopen(copy, -600, true).sync().await;
+
+    tablet.sync().await;
+    assert!(own(&tablet).is_empty(), "the deleted capture is back");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "hold, false")]
+async fn a_loser_is_counted_though_its_folder_sends_a_later_write_first() {
+    for (mode, moves, deletes) in
+        [("hold", false, false), ("hold", true, true), ("share", true, true)]
+    {
+        let site = Site::new(mode).await;
+        site.insert("s", [500]).await;
+        let tablet = site.tablet().await;
+        tablet.add([99]);
+        tablet.sync().await;
+        tablet.add([100]);
+        advance(MINUTE).await;
+        let spare = new_image(&tablet);
+        match deletes {
+            true => spare.engine.delete(&["t/100"]).unwrap(),
+            false => _ = spare.try_add("100", 200).unwrap(),
+        }
+        spare.sync().await;
+        advance(MINUTE).await;
+        tablet.engine.delete(&["t/99"]).unwrap();
+        if moves {
+            let mut uploads = 0..;
+            tablet.link.intercept(move |request| {
+                let is_cut = carries_writes(request) && uploads.next() > Some(0);
+                if is_cut { Delivery::RequestCut(0) } else { Delivery::Passes }
+            });
+            tablet.try_sync(MINUTE).await.unwrap_err();
+            tablet.link.heal();
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        }
+        assert_eq!(tablet.sync().await.overruled_writes, 1, "{mode}, {moves}");
+    }
 }

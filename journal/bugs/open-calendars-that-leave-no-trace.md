@@ -1,0 +1,42 @@
+# Wrong calendars that leave no trace
+
+**Found by** a model of the order of writes, and by independent tests of [the dates](../dating-opens.md).
+
+Each case is a pair of histories that leave every party the same bytes, and whose right answers differ. So no rule gets both right.
+
+## A slow calendar that is set right across a reboot
+
+A name is enrolled on Monday. Folder A adds a key on Thursday at noon, and syncs. Folder B has heard nothing since Monday. It syncs on Friday with a right calendar, after a reboot, and has a delete of that key stamped Tuesday.
+
+1. B wrote on Tuesday with a right calendar, and was mislaid. The add must win.
+2. B wrote on Thursday evening with a calendar that was two days slow, which was then set. The delete must win.
+
+B's disk has the same calendar, running time and known times in both, and a boot's name is random. The cloud has had the same requests at the same times.
+The rule gets the first right, as that has no wrong calendar. Release 0.3.0 gets the second right, and the first wrong. The delete that loses counts in `overruled_writes`.
+
+All the evidence that there can be is used: the second history comes out right if the stamp is from before B's last contact, its bundle or [its name's enrolment](date-from-before-the-enrolment.md), if the calendar is still slow, or with no reboot.
+
+**Test,** expected to fail: `a_correction_wins_though_its_slow_calendar_showed_a_time_at_which_it_could_have_run`.
+
+## A fast calendar on a folder that never synced
+
+B's delete is stamped 12:00:10, and A's add is from 12:00:05. At B's first sync, after a reboot, its calendar is 10 s fast.
+
+1. It was fast all along, so the delete is from 12:00:00. The add must win.
+2. It was right, and has jumped since. The delete must win.
+
+Each has one wrong calendar. The rule gets the second right, as 0.3.0 does. A folder that has synced before [can tell](steadily-fast-lost-tablet.md).
+
+**Test,** expected to fail: `a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement`.
+
+## Three clocks that are far apart
+
+The calendar is five minutes behind the store's time, and the node an hour ahead of it.
+
+1. The store's time is right, and the node is fast.
+2. The node is right, and the store's time has missed an outage of an hour.
+
+After a reboot the node can't tell these apart, as [the store's time](store-time.md) explains. The rule takes the later time, which loses no correction, and lets a lost tablet win as 0.3.0 does.
+A node that has not rebooted does know that there was no outage, and could say so. That was not built.
+
+**Test,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py`.

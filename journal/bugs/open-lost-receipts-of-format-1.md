@@ -1,0 +1,22 @@
+# A tablet of 0.2.0 gets no more deletes once its unread receipts are lost
+
+**Found by** a review of what had left the known issues without a fix.
+
+**How it shows.** It takes a lost blob, and a tablet that has been away for longer than the log's retention. Its syncs are refused, with advice to enrol it under a new name. It goes on searching the version that it has.
+
+**Why the cloud refuses.** Take a tablet's held capture, and the back office's delete of that id.
+
+1. The delete was logged first. The capture is live, and the tablet must go on searching it.
+2. The capture was logged first. It is deleted, and no tablet that names a later version may return it.
+
+A held capture is no record, and a write in format 1 has no time of its own. So only the log and the receipts had that order. With both gone the store is the same in either history, and so is the tablet, which had read neither.
+
+| Option | What it breaks |
+| --- | --- |
+| Serve it versions without those receipts | Promise 3, in the second history. |
+| Tell it that all its earlier captures have ended | Promise 1, in the first. Its searches still say that they are complete. |
+| **Refuse** | No answer is wrong, but later deletes don't reach it. |
+
+A tablet of 0.2.0 has no way to say that its captures are in doubt, and can't be changed.
+
+**Test,** expected to fail: `a_tablet_whose_receipts_are_gone_from_the_log_too_goes_on_getting_deletes`.

@@ -1,5 +1,6 @@
 """How a request reaches a cloud: its nodes in turn, retries, errors and checked streams."""
 
+import io
 import json
 import os
 import ssl
@@ -24,6 +25,7 @@ _ERRORS = {
 _TRANSIENT = (429, 502, 503, 504)
 _ATTEMPTS = 8
 _CONNECT_S = 5.0
+_SMALL_BODY_BYTES = 16 << 10
 # How long a node may be silent at first. A download has longer, as an export can't be resumed.
 _FIRST_SILENCE_S = 15.0
 _FIRST_STREAM_SILENCE_S = 120.0
@@ -132,20 +134,24 @@ class Connection:
         # Every attempt has the same idempotency key, so any request is safe to send again.
         headers = self._headers | {"Idempotency-Key": request_key or uuid.uuid4().hex}
         headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1"}
+        if body:
+            headers["Content-Length"] = str(len(body))
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         silence_s = _FIRST_STREAM_SILENCE_S if stream else _FIRST_SILENCE_S
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn
             read_s = min(silence_s, self._timeout_s) if pauses else self._timeout_s
+            # urllib3 sends each piece of a body under the timeout for connecting.
+            connect_s = read_s if body and len(body) > _SMALL_BODY_BYTES else _CONNECT_S
             try:
                 response = self._http.request(
                     method,
                     url,
-                    body,
+                    io.BytesIO(body) if body else None,
                     headers=headers,
                     redirect=False,
                     preload_content=not stream,
-                    timeout=urllib3.Timeout(connect=_CONNECT_S, read=read_s),
+                    timeout=urllib3.Timeout(connect=connect_s, read=read_s),
                 )
                 is_streamed = stream and response.status == 200
                 if stream and not is_streamed:
@@ -162,11 +168,18 @@ class Connection:
             except urllib3.exceptions.HTTPError as error:
                 if not pauses:
                     raise CloudError(f"cannot reach the cloud: {error}") from error
-                if isinstance(error, urllib3.exceptions.ReadTimeoutError):
+                if _is_silence(error):
                     silence_s *= 2  # So that a cloud which is only slow gets its time.
                 asked = 0
             self._turn = turn + 1
             time.sleep(max(pauses.pop(0), asked))
+
+
+def _is_silence(error: urllib3.exceptions.HTTPError) -> bool:
+    """Whether a node that took the connection was too slow to take the body, or to answer."""
+    return isinstance(error, urllib3.exceptions.ReadTimeoutError) or any(
+        isinstance(cause, TimeoutError) for cause in error.args
+    )
 
 
 def _is_cut(response: urllib3.BaseHTTPResponse) -> bool:

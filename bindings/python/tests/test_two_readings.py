@@ -113,6 +113,27 @@ def test_no_lines_are_matched_with_partitioned_rows(tmp_path: Path) -> None:
             payloads(parts, flag, lines)
 
 
+def test_a_partitioned_frames_default_index_gives_no_other_row_its_id(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"vector": [[1, 2], [2, 1]], "kind": ["b", "a"]})
+    frame.to_parquet(tmp_path / "lost", partition_cols=["kind"])
+    with pytest.raises(ValueError, match="index=True"):
+        payloads(tmp_path / "lost")
+    frame.to_parquet(tmp_path / "kept", partition_cols=["kind"], index=True)
+    assert payloads(tmp_path / "kept") == {"0": {"kind": "b"}, "1": {"kind": "a"}}
+
+
+@pytest.mark.parametrize(
+    ("name", "bays"), [("12E3", ["0", "12E3"]), ("NA", ["0", "NA"]), ("nan", [0, None])]
+)
+def test_a_folders_code_stays_text_beside_a_number(
+    tmp_path: Path, name: str, bays: list[object]
+) -> None:
+    for bay in ("0", name):
+        (part := tmp_path / "parts" / f"bay={bay}").mkdir(parents=True)
+        pd.DataFrame({"vector": [[1, 2]]}).to_parquet(part / "0.parquet", index=False)
+    assert payloads(tmp_path / "parts") == {"0": {"bay": bays[0]}, "1": {"bay": bays[1]}}
+
+
 def test_folders_that_spell_one_number_in_two_ways_are_text(tmp_path: Path) -> None:
     for version in ("1.1", "1.10"):
         (part := tmp_path / "parts" / f"firmware={version}").mkdir(parents=True)

@@ -136,15 +136,17 @@ impl Client {
             ));
         }
         let attempts = AtomicUsize::new(0);
+        let (turn, is_long) = (AtomicUsize::new(0), patience::is_long(path, &body));
         let send = |attempt: usize| {
-            let base = &self.urls[self.turn.load(Relaxed) % self.urls.len()];
+            turn.store(self.turn.load(Relaxed), Relaxed);
+            let base = &self.urls[turn.load(Relaxed) % self.urls.len()];
             let base = base.as_str().trim_end_matches('/');
             let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1");
             async move {
-                if !patience::is_long(path) {
+                if !is_long {
                     return Ok(request.timeout(TIMEOUT).send().await?);
                 }
                 tokio::select! {
@@ -168,7 +170,8 @@ impl Client {
         attempt
             .retry(backoff.with_jitter().with_max_times(RETRIES))
             .when(ClientError::is_transient)
-            .notify(|_, _| _ = self.turn.fetch_add(1, Relaxed))
+            // Requests that fail at one node together move the turn on only once.
+            .notify(|_, _| _ = self.turn.fetch_max(turn.load(Relaxed) + 1, Relaxed))
             .await
     }
 }

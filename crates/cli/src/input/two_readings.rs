@@ -29,7 +29,7 @@ impl Points {
     pub(super) fn add(&mut self, number: &str, origin: &Origin) {
         let Some((_, decimals)) = number.split_once('.') else {
             self.has_whole = true;
-            if number.contains(['e', 'E']) && !number.contains(['+', '-']) {
+            if is_lettered(number) {
                 self.first_lettered.get_or_insert_with(|| (origin.clone(), number.into()));
             }
             return;
@@ -67,6 +67,11 @@ impl Points {
     pub fn may_merge(&self) -> bool {
         self.has_padded && self.has_uneven_decimals
     }
+}
+
+/// Whether a number is like `12E3`, which may be a code.
+pub fn is_lettered(number: &str) -> bool {
+    number.contains(['e', 'E']) && !number.contains(['+', '-', '.'])
 }
 
 /// Whether it is like `110.000` or `1.100.000`.

@@ -15,13 +15,15 @@ use super::pandas::SavedType;
 use super::{instants, load_metadata, unless_panic};
 use crate::input::Object;
 use crate::input::cells::CellType;
-use crate::input::two_readings::Spellings;
+use crate::input::two_readings::{Spellings, is_lettered};
 
 /// A loop of links ends here.
 const MOST_LEVELS: usize = 16;
 /// Those of a 64-bit number.
 const MOST_DIGITS: usize = 20;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+/// How writers name the folder of a value that is no finite number.
+const NO_NUMBER: [&str; 5] = ["nan", "NaN", "inf", "-inf", "NULL"];
 
 pub struct FolderPart {
     pub path: PathBuf,
@@ -87,8 +89,13 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
             None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
-    // A folder's null has a name of its own, so `country=NA` alone is text.
-    let kind = if kind == CellType::Missing { CellType::Text } else { kind };
+    // No writer names a null `NA`, or a number `12E3`.
+    let is_code = |cell: &str| match CellType::Missing.widened(cell) {
+        CellType::Missing => !cell.is_empty() && !NO_NUMBER.contains(&cell),
+        own => own == CellType::Number && is_lettered(cell),
+    };
+    let kind =
+        if kind == CellType::Missing || cells().any(is_code) { CellType::Text } else { kind };
     // One number would have one folder, so `1.1` beside `1.10` is text too.
     let mut spellings = Spellings::default();
     let has_twins = kind == CellType::Number && cells().any(|cell| spellings.add(cell).is_err());

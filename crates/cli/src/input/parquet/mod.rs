@@ -198,7 +198,7 @@ impl Table {
         check_distinct(names())?;
         let vector = fields.vector_columns(&Vec::from_iter(names()))?;
         let vector = Vec::from_iter(vector.into_iter().map(|at| schema.field(at).name().clone()));
-        let index = Index::of(&schema, rows)?;
+        let index = Index::of(&schema, rows, !partition.is_empty())?;
         let all_names = names().chain(partition.keys().map(String::as_str));
         let takes_index = fields.takes_index(all_names.chain(index.as_ref().and_then(Index::name)));
         let range = index.as_ref().map(|index| index.as_field(fields, takes_index)).transpose()?;

@@ -51,12 +51,13 @@ impl Index {
     }
 
     /// A file's index, unless it has none or one of several levels.
-    pub fn of(schema: &Schema, rows: u64) -> Result<Option<Index>> {
+    /// Parts that were only cut keep the order that a default index counts, unless it `is_partitioned`.
+    pub fn of(schema: &Schema, rows: u64, is_partitioned: bool) -> Result<Option<Index>> {
         let mut levels = Index::levels(schema)?;
         Ok(match levels.pop().filter(|_| levels.is_empty()) {
             Some(Index::Range(range)) if !range.has_length(rows) => {
                 let is_default = range.name.is_none() && (range.start, range.step) == (0, 1);
-                (!is_default).then_some(Index::Lost(range))
+                (!is_default || is_partitioned).then_some(Index::Lost(range))
             }
             Some(Index::Column(name)) if schema.index_of(&name).is_err() => None,
             index => index,

@@ -4,6 +4,7 @@
 //! the rest, which that error would drown.
 
 use super::Group;
+use crate::probes::median;
 use crate::space::{ROUNDING, Space};
 
 /// How many differences between members are looked at, at most and at least.
@@ -21,12 +22,36 @@ const DOMINANCE_OVER_FEWER: f32 = 16.0;
 const OUTSTANDING: f32 = 36.0;
 /// No more do in one point, nor more than one in eight.
 pub(super) const MOST_OUTSTANDING: usize = 4;
+/// A dimension is discrete if a third of so many members share a value in it.
+const SAMPLED_FOR_TIES: usize = 36;
 
-/// The directions of the few dimensions that stand out in a `point`. A category that is joined to a
-/// vector is such a one, and a query that gives it great weight multiplies the code's error there.
-pub(super) fn outstanding_axes(space: &Space, point: &[f32]) -> Vec<Vec<f32>> {
+/// The dimensions in which many of a group's members have the very same value, as a category's do.
+pub(super) fn discrete_dimensions(space: &Space, group: &Group) -> Vec<usize> {
+    let (count, tied) = (SAMPLED_FOR_TIES, SAMPLED_FOR_TIES / 3);
+    if group.len() < count {
+        return Vec::new();
+    }
+    let sample = (0..count).map(|nth| nth * group.len() / count);
+    let error = |at: usize| group.members[at].error + ROUNDING * group.length(at);
+    let noise = median(sample.clone().map(error)) * (OVER_NOISE / group.width as f32).sqrt();
+    let vector = |at| space.unproject(&mut group.point(at).to_vec()).to_vec();
+    let vectors = Vec::from_iter(sample.map(vector));
+    let is_discrete = |&at: &usize| {
+        let mut values: [f32; SAMPLED_FOR_TIES] = std::array::from_fn(|nth| vectors[nth][at]);
+        values.sort_unstable_by(f32::total_cmp);
+        values.windows(tied).any(|run| run[tied - 1] - run[0] <= 2.0 * noise)
+    };
+    (0..space.dim()).filter(is_discrete).collect()
+}
+
+/// The directions of the few dimensions that stand out in a `point`, and of the `discrete` ones that it
+/// uses if those are few too. A category that is joined to a vector is such a one, and a query that gives
+/// it great weight multiplies the code's error there.
+pub(super) fn outstanding_axes(space: &Space, point: &[f32], discrete: &[usize]) -> Vec<Vec<f32>> {
     let (mut vector, most) = (point.to_vec(), (space.dim() / 8).clamp(1, MOST_OUTSTANDING));
     let mut squares = Vec::from_iter(space.unproject(&mut vector).iter().map(|it| it * it));
+    let rounding = ROUNDING * ROUNDING * squares.iter().sum::<f32>();
+    let used = Vec::from_iter(discrete.iter().copied().filter(|&at| squares[at] > rounding));
     let take_largest = |_| {
         let bits = squares.iter().map(|square| square.to_bits()).max()?;
         let at = squares.iter().position(|square| square.to_bits() == bits)?;
@@ -34,12 +59,18 @@ pub(super) fn outstanding_axes(space: &Space, point: &[f32]) -> Vec<Vec<f32>> {
     };
     let largest = Vec::from_iter((0..most).filter_map(take_largest));
     let usual = squares.iter().sum::<f32>() / (space.dim() - most) as f32;
-    let axis = |&(_, at): &(f32, usize)| {
+    let axis = |at: usize| {
         let (mut unit, mut axis) = (vec![0.0; space.dim()], vec![0.0; space.width()]);
         unit[at] = 1.0;
         space.project(&unit, &mut axis).ok().map(|()| axis)
     };
-    largest.iter().filter(|&&(square, _)| square > OUTSTANDING * usual).filter_map(axis).collect()
+    let outstanding = largest.iter().filter(|&&(square, _)| square > OUTSTANDING * usual);
+    let mut kept = Vec::from_iter(outstanding.map(|&(_, at)| at));
+    let faint = Vec::from_iter(used.into_iter().filter(|at| !kept.contains(at)));
+    if kept.len() + faint.len() <= most {
+        kept.extend(faint);
+    }
+    kept.into_iter().filter_map(axis).collect()
 }
 
 /// If some dimensions are huge, about how far apart the members would be were they like the rest.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellsync_kernels::trellis::MAX_BITS;
 use cellsync_kernels::{Isa, dense};
 
-use super::axes::outstanding_axes;
+use super::axes::{discrete_dimensions, outstanding_axes};
 use super::density::{Ball, Neighbourhood};
 use super::viterbi::{Quantized, bits_needed, log2};
 use super::{Encoded, Group, distance, underflows};
@@ -46,6 +46,7 @@ struct Placement<'a> {
     space: &'a Space,
     group: &'a Group,
     neighbourhoods: &'a [Neighbourhood],
+    discrete_dimensions: Vec<usize>,
     sites: Vec<Site>,
     choices: Vec<Choice>,
     first_free: AnchorId,
@@ -63,6 +64,7 @@ pub(super) fn encode(
         space: anchors.space(),
         group,
         neighbourhoods,
+        discrete_dimensions: discrete_dimensions(anchors.space(), group),
         sites: known_sites(anchors, group),
         choices: Vec::new(),
         first_free,
@@ -266,7 +268,7 @@ impl Placement<'_> {
         }
         let (spare, centre) =
             (self.group.spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
-        let axes = outstanding_axes(self.space, point);
+        let axes = outstanding_axes(self.space, point, &self.discrete_dimensions);
         let (quantized, _) = self.quantize(point, choice.site, tolerance, spare, centre, &axes);
         let residual = quantized.coded();
         let mut stretch = 0.0;

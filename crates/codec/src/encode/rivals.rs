@@ -49,10 +49,11 @@ pub fn likely_rivals(
     let mut positions = Vec::from_iter(0..settled.len());
     positions.sort_by_key(|&at| nearest[at]);
     let stride = (2 * settled.len()).div_ceil(most.max(1));
+    let is_spread = |at: usize| (settled.len() - 1 - at).is_multiple_of(stride);
     let queues = positions.chunk_by(|&a, &b| nearest[a].0 == nearest[b].0);
     let turns = queues.flat_map(|queue| (1..).zip(queue));
     let mut turns =
-        Vec::from_iter(turns.map(|(turn, &at)| (if at % stride == 0 { 0 } else { turn }, at)));
+        Vec::from_iter(turns.map(|(turn, &at)| (if is_spread(at) { 0 } else { turn }, at)));
     turns.select_nth_unstable(most);
     let mut chosen = Vec::from_iter(turns[..most].iter().map(|&(_, at): &(usize, _)| at));
     chosen.sort_unstable();

@@ -35,9 +35,12 @@ fn hits_for_one_saturated_dimension_nearly_tie_with_the_best() {
     assert_hits_nearly_tie_with_the_best(&region.outcome(&Vec::from_iter((0..64).map(axis)), 0));
 }
 
-fn behind(hidden: usize, dim: usize) -> Outcome {
+/// [`Region::published`], or [`Region::of`] for the widths of release 0.3.0, which upgraded regions keep.
+type Coder = fn(Metric, &[Vec<f32>]) -> Region;
+
+fn behind(coder: Coder, hidden: usize, dim: usize) -> Outcome {
     let vectors = nested(&vec![0.0; dim], &[(2100, 1.0)], &mut seeded(20));
-    let region = Region::published(Metric::Cosine, &vectors[100..]);
+    let region = coder(Metric::Cosine, &vectors[100..]);
     assert!(region.recall(&vectors[..100]) >= 0.95);
     region.outcome(&vectors[..100], hidden)
 }
@@ -46,39 +49,48 @@ fn behind(hidden: usize, dim: usize) -> Outcome {
 fn a_filter_that_hides_the_hundred_best_hits_keeps_recall() {
     [8, 16, 64, 128, 256, DIM, 384, 768]
         .into_iter()
-        .for_each(|dim| assert_recall(&behind(100, dim)));
+        .for_each(|dim| assert_recall(&behind(Region::published, 100, dim)));
 }
 
 #[test]
 fn hits_behind_a_filter_that_hides_the_best_nearly_tie_with_the_best_that_are_left() {
-    assert_hits_nearly_tie_with_the_best(&behind(500, DIM));
+    assert_hits_nearly_tie_with_the_best(&behind(Region::published, 500, DIM));
+    assert_hits_nearly_tie_with_the_best(&behind(Region::of, 500, DIM));
+}
+
+/// A known bug: see journal/bugs/open-old-codes-behind-hidden-hits.md.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn codes_as_wide_as_earlier_releases_made_keep_recall_behind_a_hundred_hidden_hits() {
+    assert_recall(&behind(Region::of, 100, 384));
 }
 
 /// Queries along ten directions in which the records vary so many times less than in the others.
-fn along_weak_directions(weakness: f32) -> Outcome {
+fn along_weak_directions(coder: Coder, weakness: f32) -> Outcome {
     let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
     vectors[..1500].iter_mut().flat_map(|it| &mut it[10..]).for_each(|value| *value *= weakness);
     vectors[1500..].iter_mut().for_each(|query| query[10..].fill(0.0));
     // Projecting turns the weak directions, so that they lie along none of the dimensions.
     let turned = Region::new(DIM, Metric::Dot);
     let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
-    Region::published(Metric::Cosine, &vectors[..1500]).outcome(&vectors[1500..], 0)
+    coder(Metric::Cosine, &vectors[..1500]).outcome(&vectors[1500..], 0)
 }
 
 #[test]
 fn directions_as_weak_as_a_text_models_weakest_keep_recall() {
-    assert_recall(&along_weak_directions(8.0));
+    assert_recall(&along_weak_directions(Region::published, 8.0));
+    assert_hits_nearly_tie_with_the_best(&along_weak_directions(Region::of, 8.0));
 }
 
-/// A known bug.
+/// A known bug: see journal/bugs/open-very-weak-directions.md.
 #[test]
 #[should_panic(expected = "recall is only")]
 fn directions_that_are_fifty_times_weaker_than_the_rest_keep_recall() {
-    assert_recall(&along_weak_directions(50.0));
+    assert_recall(&along_weak_directions(Region::published, 50.0));
 }
 
 /// A record's category is this `share` of its length.
-fn with_a_category(metric: Metric, share: f32, query_weight: f32) -> Outcome {
+fn with_a_category(coder: Coder, metric: Metric, share: f32, query_weight: f32) -> Outcome {
     let mut vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(21));
     let length = vectors[0].iter().map(|value| value * value).sum::<f32>().sqrt();
     for (row, vector) in vectors.iter_mut().enumerate() {
@@ -86,16 +98,17 @@ fn with_a_category(metric: Metric, share: f32, query_weight: f32) -> Outcome {
         vector[..8].fill(0.0);
         vector[row % 8] = weight * length;
     }
-    Region::published(metric, &vectors[100..]).outcome(&vectors[..100], 0)
+    coder(metric, &vectors[100..]).outcome(&vectors[..100], 0)
 }
 
 #[test]
 fn a_heavily_weighted_category_keeps_recall() {
     for metric in [Metric::Dot, Metric::Cosine, Metric::L2] {
         for (share, query_weight) in [(1.0, 20.0), (1.0, 100.0), (0.4, 20.0)] {
-            assert_recall(&with_a_category(metric, share, query_weight));
+            assert_recall(&with_a_category(Region::published, metric, share, query_weight));
         }
     }
+    assert_hits_nearly_tie_with_the_best(&with_a_category(Region::of, Metric::Dot, 1.0, 20.0));
 }
 
 #[test]
@@ -128,11 +141,18 @@ fn bursts_with_an_outstanding_dimension_keep_recall() {
     }
 }
 
-/// A known bug: its dimension doesn't stand out among the others.
 #[test]
-#[should_panic(expected = "recall is only")]
 fn a_heavily_weighted_category_that_is_faint_in_the_records_keeps_recall() {
-    assert_recall(&with_a_category(Metric::Dot, 0.1, 100.0));
+    let trickled: Coder = |metric, vectors| {
+        let mut region = Region::published(metric, &vectors[..5]);
+        vectors[5..].chunks(5).for_each(|few| region.add(few));
+        region
+    };
+    for coder in [Region::published, trickled] {
+        for metric in [Metric::Dot, Metric::Cosine, Metric::L2] {
+            assert_recall(&with_a_category(coder, metric, 0.1, 100.0));
+        }
+    }
 }
 
 #[test]
@@ -146,6 +166,15 @@ fn a_mean_of_thousands_of_unit_vectors_keeps_recall() {
     let mean = |_| kmeans::mean(vectors.sample(&mut random, 5000).map(Vec::as_slice));
     let queries = Vec::from_iter((0..50).map(mean));
     assert_recall(&Region::published(Metric::L2, &vectors).outcome(&queries, 0));
+    assert_hits_nearly_tie_with_the_best(&Region::of(Metric::L2, &vectors).outcome(&queries, 0));
+}
+
+#[test]
+fn hits_among_lone_near_duplicates_in_many_regions_nearly_tie_with_the_best() {
+    for distance in [0.02, 0.002] {
+        let (whole, queries) = over_regions(0, 16, 1, distance);
+        assert_hits_nearly_tie_with_the_best(&whole.outcome(&queries, 0));
+    }
 }
 
 #[test]
@@ -154,7 +183,7 @@ fn lone_near_duplicates_in_many_regions_keep_recall() {
     assert_recall(&whole.outcome(&queries, 0));
 }
 
-/// A known bug: no region's encoder sees the others' records.
+/// A known bug: see journal/bugs/open-duplicates-in-many-regions.md.
 #[test]
 #[should_panic(expected = "recall is only")]
 fn lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall() {

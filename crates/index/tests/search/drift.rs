@@ -42,9 +42,11 @@ fn new_topics_do_not_widen_the_leaves_of_old_ones() {
         let mut model = settled(&mut source, metric, DIM, 0.4);
         let topics = source.blob(15, DIM);
         source.around(&topics, 900, 0.4).chunks(batch).for_each(|rows| model.add(rows));
+        let queries = source.around(&Source::new().blob(100, DIM), 100, 0.4);
+        let (_, scanned) = model.measure(&queries, 10);
+        assert!(scanned < 6000, "{metric}: {scanned}");
         model.reopen();
-        let old = Source::new().blob(100, DIM);
-        assert!(model.assert_recall(&source.around(&old, 100, 0.4)) < 6000, "{metric}");
+        assert!(model.assert_recall(&queries) < 6000, "{metric}");
     }
 }
 

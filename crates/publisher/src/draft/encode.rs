@@ -339,7 +339,7 @@ mod tests {
         let code = &encode_group(&anchors, 0, &[], &[1.0; 64]).codes[0];
         for (count, kept) in [(20_000, 20_000), (700_000, 32_000)] {
             let rivals = likely_rivals(&anchors, &vec![&code[..]; count], &[2.0; 64], most);
-            assert!(rivals.len() == kept && rivals[kept - 1] >= count - 2 * count / kept - 1);
+            assert_eq!((rivals.len(), rivals.last()), (kept, Some(&(count - 1))));
         }
     }
 }

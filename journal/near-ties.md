@@ -138,7 +138,7 @@ One bit would not do for 2M texts, which lost 0.15 behind 100 hidden hits. Two s
 Among 100,000 Gaussian records behind 100 hidden hits, 8 dimensions got 0.971 without the bits, 16 got 0.956 and 32 got 0.922. So vectors of under 12 do without.
 
 **An outstanding dimension.** If one of a vector's values is six times the root mean square of the others, the encoder moves a few levels to remove the error along that axis, as it does to keep a length. That takes no bytes, and serves up to four such values.
-A weight of 100 went from 0.79 to 0.99 on generated data.
+A weight of 100 went from 0.79 to 0.99 on generated data. [A faint category](bugs/faint-category-lost-recall.md) is kept likewise.
 
 On a real node and tablet, the smaller region got 0.973 behind 100 hidden hits, 0.969 along the weakest directions, and 0.986 with a weight of 100. Tablets of 0.2.0 and 0.3.0 got the same, to within 0.001.
 
@@ -149,5 +149,4 @@ On a real node and tablet, the smaller region got 0.973 behind 100 hidden hits, 
 | Kind | Recall | With three spare bits | Why more wasn't done |
 | --- | ---: | ---: | --- |
 | Directions that are fifty times weaker than the rest | 0.87 | 0.92 | They need the region's weakest directions in the encoder, or a probe that downloads old regions again. |
-| A weight of 100 on a category that is a tenth of a record's length | under 0.95 | not tried | One vector doesn't show which of its dimensions that is. |
 | One duplicate in each of 16 regions, at a cosine of 0.999996 | 0.77 | 0.84 | No encoder sees the other regions, and without that each halving of the distance costs every record a bit. |

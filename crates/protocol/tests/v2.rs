@@ -6,7 +6,7 @@ use cellsync_protocol::v2::{
     Write, WriteId,
 };
 use cellsync_protocol::{
-    self as format_1, Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, StreamId, WireError,
+    self as format_1, Collection, Dtype, Kind, MAX_FRAME_WRITES, PackedVectors, StreamId, WireError,
 };
 use minicbor::{Decode, Encode};
 use proptest::prelude::*;
@@ -124,4 +124,28 @@ fn a_vector_hashes_as_it_is_uploaded() {
     assert_ne!(VectorHash::of(&vector, Dtype::F32), VectorHash::of(&near, Dtype::F32));
     let uploaded = PackedVectors::pack(&vector, Dtype::F16).unpack(2, Dtype::F16).unwrap();
     assert_eq!(VectorHash::of(&vector, Dtype::F16), VectorHash::of(&uploaded, Dtype::F16));
+}
+
+#[test]
+fn only_a_vector_that_half_precision_would_blur_arrives_whole_and_bad_remainders_do_no_harm() {
+    let (metric, model) = Default::default();
+    let collection = Collection { id: 1, dim: 4, metric, model, dtype: Dtype::F16 };
+    let usual = [0.1, -0.7, 0.3, 0.9];
+    let blurred = [300.01, 299.93, 300.2, 300.07, 1e-7, -3e-7, 2e-9, 0.0];
+    let values = [&usual[..], &blurred].concat();
+    let packed = PackedVectors::pack_captures(&values, &collection);
+    let expected = [&Dtype::F16.round(&usual)[..], &blurred].concat();
+    assert_eq!(packed.unpack(12, Dtype::F16).unwrap(), expected);
+    let plain = PackedVectors::pack_tightly(&usual, Dtype::F16);
+    assert_eq!(PackedVectors::pack_captures(&usual, &collection), plain);
+
+    let bytes = postcard::to_stdvec(&packed).unwrap();
+    let header = bytes.windows(4).position(|it| it == [0x50, 0x2a, 0x4d, 0x18]).unwrap();
+    for bit in 0..8 * usize::from(bytes[header + 4]) {
+        let mut bytes = bytes.clone();
+        bytes[header + 8 + bit / 8] ^= 1 << (bit % 8);
+        let packed: PackedVectors = postcard::from_bytes(&bytes).unwrap();
+        let unpacked = packed.unpack(12, Dtype::F16).unwrap();
+        assert_eq!(Dtype::F16.round(&unpacked), Dtype::F16.round(&values));
+    }
 }

@@ -223,7 +223,8 @@ fn first_refusal(device: &str, frame: &Frame, limits: &Limits<'_>) -> Result<Opt
         check_id(&capture_id(device, &write.key))?;
         let Some(payload) = &write.payload else { return Ok(()) };
         check_payload(payload)?;
-        Ok(limits.space.check(vectors.next().expect("each add has a vector"))?)
+        // A node of an earlier release reads the vector without its remainders.
+        limits.collection.dtype.check(limits.space, vectors.next().expect("each add has a vector"))
     };
     Ok((frame.first.seq..).zip(&frame.writes).find_map(|(seq, write)| {
         let reason = match write.time > limits.highest_time {

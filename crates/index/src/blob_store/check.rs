@@ -1,10 +1,10 @@
 //! Checking a blob as searches read it, so that damage can't hide a record from them.
 //!
-//! A mapped page may be evicted, and come back wrong with no error. So a check soon lapses.
+//! A mapped page may be evicted, and come back wrong with no error. So a search relies on no earlier
+//! check of the bytes that it reads, but only of the rest of their shard.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use cellsync_host::{fetch, unreadable_pages};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,12 +13,10 @@ use super::FETCH_BYTES;
 
 /// The bits of a [`Check`] that say under which [`Trust`] it last passed. The rest are a checksum's.
 const PASSED: u32 = 0xff;
-/// The longest that a check holds.
-const LIFE_MS: u64 = 2000;
 
 /// Which earlier checks a search relies on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Trust(Option<u64>);
+pub(crate) struct Trust(Option<usize>);
 
 impl Trust {
     pub const NONE: Trust = Trust(None);
@@ -30,20 +28,13 @@ impl Trust {
 
     /// Those since a count of lost pages last changed.
     pub fn after(lost_pages: usize) -> Trust {
-        Trust(Some(lost_pages as u64 * LIFE_MS))
+        Trust(Some(lost_pages))
     }
 
-    /// Of those, only the ones that were made shortly before this `time`.
-    pub fn at(self, time: Duration) -> Trust {
-        Trust(self.0.map(|ms| ms + time.as_millis() as u64))
-    }
-
-    /// What a [`Check`] in this `state` has if it has passed. Each lapses at moments of its own, so
-    /// that no search of a busy tablet has to make them all.
+    /// What a [`Check`] has if it has passed.
     #[inline]
-    fn mark(self, state: u32) -> Option<u32> {
-        let period = (self.0? + u64::from(state >> PASSED.count_ones())) / LIFE_MS;
-        Some(1 + (period % u64::from(PASSED)) as u32)
+    fn mark(self) -> Option<u32> {
+        Some(1 + (self.0? % PASSED as usize) as u32)
     }
 }
 
@@ -65,7 +56,7 @@ impl Check {
     #[inline]
     pub fn has_passed(&self, trust: Trust) -> bool {
         let state = self.0.load(Relaxed);
-        trust.mark(state) == Some(state & PASSED)
+        trust.mark() == Some(state & PASSED)
     }
 
     /// Whether the blob's `bytes` are intact. It reads them unless it may `trust` an earlier check.
@@ -76,11 +67,11 @@ impl Check {
         }
         let state = self.0.load(Relaxed);
         // A search asks for a leaf's pages itself, but only for a few of a shard's.
-        if trust != Trust::NONE && bytes.len() >= 16 * FETCH_BYTES {
+        if bytes.len() >= 16 * FETCH_BYTES {
             fetch(bytes);
         }
         let is_intact = xxh3_64(bytes) as u32 & !PASSED == state & !PASSED;
-        if let Some(mark) = trust.mark(state) {
+        if let Some(mark) = trust.mark() {
             self.0.store(state & !PASSED | if is_intact { mark } else { 0 }, Relaxed);
         }
         is_intact

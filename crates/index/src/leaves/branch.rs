@@ -85,7 +85,7 @@ impl Leaf {
         let space = records.anchors().space();
         let [base, delta] = self.lists(space.width()).map(|list| list.radius(space));
         // The check comes last, since a page may fail as it is read.
-        let is_intact = self.is_intact(records.trust());
+        let is_intact = self.is_intact(Trust::NONE);
         if is_intact {
             self.radius.0.store(base.max(delta).to_bits(), Relaxed);
         }

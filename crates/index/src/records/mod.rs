@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Space};
-use cellsync_host::{Instant, Paging};
+use cellsync_host::Paging;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -85,7 +85,6 @@ pub(crate) struct Records {
     are_codes_on_disk: Arc<AtomicBool>,
     /// See [`crate::Snapshot::distrusted`].
     pub is_distrusted: bool,
-    loaded_at: Instant,
     /// See [`crate::Snapshot::hides_unread_records`].
     pub hides_unread: bool,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
@@ -128,7 +127,6 @@ impl Records {
             page_watch: store.page_watch(),
             are_codes_on_disk: store.are_codes_on_disk(),
             is_distrusted: false,
-            loaded_at: Instant::now(),
             hides_unread: false,
             anchors_swept_at: head.anchors_swept_at,
         };
@@ -207,13 +205,8 @@ impl Records {
         }
     }
 
-    /// Which earlier checks of the leaves and columns a search may rely on.
+    /// Which earlier checks of whole blobs hold. A search checks the parts that it reads all the same.
     pub fn trust(&self) -> Trust {
-        self.lasting_trust().at(self.loaded_at.elapsed())
-    }
-
-    /// The same for whole shards, whose columns are checked again as they are read.
-    fn lasting_trust(&self) -> Trust {
         if self.is_distrusted { Trust::NONE } else { Trust::after(self.page_watch.count()) }
     }
 

@@ -15,6 +15,8 @@ use crate::leaves::{Leaf, LeafPosition};
 
 /// How many leaves lie between the one whose rows are tested and the one whose rows are fetched.
 const LEAVES_AHEAD: usize = 1;
+/// So many leaves fit a core's own cache.
+const CHECKED_TOGETHER: usize = 16;
 
 /// The time that testing a row takes, and that scoring a match does, as multiples of the time to scan a code.
 const ROW_COST: f32 = 0.15;
@@ -47,6 +49,13 @@ pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f3
 
 /// Scans the primary copies of the selected rows in some leaves.
 pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
+    for some in leaves.chunks(CHECKED_TOGETHER) {
+        scan_unchecked(scope, some, limit, harvest);
+        scope.check(some);
+    }
+}
+
+fn scan_unchecked(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
     let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
     let matching = matching_lists(scope, leaves, &mut lanes);
     let mut scratch = vec![0.0; query.width()];

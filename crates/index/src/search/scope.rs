@@ -8,6 +8,7 @@ use cellsync_kernels::prefetch;
 use super::Part;
 use super::lookahead::Lookahead;
 use super::traffic::{Stage, Traffic};
+use crate::blob_store::Trust;
 use crate::filter::Selection;
 use crate::leaves::{Leaf, LeafPosition, PreparedQuery};
 
@@ -47,16 +48,18 @@ impl<'a> Scope<'a> {
         self.has_met_damage.store(true, Ordering::Relaxed);
     }
 
-    /// The leaves at some `positions`, each loaded well before its turn, and checked.
+    /// The leaves at some `positions`, each loaded well before its turn.
     #[inline]
     pub fn leaves(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
-        let trust = self.part.records.trust();
-        Lookahead::new(self.unchecked(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
-            .inspect(move |leaf| {
-                if !leaf.is_intact(trust) {
-                    self.note_damage();
-                }
-            })
+        Lookahead::new(self.at(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
+    }
+
+    /// Checks leaves that have just been read. That covers a page that went bad meanwhile, and finds
+    /// them in the processor's cache.
+    pub fn check(&self, positions: &[LeafPosition]) {
+        if !self.at(positions).all(|leaf| leaf.is_intact(Trust::NONE)) {
+            self.note_damage();
+        }
     }
 
     /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.
@@ -76,12 +79,12 @@ impl<'a> Scope<'a> {
 
     /// Asks the disk for some leaves.
     pub fn fetch(&self, positions: &[LeafPosition]) {
-        let blobs = self.unchecked(positions).flat_map(|leaf| &leaf.blobs);
+        let blobs = self.at(positions).flat_map(|leaf| &leaf.blobs);
         fetch_all(blobs.map(|blob| &blob[..]), 0);
     }
 
     #[inline]
-    fn unchecked(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
+    fn at(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
         positions.iter().map(|&position| self.leaf(position))
     }
 }

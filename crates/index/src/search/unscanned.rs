@@ -6,6 +6,7 @@ use super::RESIDENT_ROWS;
 use super::rerank::keep;
 use super::scope::Scope;
 use super::workers::Workers;
+use crate::blob_store::Trust;
 use crate::leaves::{Branch, LeafPosition};
 
 /// How many centroids are being fetched while one is measured.
@@ -68,9 +69,6 @@ impl Unscanned {
 fn measure_branch(scope: &Scope<'_>, at: u32) -> Vec<Measured> {
     let (query, records) = (scope.query, scope.part.records);
     let branch = &scope.part.branches[at as usize];
-    if !branch.is_intact(records.trust()) {
-        scope.note_damage();
-    }
     let leaves = (0..).map(|leaf| LeafPosition { branch: at, leaf }).zip(&branch.leaves);
     let unread = leaves.clone().filter(|(_, leaf)| leaf.radius().is_none());
     let unread = Vec::from_iter(unread.map(|(position, _)| position));
@@ -81,11 +79,15 @@ fn measure_branch(scope: &Scope<'_>, at: u32) -> Vec<Measured> {
         scope.note_damage();
     }
     scope.count_measured(branch.leaves.len());
-    Vec::from_iter(leaves.map(|(position, leaf)| {
+    let measured = Vec::from_iter(leaves.map(|(position, leaf)| {
         let later = branch.leaves.get(position.leaf as usize + CENTROIDS_AHEAD);
         later.inspect(|later| prefetch(&later.centroid.coordinates));
         let distance = query.distance(&leaf.centroid);
         let bound = |radius| query.least_distance(&leaf.centroid.shape, distance, radius);
         Measured { position, distance, bound: leaf.radius().map_or(f32::NEG_INFINITY, bound) }
-    }))
+    }));
+    if !branch.is_intact(Trust::NONE) {
+        scope.note_damage();
+    }
+    measured
 }

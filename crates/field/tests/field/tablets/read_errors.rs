@@ -128,9 +128,7 @@ async fn bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later(
     change_bytes_and_ask_after(2 * SECOND).await;
 }
 
-/// See journal/bugs/checks-never-lapsed.md.
 #[tokio::test(start_paused = true)]
-#[should_panic = "a wrong answer"]
 async fn bytes_that_change_just_after_their_check_give_no_wrong_answer() {
     change_bytes_and_ask_after(Duration::ZERO).await;
 }

@@ -40,7 +40,7 @@ impl ShardChecks {
     }
 
     /// Whether all is intact that a reader of `fields` reads.
-    pub fn pass(&self, shard: &Shard, fields: &[&str], of_whole: Trust, of_parts: Trust) -> bool {
+    pub fn pass(&self, shard: &Shard, fields: &[&str], of_whole: Trust) -> bool {
         if self.bytes.len() < ALWAYS_CHECKED_BYTES || of_whole == Trust::NONE {
             return self.whole.passes(&self.bytes, Trust::NONE);
         }
@@ -49,7 +49,7 @@ impl ShardChecks {
                 let (parts, field) = (self.parts(shard), xxh3_64(field.as_bytes()));
                 let rest = parts[parts.partition_point(|part| part.field < field)..].iter();
                 rest.take_while(|part| part.field == field)
-                    .all(|part| part.check.passes(&self.bytes[part.range.clone()], of_parts))
+                    .all(|part| part.check.passes(&self.bytes[part.range.clone()], Trust::NONE))
             })
     }
 

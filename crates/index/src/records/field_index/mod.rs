@@ -98,7 +98,7 @@ impl Records {
     /// Whether a search may go by these `fields` of a shard. If not, the damage is noted.
     pub fn is_shard_intact(&self, shard: &Shard, fields: &[&str]) -> bool {
         let checks = &self.field_index.checks[&shard.rows().start];
-        let is_intact = checks.pass(shard, fields, self.lasting_trust(), self.trust());
+        let is_intact = checks.pass(shard, fields, self.trust());
         if !is_intact {
             self.note_damage();
         }
@@ -107,8 +107,7 @@ impl Records {
 
     /// A long shard that [`Records::is_shard_intact`] would have to read.
     pub fn unchecked_shard(&self) -> Option<&Shard> {
-        self.shards()
-            .find(|it| self.field_index.checks[&it.rows().start].is_due(self.lasting_trust()))
+        self.shards().find(|it| self.field_index.checks[&it.rows().start].is_due(self.trust()))
     }
 
     /// The unchecked bytes of a shard's word index.

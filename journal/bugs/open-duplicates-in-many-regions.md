@@ -1,0 +1,18 @@
+# Recall is low among all but equal records in many regions
+
+**Found by** a review of the fixes for [near-duplicates](near-duplicates-in-several-indexes.md).
+
+**How it shows.** Each of a tablet's 16 regions has one variant of a thing, at a cosine of 0.999996 from the others. Recall is 0.77. Every hit is a variant of the right thing, and the worst is at most 0.0000007 behind the true tenth.
+
+**Cause.** A region's encoder sees only its own records, among which the variant looks like any other. So it gets an ordinary code.
+
+**What was tried.** As nothing in its region marks such a record, all records need the bits. These were measured on the test's data.
+
+| Spare bits | 2, as now | 3 | 4 | 5 | 6, the widest code |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Recall | 0.772 | 0.843 | 0.911 | 0.953 | 0.974 |
+
+Three more would add 144 bytes to each insert and 288 MB to a full tablet, and closer variants would still fail. The real fix is to encode with sight of the other regions.
+A reassignment would then make tablets download finer codes for regions that they already hold. [The design note](../near-ties.md#near-duplicates-coding-with-sight-of-other-regions) has its other costs.
+
+**Test.** `lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall` is expected to fail.

@@ -1,0 +1,12 @@
+# Half precision loses vectors whose dimensions have different large offsets
+
+**Found by** a review of [the fix for a common offset](half-precision-with-a-large-offset.md).
+
+**How it shows.** With `dtype: f16`, l2, and values of 300 ± 0.05 in some dimensions and −300 ± 0.05 in the others, shared captures aren't found by their own vectors.
+
+**Cause.** The captures differ by less than half precision's steps, and the upload is the cloud's only original.
+
+**What was tried.** Sending a blurred vector whole mends what one vector can show. This one looks like any vector of signs, and only its neighbours show how many bits it needs.
+Comparing it with the others in its frame would miss captures that are sent one at a time, and a resend could give other bits than the first upload. Sending every vector whole is `dtype: f32`, which is the default.
+
+**Test.** `shared_captures_with_an_offset_for_each_dimension_are_found_in_half_precision` is expected to fail.

@@ -1,0 +1,13 @@
+# Codes from before 0.4.0 lose recall behind a hundred hidden hits
+
+**Found by** a review of the fixes of [near-ties](../near-ties.md#paying-for-the-kinds-that-can-be-mended).
+
+**How it shows.** If a filter hides a query's hundred best hits, records that an earlier release coded get a recall of 0.85 on 2M real texts, and 0.88 on the test's data.
+
+**Cause.** Their codes lack the two spare bits that new ones get.
+
+**Why no upgrade can fix it.** The test scores every code, so the loss is in the codes and not in the search. The missing bits are in the cloud's originals alone, and a tablet searches offline.
+So any fix downloads them. That is at least 96 bytes a record, or 192 MB and over two hours for a full tablet at 200 kbit/s. No format can refine a code in place, so today it would be the whole region.
+An upgrade may not make the fleet do that. An operator can do it for one region at a time, by [importing it again](../../docs/codes.md#codes-of-earlier-releases).
+
+**Test.** `codes_as_wide_as_earlier_releases_made_keep_recall_behind_a_hundred_hidden_hits` is expected to fail.

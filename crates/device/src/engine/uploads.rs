@@ -88,7 +88,7 @@ fn make_frame(
         };
         (run.iter().map_while(delete).collect(), Vec::new())
     };
-    let vectors = PackedVectors::pack_tightly(&values, context.collection.dtype);
+    let vectors = PackedVectors::pack_captures(&values, &context.collection);
     Ok((!writes.is_empty()).then_some(Frame { first, scope, writes, vectors }))
 }
 

@@ -67,6 +67,16 @@ pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
         && !later().is_some_and(|it| it.starts_with(is_digit))
 }
 
+/// Whether the character at byte `at` starts a fraction that lacks its zero, as in `.5 mm` but not in `No.5`.
+pub(super) fn is_leading_point(text: &str, at: usize) -> bool {
+    let Some(after) = text.get(at..).and_then(|rest| rest.strip_prefix('.')) else { return false };
+    let later = after.trim_start_matches(is_digit).strip_prefix('.');
+    let may_lead = |it: char| it.is_whitespace() || "([=<>≤≥~±+-−–$€£".contains(it);
+    text[..at].chars().next_back().is_none_or(may_lead)
+        && after.starts_with(is_digit)
+        && !later.is_some_and(|it| it.starts_with(is_digit))
+}
+
 /// Whether `word` says something of the numbers after `lead`, as in `pole 98,101 replaced` and
 /// `poles 98,101 need paint`, and is not what they measure or count.
 fn is_predicate(lead: &str, word: &str) -> bool {
@@ -149,6 +159,12 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         parting.extend(may_part.then_some(at));
         grouping.extend(matches!((point, digits, decimals), (",", ..=3, 3)).then_some(at));
     }
+    // As in `pole .7613`, where a full stop has strayed to a code.
+    let starts_code =
+        |at: usize| text[at + 1..].chars().take_while(|&it| is_digit(it)).count() >= 4;
+    let stops = text.match_indices('.').map(|(at, _)| at);
+    parting.extend(stops.filter(|&at| is_leading_point(text, at) && starts_code(at)));
+    parting.sort_unstable();
     grouping.sort_unstable();
     let edits =
         [(grouping, ""), (parting, " ")].into_iter().filter(|(points, _)| !points.is_empty());

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use super::decimals::{is_decimal_point, other_readings};
+use super::decimals::{is_decimal_point, is_leading_point, other_readings};
 use super::fold::{Class, Gap, ZERO_WIDTH_SPACE, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
@@ -80,6 +80,13 @@ impl Split {
                     if gap != Gap::None || class == Class::Unspaced {
                         self.merge_turns(unbroken_from);
                         unbroken_from = self.pieces.len() + usize::from(class == Class::Unspaced);
+                    }
+                    let before =
+                        (text.len() - rest.len()).checked_sub(1).filter(|_| class == Class::Digit);
+                    if let Some(point) = before.filter(|&at| is_leading_point(text, at)) {
+                        self.take_piece("0", class, std::mem::replace(&mut gap, Gap::None));
+                        rest = self.take_decimals(&text[point..]);
+                        continue;
                     }
                     rest = self.take_piece(rest, class, std::mem::replace(&mut gap, Gap::None));
                     if class == Class::Digit && is_decimal_point(text, text.len() - rest.len()) {

@@ -392,6 +392,17 @@ fn a_decimal_point_is_not_ignored() {
 }
 
 #[test]
+fn a_fraction_is_the_same_without_its_zero() {
+    for note in [".5 mm", "gap .5 mm", "gap=.5 mm", "(.5mm)", "0.5 mm"] {
+        assert_matches(note, &[".5 mm", "0.5mm", "0,5"], &["5 mm", "5"]);
+    }
+    for note in ["gap 5 mm", "No.5", "wait...5"] {
+        assert_matches(note, &["5"], &[".5"]);
+    }
+    assert_matches("see pole .7613", &["7613", "0.7613"], &[]);
+}
+
+#[test]
 fn the_case_of_a_payload_does_not_change_its_score() {
     let index = notes(&["ARR 7614 IN 1987", "arr 7614 in 1987", "ARR-7615"]);
     for (text, bonus) in [("arr7614", 16.0), ("in1987", 0.0)] {

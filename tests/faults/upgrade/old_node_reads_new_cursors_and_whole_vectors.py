@@ -23,6 +23,7 @@ def main(rig, _):
         node.kill()
         old.kill()
         server.start()
+        rig.env["CELLSYNC_URL"] = server.url
         return server
 
     request, shown = {"vector": vectors(1)[0].tolist(), "k": 10}, []

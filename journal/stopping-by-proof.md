@@ -40,6 +40,7 @@ Calibration now chooses only the margin of the one-bit estimates.
 
 No constant was fitted to any seed of [the mixtures](../docs/recall.md#mixtures). Of 36 mixtures of 3,000 to 100,000 rows, the old rule failed three: two kinds got 0.81 and 0.90, and one row wasn't found by its own vector.
 The new rule's worst kind got 0.990, and it lost no row. Three mixtures of 700,000 rows and one of 2M got 0.993 or more.
+All three sweeps ran again at commit 7f1bed1c, after the codes had changed. The worst kind got 0.988, and no row was lost.
 
 The texts here are 2M passages by MiniLM, with its weights quantized to int8. Held-out passages went from 0.984 to 0.989, and random directions from 0.956 to 0.959.
 

@@ -6,16 +6,23 @@
 
 **Cause.** A check that had passed held for good, though the system may evict a mapped page and read it again.
 
-**Fix.** A check holds for at most two seconds. Each lapses at moments of its own, so a busy tablet's searches share the work. A shard is still read whole only once. That gives a checksum for each of its columns, and later filters check just the columns that they read.
+**Fix.** Every search checks the leaves, branches and filter columns that it reads. It checks leaves and branches after reading them, so a page that goes bad meanwhile is caught too.
+A shard is still read whole only once. That gives a checksum for each of its columns, which a filter checks just before it reads one. So a column's page would have to leave memory and come back wrong within one search.
 
-A check on every search, as a node makes, would hash 40 MB for each hard query of a busy tablet, and still leave the time between check and read. Checking in the background can't protect the search that itself loads the bad page.
-What remains is a page that is read, evicted and read again wrongly within those two seconds. A mark has eight bits, so one that is a multiple of 510 s old also holds, for as long.
+**Test.** `bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later`, `bytes_that_change_just_after_their_check_give_no_wrong_answer`, and `tests/faults/index/bits_that_flip_after_their_check_hide_records.py`.
 
-**Test.** `bytes_that_change_after_their_check_give_no_wrong_answer_seconds_later`, and `tests/faults/index/bits_that_flip_after_their_check_hide_records.py`. `bytes_that_change_just_after_their_check_give_no_wrong_answer` shows what remains, and is expected to fail.
+**Cost.** `search_bench` ran three times in turn for each commit, on four cores of an idle EPYC VM. It had 300 queries with no pause, each of which scanned all of 2M synthetic vectors of 384 values. Recall was 0.989 for both.
 
-**Cost.** A search after a pause hashes every leaf and column that it reads, which is about 40 MB for a hard query of 2,000,000 records. A busy tablet of that size hashes at most 110 MB of leaves a second.
+| Checks | p50, ms | p99, ms |
+| --- | ---: | ---: |
+| Hold for two seconds (69dfec17) | 4.1 to 4.4 | 4.8 to 5.3 |
+| On every search (5e43c4c2) | 6.2 to 6.7 | 8.2 to 9.6 |
 
-These are `took_us` of 500,000 synthetic vectors of 256 values, in ms. Development builds from before and after the fix took the same queries in turn, in one run. The machine had four times as much work as cores, so the tails are mostly waits.
+It wasn't measured on ARM, with a filter, or during a shift change. A search after a pause paid for these checks already.
+
+**The first fix** let a check hold for two seconds, to spare a busy tablet that cost. Bytes that went bad within those still gave wrong answers.
+
+These are `took_us` of 500,000 synthetic vectors of 256 values, in ms. Development builds from before and after that fix took the same queries in turn, in one run. The machine had four times as much work as cores, so the tails are mostly waits.
 
 | Searches | Before: p50, p90, p99 | After |
 | --- | --- | --- |

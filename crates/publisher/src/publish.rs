@@ -124,7 +124,7 @@ impl Publication {
     pub async fn publish(&self, history: &dyn History, goal: Goal) -> Result<Published> {
         let outcome = self.watched(|| self.publish_and_repair(history, goal)).await;
         self.is_stopped.store(matches!(outcome, Err(Error::Damaged(_))), Relaxed);
-        let has_failed = matches!(outcome, Err(Error::Unavailable(_)));
+        let has_failed = matches!(outcome, Err(Error::Unavailable(_) | Error::Contended(_)));
         *self.stall.lock() = has_failed.then(|| Stall::Failed(Instant::now()));
         outcome
     }

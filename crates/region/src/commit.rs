@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use cellsync_admin::{Action, RegionSettings};
 use cellsync_protocol::v2::ROUND_INTERVAL;
-use cellsync_store::Result;
 use cellsync_store::context::stopped;
 use cellsync_store::log::{ATTEMPTS, Body, State};
+use cellsync_store::{Result, catch_panic};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -121,7 +121,7 @@ impl Region {
     async fn commit_until_idle(self: Arc<Self>) {
         while let Some(mut group) = self.next_group().await {
             let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
-            let committed = self.commit(&mut group, recent.and(self.log.seen())).await;
+            let committed = catch_panic(self.commit(&mut group, recent.and(self.log.seen()))).await;
             self.queue.lock().chosen_slot = None;
             let replies = group.into_iter().map(|(_, reply)| reply);
             match committed {

@@ -2,7 +2,7 @@
 //!
 //! Reads wait for a rollback once it is logged, and a log of many small slots takes long to read again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::Region;
 use crate::history::Commit;
 
-/// Later commits are read again.
+/// Beyond this the largest commits are read again, which takes the fewest calls of the store.
 const MOST_BYTES: u64 = 64 << 20;
 
 /// Commits that have been [replayed](crate::Replay) since it was made.
@@ -24,6 +24,8 @@ pub struct KeptCommits {
 struct Kept {
     /// By slot, each with the bytes that it counts for in a batch.
     commits: BTreeMap<u64, (Commit, u64)>,
+    /// The memory that each takes, and its slot.
+    by_size: BinaryHeap<(u64, u64)>,
     memory_bytes: u64,
 }
 
@@ -34,9 +36,15 @@ impl KeptCommits {
 
     pub(super) fn offer(&self, commit: &Commit, batch_bytes: u64, memory_bytes: u64) {
         let mut kept = self.kept.lock();
-        if kept.memory_bytes + memory_bytes <= MOST_BYTES {
+        if kept.commits.insert(commit.slot, (commit.clone(), batch_bytes)).is_none() {
             kept.memory_bytes += memory_bytes;
-            kept.commits.insert(commit.slot, (commit.clone(), batch_bytes));
+            kept.by_size.push((memory_bytes, commit.slot));
+        }
+        while kept.memory_bytes > MOST_BYTES
+            && let Some((bytes, slot)) = kept.by_size.pop()
+        {
+            kept.memory_bytes -= bytes;
+            kept.commits.remove(&slot);
         }
     }
 }

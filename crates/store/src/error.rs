@@ -1,10 +1,15 @@
 //! What can go wrong on a node.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::codes;
 use cellsync_server::ApiError;
+use futures::FutureExt;
 use http::StatusCode;
+
+/// The code of an answer that reports [`Error::Contended`].
+pub const CONTENDED: &str = "contended";
 
 /// The result of a node's operation.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -30,6 +35,9 @@ pub enum Error {
     /// The node has too much to do, or lost its place. A write's outcome is unknown. Try again.
     #[error("{0}")]
     Unavailable(String),
+    /// Other nodes keep winning the race for a log. A write's outcome is unknown. Try again.
+    #[error("{0}")]
+    Contended(String),
     /// The node has no room for the request now. Nothing has changed. Try again.
     #[error("{0}")]
     Overloaded(String),
@@ -72,6 +80,12 @@ pub fn overtaken(error: Error) -> Error {
     }
 }
 
+/// Turns a panic of `work` into its failure, so that a loop which others rely on outlives a bug.
+pub fn catch_panic<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    let panicked = |_| Err(Error::Unavailable("the node met a bug: see its log".into()));
+    AssertUnwindSafe(work).catch_unwind().map(move |outcome| outcome.unwrap_or_else(panicked))
+}
+
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Error {
         Error::Store(Arc::new(error))
@@ -93,6 +107,7 @@ impl From<Error> for ApiError {
             Error::Overloaded(_) => ApiError::overloaded(error),
             Error::Gone(_) => ApiError::gone(error),
             Error::Unavailable(_) => ApiError::unavailable(error),
+            Error::Contended(_) => ApiError::new(StatusCode::SERVICE_UNAVAILABLE, CONTENDED, error),
             Error::RestoreNeeded(message) => {
                 ApiError::new(StatusCode::SERVICE_UNAVAILABLE, codes::RESTORE_NEEDED, message)
             }

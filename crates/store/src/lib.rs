@@ -20,5 +20,5 @@ pub mod log;
 mod store;
 
 pub use cache::Cache;
-pub use error::{Error, Result, overtaken};
+pub use error::{CONTENDED, Error, Result, catch_panic, overtaken};
 pub use store::*;

@@ -4,6 +4,9 @@
 //! delayed, again and again. A node that is slow or stuck delays only the messages sent to it. A ping
 //! with no answer counts for nothing, since its node may be gone. Nor does the time for which either
 //! node wasn't running. See journal/a-full-network.md.
+//!
+//! Delays to one node don't show whose link is full. So with only one other node, the store is the
+//! second witness.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,9 +28,11 @@ pub(super) struct UsualRoundTrip(Option<Duration>);
 impl UsualRoundTrip {
     /// Learns from a ping that `took` so long, and says whether it was delayed by more than its nodes `paused`.
     pub fn is_exceeded_by(&mut self, took: Duration, paused: Duration) -> bool {
-        let usual = self.0.map_or(took, |usual| took.min(usual + ROUND_TRIP_DRIFT));
-        self.0 = Some(usual);
-        took >= usual + paused + RETRANSMISSION_TIME
+        took >= self.learn(took) + paused + RETRANSMISSION_TIME
+    }
+
+    pub fn learn(&mut self, took: Duration) -> Duration {
+        *self.0.insert(self.0.map_or(took, |usual| took.min(usual + ROUND_TRIP_DRIFT)))
     }
 }
 
@@ -64,15 +69,27 @@ impl Pauses {
 /// Recent delays of messages to other nodes, and what they show.
 #[derive(Default)]
 pub(super) struct Congestion {
-    /// When each delay was seen, and the key of its node. The oldest is first.
-    delays: VecDeque<(Instant, Digest)>,
+    /// When each delay was seen, and the key of its node, or none for the store. The oldest is first.
+    delays: VecDeque<(Instant, Option<Digest>)>,
+    pub store_round_trip: UsualRoundTrip,
     pub pauses: Pauses,
     pub is_link_full: bool,
 }
 
 impl Congestion {
     pub fn note_delay(&mut self, node: Digest) {
-        self.delays.push_back((Instant::now(), node));
+        self.delays.push_back((Instant::now(), Some(node)));
+    }
+
+    pub fn has_delays_to_nodes(&self) -> bool {
+        self.delays.iter().any(|(_, node)| node.is_some())
+    }
+
+    /// Notes how long a read of next to nothing `took`.
+    pub fn note_store_read(&mut self, took: Duration) {
+        if self.store_round_trip.is_exceeded_by(took, self.pauses.within(took)) {
+            self.delays.push_back((Instant::now(), None));
+        }
     }
 
     /// Judges the link to so many `peers` by the delays of the last `window`.

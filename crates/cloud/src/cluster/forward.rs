@@ -14,7 +14,8 @@ use std::time::Duration;
 use axum::http::{HeaderValue, Request, Response, StatusCode};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
-use cellsync_store::usual_time;
+use cellsync_server::ErrorBody;
+use cellsync_store::{CONTENDED, usual_time};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -117,6 +118,7 @@ impl Cluster {
                 Ok(answer) if answer.status() == StatusCode::UNAUTHORIZED => break,
                 Ok(answer)
                     if answer.status().is_server_error()
+                        && !reports_contention(&answer)
                         && self.has_been_well_for(self.beats(BEATS_OF_SILENCE)) =>
                 {
                     return Forwarded { answer: None, in_doubt: true };
@@ -268,4 +270,9 @@ impl Cluster {
         peer.liveness.lock().answered = Instant::now();
         Ok(response)
     }
+}
+
+/// Whether the writer lost its races for a log, which one more rival would only make worse.
+fn reports_contention(answer: &Response<Bytes>) -> bool {
+    serde_json::from_slice(answer.body()).is_ok_and(|body: ErrorBody| body.error.code == CONTENDED)
 }

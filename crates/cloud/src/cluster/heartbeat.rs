@@ -87,7 +87,21 @@ impl Peer {
 impl Cluster {
     /// Pings the other nodes, and compares this one with them. It never returns.
     pub async fn keep_pinging(&self) {
-        tokio::join!(biased; self.ping_each_beat(), self.keep_fit());
+        tokio::join!(biased; self.ping_each_beat(), self.keep_fit(), self.ping_store_in_doubt());
+    }
+
+    /// Asks the store whose link is full, while messages to the only other node are delayed.
+    async fn ping_store_in_doubt(&self) {
+        loop {
+            sleep(self.beats(1)).await;
+            let has_delays = self.congestion.lock().has_delays_to_nodes();
+            if has_delays && self.nodes_up() == 2 {
+                let asked = Instant::now();
+                if self.store.written_ms(&self.path).await.is_ok() {
+                    self.congestion.lock().note_store_read(asked.elapsed());
+                }
+            }
+        }
     }
 
     /// No silent node holds up the pings of the rest.

@@ -240,7 +240,9 @@ impl Cluster {
             let (info, change) = (self.info.clone(), self.context.host.random());
             let heartbeat =
                 Heartbeat { info, change, format: Format::NEWEST as u8, spares_restores: true };
+            let began = Instant::now();
             self.store.put_value(&self.path, &heartbeat).await?;
+            self.congestion.lock().store_round_trip.learn(began.elapsed());
             self.read_heartbeats(1).await
         };
         let patience = self.beats(2 * BEATS_TO_DEATH);

@@ -1,5 +1,6 @@
 //! Running an admin write once, by the claims and verdicts of [`crate::requests`].
 
+use cellsync_protocol::Digest;
 use cellsync_region::Ticket;
 use cellsync_region::verdicts::{
     Fate, Remembers, answer_lost, before_restore, refused_before, search,
@@ -85,15 +86,20 @@ impl Cloud {
         if let Some(outcome) = claim.answer.as_ref().and_then(|answer| answer.repeat(read)) {
             return outcome;
         }
+        // A verdict has no cause, so that is stored before it, where no later copy replaces it.
+        let refusals = Claims::new(&self.context, scope, Digest::of_value(&(id, "refusal")));
         let earlier = match self.fate(scope, claim.since, &mut ticket).await? {
-            Some(Fate::Refused) => return Err(refused_before()),
+            Some(Fate::Refused) => {
+                let first = refusals.find().await?.and_then(|first| first.answer?.repeat(read));
+                return first.unwrap_or_else(|| Err(refused_before()));
+            }
             Some(Fate::Done(done)) => Some(done),
             None if claim.is_from_lost => return Err(before_restore()),
             None => None,
         };
         let outcome = Box::pin(write(Attempt { ticket, earlier, is_repeatable })).await;
         // A refusal would say that nothing has changed.
-        let outcome = outcome.map_err(|error| match earlier.and(Answer::refusal(&error)) {
+        let mut outcome = outcome.map_err(|error| match earlier.and(Answer::refusal(&error)) {
             Some(_) => answer_lost(error),
             None => error,
         });
@@ -105,10 +111,12 @@ impl Cloud {
             Err(error) => Answer::refusal(error).filter(|_| earlier.is_none()),
         };
         let Some(answer) = answer else { return outcome };
-        if outcome.is_err() {
+        let mut answered = Claim { answer: Some(answer), ..claim };
+        if outcome.is_err() && !matches!(scope, Scope::Unlogged) {
+            answered.answer = refusals.first(answered.clone()).await?.answer;
+            outcome = answered.answer.as_ref().and_then(|it| it.repeat(read)).unwrap_or(outcome);
             self.refuse(scope, ticket).await?;
         }
-        let answered = Claim { answer: Some(answer), ..claim };
         if !matches!(scope, Scope::Unlogged) {
             // Its verdict is enough to keep a repeat from taking effect.
             _ = claims.replace(&answered).await;

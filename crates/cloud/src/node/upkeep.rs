@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_admin::CaptureMode;
+use cellsync_store::catch_panic;
 use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
@@ -183,7 +184,7 @@ impl Cloud {
     ) -> Vec<T> {
         regions.retain(|region| self.cluster.writer(region).is_none());
         let attempts = stream::iter(regions).map(|region| {
-            let outcome = work(region.clone());
+            let outcome = catch_panic(work(region.clone()));
             outcome.inspect_err(move |error| {
                 self.context.metrics.upkeep_failures.inc();
                 tracing::warn!(region, %error, "couldn't {duty}");
@@ -212,7 +213,7 @@ impl Cloud {
         let [phase] = self.context.host.random();
         sleep(pause * u32::from(phase.max(32)) / 256).await;
         loop {
-            if let Err(error) = work().await {
+            if let Err(error) = catch_panic(work()).await {
                 self.context.metrics.upkeep_failures.inc();
                 tracing::warn!(%error, "couldn't {duty}");
             }

@@ -25,6 +25,7 @@ use futures::future::{OptionFuture, join4};
 pub use offline::StoreAt;
 use sockets::{Handshakes, HttpPeers};
 use tls::Identity;
+use tokio::task::JoinHandle;
 use url::Url;
 
 use crate::{Error, Node, NodeParts, Result, Tuning};
@@ -169,18 +170,34 @@ pub async fn serve(
             keep_heap_trimmed(node.clone()),
             renewal,
         ));
-        shutdown.await;
-        background.abort();
-        _ = background.await;
+        let outcome = run_until(shutdown, background).await;
         if !matches!(tokio::time::timeout(LEAVE_PATIENCE, node.leave()).await, Ok(Ok(()))) {
             tracing::warn!("couldn't tell the other nodes of this shutdown");
         }
         handle.graceful_shutdown(Some(GRACE));
-        Ok(())
+        Ok(outcome)
     };
     let served = tokio::try_join!(serving, stopping);
     node.kill();
-    served.map(drop).map_err(unusable)
+    served.map_err(unusable)?.1
+}
+
+/// Ends `background` at the `shutdown`. It fails if that task ends first, as no node may serve without it.
+async fn run_until<T>(
+    shutdown: impl Future<Output = ()>,
+    mut background: JoinHandle<T>,
+) -> Result<()> {
+    tokio::select! {
+        biased;
+        _ = &mut background => {
+            Err(Error::Unavailable("the node stopped, as a bug ended its upkeep: see its log".into()))
+        }
+        () = shutdown => {
+            background.abort();
+            _ = background.await;
+            Ok(())
+        }
+    }
 }
 
 async fn say_if_busy(State(node): State<Node>, mut response: Response) -> Response {
@@ -216,5 +233,17 @@ fn own_url(advertise: Option<String>, address: SocketAddr, secure: bool) -> Resu
         _ => Err(Error::Invalid(format!(
             "the node's URL is {text}, but must be {scheme}://HOST:PORT"
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_stops_with_an_error_once_its_upkeep_has_panicked() {
+        let shutdown = || tokio::time::sleep(GRACE);
+        assert!(run_until(shutdown(), tokio::spawn(async { panic!("a bug") })).await.is_err());
+        assert!(run_until(shutdown(), tokio::spawn(std::future::pending::<()>())).await.is_ok());
     }
 }

@@ -3,6 +3,7 @@
 mod every_call;
 mod false_alarms;
 mod full_network;
+mod panics;
 mod unfit;
 
 use cellsync_cloud::Tuning;
@@ -353,4 +354,29 @@ async fn a_writer_that_is_lost_at_rest_is_replaced_within_five_simulated_seconds
         println!("deaf {deaf}, cut {cut}: {longest:?}");
         assert!(longest < seconds(5));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_no_race_that_the_writer_keeps_losing() {
+    let cluster = Cluster::new(Tuning::default());
+    let rival = cluster.start_idle().await;
+    wait(10).await;
+    let nodes = [cluster.start().await, cluster.start().await];
+    wait(30).await;
+    nodes[0].upsert("north", &["first"]).await;
+    let at = usize::from(nodes[0].metric("cellsync_commits_total").await == 0.0);
+    let (writer, other) = (&nodes[at], &nodes[1 - at]);
+    *writer.link.write_delay.lock() = seconds(1) / 10;
+    let race = async {
+        loop {
+            rival.upsert("north", &["rival"]).await;
+            tokio::time::sleep(seconds(1) / 20).await;
+        }
+    };
+    let write = other.send_bytes("POST /v1/regions/north/changes", upserts(&["a"]).to_string());
+    let answer = tokio::select! { biased; answer = write => answer, never = race => never };
+    assert_eq!(other.metric("cellsync_commits_total").await, 0.0, "it has joined the race");
+    assert_eq!(answer.status(), 503);
+    assert!(answer.headers().contains_key("retry-after"));
+    other.upsert("north", &["a"]).await;
 }

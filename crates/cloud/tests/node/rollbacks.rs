@@ -247,18 +247,23 @@ async fn a_region_that_damage_has_stopped_confirms_no_more_of_the_back_offices_w
 
 #[tokio::test(start_paused = true)]
 async fn no_read_waits_for_a_rollback_to_read_a_long_log() {
-    check_reads_during_a_rollback(0).await;
+    check_reads_during_a_rollback(0, false).await;
 }
 
-/// A known issue: only the first 64 MiB that the rehearsal has read are kept.
+#[tokio::test(start_paused = true)]
+async fn no_read_waits_for_a_rollback_to_read_a_long_and_large_log() {
+    check_reads_during_a_rollback(70, false).await;
+}
+
+/// A known bug: only the node that rehearsed a rollback has kept the log.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a read waited")]
-async fn no_read_waits_for_a_rollback_to_read_a_long_and_large_log() {
-    check_reads_during_a_rollback(70).await;
+async fn no_read_waits_for_a_rollback_whose_node_could_not_publish_it() {
+    check_reads_during_a_rollback(0, true).await;
 }
 
 /// Rolls back this many `megabytes` of upserts, and then 2,000 small slots.
-async fn check_reads_during_a_rollback(megabytes: usize) {
+async fn check_reads_during_a_rollback(megabytes: usize, is_taken_over: bool) {
     let cluster = Cluster::new(cellsync_cloud::Tuning::default());
     let node = cluster.start_idle().await;
     let good = node.upsert("north", &["a"]).await;
@@ -279,19 +284,28 @@ async fn check_reads_during_a_rollback(megabytes: usize) {
     assert_eq!(node.region("north").await.1, 1002);
     let read = std::time::Duration::from_millis(100);
     *node.link.read_delay.lock() = read;
+    let mut reader = node.clone();
+    if is_taken_over {
+        cluster.set_reachable(&node, false);
+        reader = cluster.start_idle().await;
+        assert_eq!(reader.region("north").await.1, 1002);
+        *reader.link.read_delay.lock() = read;
+        *node.link.refused.lock() = Some("published/north");
+    }
     let mut longest = seconds(0);
     let watch = async {
         loop {
             let began = tokio::time::Instant::now();
-            let count = node.region("north").await.1;
+            let count = reader.region("north").await.1;
             longest = longest.max(began.elapsed());
             if count != 1002 {
                 return count;
             }
         }
     };
-    let rollback = node.ok("POST /v1/regions/north/rollback", json!({"version": good}));
-    assert_eq!(tokio::join!(rollback, watch).1, 1001);
+    let rollback = node.ask("POST /v1/regions/north/rollback", json!({"version": good}));
+    let ((status, _), count) = tokio::join!(rollback, watch);
+    assert_eq!((status, count), (if is_taken_over { 503 } else { 200 }, 1001));
     // One pass over the log takes 125 reads in a row, on the virtual clock.
     assert!(longest < 60 * read, "a read waited {longest:?}");
 }

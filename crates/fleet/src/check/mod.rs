@@ -39,6 +39,7 @@ pub enum Promise {
     DurableWrites,
     Convergence,
     Wipe,
+    Drained,
 }
 
 impl Promise {
@@ -56,6 +57,7 @@ impl Promise {
             Promise::DurableWrites => "A confirmed write is kept, all of it or none",
             Promise::Convergence => "A sync ends in step with the cloud",
             Promise::Wipe => "A wiped tablet keeps only its unconfirmed captures",
+            Promise::Drained => "All of a client's captures have arrived by the end",
         }
     }
 }

@@ -147,7 +147,7 @@ impl<'a> FeedCheck<'a> {
         for (name, (_, is_read)) in &self.clients {
             let (read, made) =
                 (is_read.iter().filter(|&&it| it).count() as u64, is_read.len() as u64);
-            self.verdicts.expect(Promise::ExactlyOnce, read == made, || {
+            self.verdicts.expect(Promise::Drained, read == made, || {
                 format!("the feed has {read} captures of {name}, not {made}")
             });
             let confirmed = confirmed.get(name).copied().unwrap_or(0);
@@ -194,16 +194,19 @@ mod tests {
             let mut check = FeedCheck::new(&layout, &captures, "north");
             assert!(feed.iter().all(|stored| check.take(stored)));
             check.finish(&BTreeMap::from([(layout.client_name(0), confirmed)]));
-            (check.verdicts.broken().len(), check.ahead_of_their_turn)
+            (check.verdicts.broken(), check.ahead_of_their_turn)
         };
-        assert_eq!([2, 3].map(|confirmed| broken(&[0, 1].map(stored), confirmed).0), [1, 2]);
-        let is_whole = |feed: &[Stored]| broken(feed, 0).0 == 0;
+        let (short, doubled) = ([0, 1].map(stored), [0, 1, 1, 2].map(stored));
+        assert_eq!(broken(&short, 2).0, [Promise::Drained]);
+        assert_eq!(broken(&short, 3).0, [Promise::DurableWrites, Promise::Drained]);
+        assert_eq!(broken(&doubled, 3).0, [Promise::ExactlyOnce]);
+        let is_whole = |feed: &[Stored]| broken(feed, 0).0.is_empty();
         assert!(is_whole(&[0, 1, 2].map(stored)));
         assert!(!is_whole(&[0, 1].map(stored)));
         assert!(!is_whole(&[0, 1, 1, 2].map(stored)));
         assert!(!is_whole(&[0, 1, 1].map(stored)));
         assert!(!is_whole(&[0, 1, 2, 3].map(stored)));
-        assert_eq!(broken(&[0, 2, 1].map(stored), 0), (0, 1));
+        assert_eq!(broken(&[0, 2, 1].map(stored), 0), (vec![], 1));
         assert!(!is_whole(&[stored(0), stored(1), Stored { vector: 1, ..stored(2) }]));
         assert!(!is_whole(&[stored(0), stored(1), Stored { payload: "1".into(), ..stored(2) }]));
     }

@@ -374,7 +374,7 @@ impl<S: State> Log<S> {
 
     /// The error of a writer that has used up its [`ATTEMPTS`].
     pub fn contended(&self) -> Error {
-        Error::Unavailable(format!("other nodes keep changing the log {}", self.folder))
+        Error::Contended(format!("other nodes keep changing the log {}", self.folder))
     }
 
     /// The error of a reader that needs a slot that has been collected.

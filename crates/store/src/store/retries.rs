@@ -16,5 +16,9 @@ where
     F: Future<Output = Result<T>>,
 {
     let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_times(RETRIES);
-    call.retry(backoff).when(|error| matches!(error, Error::Store(_) | Error::Unavailable(_))).await
+    call.retry(backoff)
+        .when(|error| {
+            matches!(error, Error::Store(_) | Error::Unavailable(_) | Error::Contended(_))
+        })
+        .await
 }

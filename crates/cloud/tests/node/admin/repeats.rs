@@ -281,3 +281,24 @@ async fn an_empty_key_makes_no_request_the_repeat_of_another() {
         assert_eq!(node.get("/v1/regions/north").await["captures"], mode);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_refused_patch_get_one_answer_whichever_note_of_it_fails() {
+    for later_ms in (0..1000).step_by(50) {
+        let node = Cluster::lone().await;
+        node.upsert("north", &["a"]).await;
+        *node.link.write_delay.lock() = seconds(1) / 10;
+        let patch = json!({"patch": [{"id": "absent", "payload": {"n": 1}}]});
+        let call = ("POST /v1/regions/north/changes", patch);
+        let copy = async {
+            tokio::time::sleep(std::time::Duration::from_millis(later_ms)).await;
+            *node.link.mishap.lock() = Some(("requests/", Mishap::Reset));
+            wait(2).await;
+            *node.link.mishap.lock() = None;
+            send(node.clone(), call.clone()).await
+        };
+        let (first, second) = tokio::join!(send(node.clone(), call.clone()), copy);
+        assert_eq!(first.0, 404, "{first:?}");
+        assert_eq!(first, second, "after {later_ms} ms");
+    }
+}

@@ -62,6 +62,8 @@ pub enum Mishap {
     Repeated,
     /// It takes this long, and meanwhile others of its name are told that it is taken, as by S3.
     Contended(Duration),
+    /// The task that makes it panics, as a bug in the node would have it.
+    Panic,
 }
 
 /// Writes take about 50 ms, and 300 ms more for 100 KB. One in fifty takes 2 to 6 s longer.
@@ -160,6 +162,7 @@ impl ObjectStore for Link {
                 let source = HttpError::new(HttpErrorKind::Interrupted, reset).into();
                 return Err(Error::Generic { store: "test", source });
             }
+            Some((_, Mishap::Panic)) => panic!("a test's panic"),
             Some((_, Mishap::Pause(pause))) => pause,
             Some((_, Mishap::Contended(pause))) => {
                 *self.contended.lock() = Some(path.clone());

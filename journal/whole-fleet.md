@@ -77,6 +77,30 @@ We didn't isolate what held it back. The logs show these things:
 The roofline is the nodes' processor time. At 34 to 42 s a GB, 0.93 GB/s takes 31 to 39 cores before downloads, of the 40 that are left after the loss. So even a sound run has next to no slack.
 The next one needs machines with cores of their own, a store that has first been shown to take 1 GB/s alone, and a metric for each cause of a refusal.
 
+## Both runs with faults, to a verdict
+
+The run on sixty machines left nine failures of "a capture reaches the cloud once" unprinted. That counter took both doubled captures and clients that hadn't finished, so what those nine were can't be known.
+Unfinished clients now fail a line of their own, "All of a client's captures have arrived by the end".
+
+That run and the one with a slow writer were then played on 8 cores of a machine with a load average near 90 on 32. The release build was from before that split, and before [contention was passed back](bugs/contention-drew-more-writers.md).
+Both were `cellsync fleet load --bucket --nodes 6 --changes-per-write 200 --tablets 1 --memory-mb 0 --limit-s 300`, over TLS, once each.
+
+| | A stalling store | A slow writer |
+| --- | --- | --- |
+| Flags | `--clients 3000 --regions 24 --captures 900 --lose-node-at-s 45` | `--clients 1500 --regions 30 --captures 1800 --lose-node-at-s 60` |
+| Other faults | Each node had a TCP proxy to the store. For a minute, two were stopped for 8 to 15 s at a time, with 1 to 3 s between. Otherwise each was stopped for 0.3 to 3.8 s after a mean of 8 s, until 150 s. | The busiest region's writer was stopped for 400 ms in every 500, until the read-back. |
+| Confirmed at the peak, of the links | 38% | 83% |
+| Confirmation, p99 | 11.3 s | 2.8 s |
+| The last drain, in link-up time | 154 s | 148 s |
+| The longest stall of a region; of a client | 4.2 s; 51 s | 3.2 s; 18 s |
+| Times that a node stood aside | 4 | 1, the slow one |
+| The drivers' timers, late at p99 | 560 ms | 428 ms |
+| Captures that were lost, doubled or unsent | 0 of 2.7M | 0 of 2.7M |
+| The checker | **Every promise held.** | **Every promise held.** |
+
+The first has under a tenth of the clients, and each has half the captures of its original. So they show no loss under these faults, and say nothing of the whole fleet's speed.
+Clients' stalls missed their 5 s in both. The drivers were short of processor time, and we didn't separate that from the faults.
+
 ## The status
 
 A node read each region's log up to its end, which for a region that it doesn't write is up to 128 slots. It now asks each writer for its regions, and does the work itself only if there is no answer.

@@ -10,4 +10,5 @@
 
 **Cost.** About 64 MiB at most for each region that is being rolled back.
 
-**Still open.** The log beyond those 64 MiB is read again, and all of it if another node publishes the rollback. `no_read_waits_for_a_rollback_to_read_a_long_and_large_log` is expected to fail.
+**A larger log.** At first the earliest 64 MiB were kept, so one bulk load left no room for thousands of small slots after it. Now the largest commits give way, as they take the fewest calls to read again.
+`no_read_waits_for_a_rollback_to_read_a_long_and_large_log` failed before. [Two cases are still open](open-rollback-reads-its-log-again.md).

@@ -43,6 +43,10 @@ impl WriteSet {
         }
     }
 
+    pub fn by_stream(&self) -> Vec<(StreamId, SeqSet)> {
+        self.0.iter().map(|(&id, (_, seqs))| (id, seqs.clone())).collect()
+    }
+
     /// Takes these writes out of the stream's unsent ones.
     pub fn remove_from(&self, stream: &mut Stream) {
         if let Some((_, removed)) = self.0.get(&stream.id) {

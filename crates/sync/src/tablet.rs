@@ -54,6 +54,9 @@ pub trait Tablet: Send + Sync + 'static {
     /// Notes whether the frames that were read since the last call may have been logged. Quick.
     fn settle_frames(&self, _may_be_logged: bool) {}
 
+    /// Notes that the reply to an upload of these `writes` has said which of them have lost. Quick.
+    fn note_judged(&self, _writes: &[(StreamId, SeqSet)]) {}
+
     /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
     fn steady_ms(&self) -> u64 {
         0
@@ -136,6 +139,7 @@ pub struct Stream {
     /// The number of its last write whose time is final, or 0.
     pub last_final: u64,
     /// Its writes that are neither confirmed nor refused, less those that can't be read for now.
+    /// Once no stream has any, those that the cloud has [yet to judge](Tablet::note_judged).
     pub unsent: SeqSet,
     /// Whether any of its writes is neither confirmed nor refused, readable or not.
     pub has_unconfirmed: bool,

@@ -338,13 +338,16 @@ impl<T: Tablet> Syncer<T> {
             self.tablet.settle_frames(false);
         }
         let (logged, all) = carried.logged_of_all(&answer.1);
+        let judged = if logged > 0 { carried.by_stream() } else { Vec::new() };
         let UploadReply { refused, damaged_regions, .. } = &answer.0;
         let is_explained = logged > 0 || refused.is_some() || !damaged_regions.is_empty();
         if logged < all && !damaged_regions.is_empty() {
             self.set_aside.lock().extend(carried);
             self.surveyed.lock().damaged_regions.clone_from(damaged_regions);
         }
-        if self.take_answer(uploads, answer).await? && !is_explained {
+        let is_taken = self.take_answer(uploads, answer).await?;
+        self.tablet.note_judged(&judged);
+        if is_taken && !is_explained {
             uploads.setbacks.note_failure(destination);
             return Err(WireError::Malformed("it confirms none of the writes sent").into());
         }

@@ -35,6 +35,12 @@ pub(crate) struct RegionReport {
     /// Release 0.3.0 doesn't say.
     #[serde(default)]
     pub lead: Option<Lead>,
+    /// Whether it had a later add of the device than some write of the upload. Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub had_later_add: bool,
+    /// The same for a delete.
+    #[serde(default)]
+    pub had_later_delete: bool,
 }
 
 impl Control {
@@ -76,6 +82,19 @@ impl Cloud {
                 Box::pin(replay.repeat_deletes_ahead(&head, Some(&upload.device))).await?;
             }
         }
+        let (mut had_later_add, mut had_later_delete) = (false, false);
+        if !upload.parts.is_empty()
+            && let Some(device) = log.seen().await?.state.devices.get(&upload.device)
+        {
+            // A repeat is no sign of another folder.
+            let is_new = |part: &&Part| {
+                device.stream(part.stream).is_none_or(|it| !it.logged.contains(part.seqs.start))
+            };
+            let mut times = upload.parts.iter().filter(is_new).map(|part| *part.times.start());
+            had_later_add = times.clone().any(|time| time < device.highest_add_time);
+            had_later_delete = times
+                .any(|time| time < device.highest_delete_time.unwrap_or(device.highest_own_time));
+        }
         let mut head = None;
         for upload in upload.by_mode() {
             head = Some(self.log_in_one_mode(control, region, upload).await?);
@@ -101,6 +120,8 @@ impl Cloud {
             streams,
             holds_captures: head.state.mode == CaptureMode::Hold,
             lead: head.state.devices.get(&upload.device).and_then(|device| device.lead),
+            had_later_add,
+            had_later_delete,
             left_out: upload.parts.iter().find_map(first_missing),
         })
     }

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, Standing, Witness};
+use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, SeqSet, Standing, Witness};
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -121,6 +121,10 @@ impl Tablet for Core {
 
     fn steady_ms(&self) -> u64 {
         self.context.read_clocks().steady.ms
+    }
+
+    fn note_judged(&self, writes: &[(StreamId, SeqSet)]) {
+        self.context.table.lock().note_judged(writes);
     }
 
     fn dates_to_ask(&self, findings: Option<&Findings>) -> Vec<Date> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use cellsync_protocol::v2::{HistoryId, Standing, Witness};
+use cellsync_protocol::v2::{HistoryId, SeqSet, Standing, Witness};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 use cellsync_sync::Findings;
 use minicbor::{Decode, Encode};
@@ -49,6 +49,9 @@ pub struct Heard {
     /// The last restore that may have lost writes, after any others that may have lost kept ones.
     #[cbor(n(9), default)]
     pub(super) losses: Vec<Loss>,
+    /// The writes that another folder may have overruled, until the reply to an upload of them says.
+    #[cbor(n(10), default)]
+    pub(super) unjudged: BTreeMap<StreamId, SeqSet>,
 }
 
 /// How far surveys have got, in any open.
@@ -112,6 +115,7 @@ impl Table {
     pub fn take_standing(&mut self, standing: &Standing, reading: Reading) {
         let Standing { highest_time, time_floor, store_ms, node_ms, .. } = *standing;
         self.observe(highest_time.max(time_floor));
+        self.note_rival(highest_time);
         self.keep_pace_with(time_of(store_ms.min(node_ms.unwrap_or(store_ms))), reading);
         self.clock.edit_lazily().now.store_ms = store_ms;
         self.note_contact(standing);

@@ -143,6 +143,9 @@ impl Table {
         }
         let mut streams = Vec::from_iter(streams.into_values());
         streams.sort_by_key(|(time, _)| *time);
+        if streams.iter().all(|(_, stream)| stream.unsent.last().is_none()) {
+            streams.iter_mut().for_each(|(_, stream)| stream.unsent = self.unjudged(stream.id));
+        }
         let finish = |(_, it): (u64, cellsync_sync::Stream)| cellsync_sync::Stream {
             last_final: it.last_final.min(it.last),
             ..it

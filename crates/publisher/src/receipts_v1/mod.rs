@@ -17,8 +17,6 @@ use cellsync_region::history::{Change, LoggedChange, RawRecord};
 use cellsync_store::{Error, Result};
 
 pub use self::remake::remake;
-#[cfg(test)]
-pub use self::undo::without_masked;
 pub use self::undo::{InForce, must_be_reread};
 use super::Publication;
 use super::publish::Latest;

@@ -80,18 +80,6 @@ pub(super) fn masking(key: Key) -> [Receipt; 2] {
     [MASK, Key(key.0 ^ MASK.0)].map(Receipt::Touched)
 }
 
-/// Those of `receipts` that a tablet acts on.
-#[cfg(test)]
-pub fn without_masked(receipts: &[Receipt]) -> Vec<Receipt> {
-    let mut kept = Vec::new();
-    for &receipt in receipts.iter().filter(|it| **it != Receipt::Touched(REREAD)) {
-        if kept.pop_if(|last| *last == Receipt::Touched(MASK)).is_none() {
-            kept.push(receipt);
-        }
-    }
-    kept
-}
-
 /// Masks so many of each key's last receipts as are `undone`.
 fn mask(receipts: Vec<Receipt>, undone: impl Fn(Key) -> usize) -> Vec<Receipt> {
     let (mut due, mut masked) = (BTreeMap::new(), Vec::new());

@@ -60,6 +60,8 @@ struct Model {
     by_back_office: BTreeMap<String, Vec<usize>>,
     /// The version that each made, and the one that it went back to.
     rollbacks: Vec<(u64, u64)>,
+    /// The keys of all ids so far, and of their revivals. A tablet ignores a receipt with any other.
+    keys: std::collections::BTreeSet<Key>,
 }
 
 /// The model, as the log that a publisher reads.
@@ -101,6 +103,8 @@ impl Model {
             if let Change::Upsert(RawRecord { id, .. }) | Change::Delete(id) = &change {
                 self.note_by_back_office(id);
             }
+            let key = change.id().map(Key::of);
+            self.keys.extend(key.into_iter().flat_map(|key| [key, Receipt::revived(key)]));
             match change {
                 Change::Upsert(given) => {
                     self.touch(&given.id, version);
@@ -167,24 +171,28 @@ impl Model {
         versions: std::ops::RangeInclusive<u64>,
         as_of: u64,
     ) -> Vec<Receipt> {
-        let rollbacks = &self.rollbacks[..self.rollbacks.partition_point(|it| it.0 <= as_of)];
-        let (undone, places) =
-            (cellsync_region::Undone::by(rollbacks), self.by_back_office.get(device));
+        let places = self.by_back_office.get(device);
         let is_due = |&(at, &(version, receipt)): &(usize, &(u64, Receipt))| {
             // The device's own later write, which stays, has ended the same captures.
             let is_followed = |logged: &LoggedChange| {
                 matches!(logged.change, Change::Share(_) | Change::DeviceDelete(_))
                     && logged.change.id().map(|id| Receipt::Touched(Key::of(id))) == Some(receipt)
                     && logged.version > version
-                    && (version..=logged.version).all(|it| undone.has(it))
+                    && (version..=logged.version).all(|it| self.is_undone(it, as_of))
             };
-            let is_undone = undone.has(version)
+            let is_undone = self.is_undone(version, as_of)
                 && places.is_some_and(|it| it.contains(&at))
                 && !self.commits.iter().flat_map(|commit| &commit.changes).any(is_followed);
             versions.contains(&version) && !is_undone
         };
         let all = self.receipts.get(device).into_iter().flatten();
         all.enumerate().filter(is_due).map(|(_, line)| line.1).collect()
+    }
+
+    /// Whether going back from `as_of`, along each rollback that is met, passes over `version`.
+    fn is_undone(&self, version: u64, as_of: u64) -> bool {
+        let last = self.rollbacks.iter().rfind(|(made, _)| (version + 1..=as_of).contains(made));
+        last.is_some_and(|&(_, to)| to < version || self.is_undone(version, to))
     }
 
     /// Notes that the next receipt for `id` is one that a rollback can undo.
@@ -366,6 +374,7 @@ impl Tablet {
                 sealed => Receipts(receipts) = open(&sealed.unwrap()).unwrap(),
             }
         }
+        let published = region.covering(0).await.unwrap().manifest.version;
         let install = |part: Part| std::future::ready(self.replica.install(part));
         match download.finish(&link, install).await {
             Err(cellsync_replica::Error::Gone) => return false,
@@ -375,7 +384,7 @@ impl Tablet {
         self.receipts.append(&mut receipts);
         let after = if step.restored { 0 } else { self.receipts_through };
         self.receipts_through = step.target.version;
-        self.check(&world.model.lock(), after);
+        self.check(&world.model.lock(), after, published);
         true
     }
 
@@ -395,7 +404,8 @@ impl Tablet {
         }
     }
 
-    fn check(&self, model: &Model, after: u64) {
+    /// It has fetched the receipts `after` a version when another was the last `published`.
+    fn check(&self, model: &Model, after: u64, published: u64) {
         let view = self.replica.view();
         let version = view.manifest.unwrap().version;
         let records = model.versions.get(&version).cloned().unwrap_or_default();
@@ -410,16 +420,14 @@ impl Tablet {
             view.snapshot.anchors().decode(record.code, &mut held_point).unwrap();
             assert!(space.distance(&given_point, &held_point) < 0.01);
         }
-        let due = |as_of| {
-            let earlier = model.receipts_of(&self.name, 0..=after, version);
-            meaning(&[earlier, model.receipts_of(&self.name, after + 1..=version, as_of)].concat())
-        };
-        // A later rollback may have been published before the last step's receipts were fetched.
-        let mut later = model.rollbacks.iter().filter(|(made, _)| *made > version);
-        let read = meaning(&crate::receipts_v1::without_masked(&self.receipts));
-        if !later.any(|&(made, _)| read == due(made)) {
-            assert_eq!(read, due(version), "{} at version {version}", self.name);
-        }
+        let mut due = model.receipts_of(&self.name, 0..=after, version);
+        due.extend(model.receipts_of(&self.name, after + 1..=version, published));
+        let mut read = self.receipts.clone();
+        read.retain(|receipt| match receipt {
+            Receipt::Touched(key) => model.keys.contains(key) || *key == Receipt::whole_region(),
+            Receipt::Logged { .. } => true,
+        });
+        assert_eq!(meaning(&read), meaning(&due), "{} at version {version}", self.name);
     }
 }
 

@@ -159,9 +159,16 @@ async fn log_in_regions(
     let standing = standing::standing(chunk.cloud, access, ends)?;
     let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor.max(1);
     let is_floor_used = head.survey && reports.values().any(is_at_floor);
-    let uncontested =
-        head.uncontested_time.filter(|_| has_writes && refused.is_none()).unwrap_or(u64::MAX);
-    let contested = reports.iter().filter(|(_, report)| report.highest_own_time > uncontested);
+    let uncontested = head.uncontested_time.filter(|_| has_writes && refused.is_none());
+    // A folder's own later write may hide another's. But it sends its adds in order, after its
+    // deletes. And receipts tell of a later delete, except in a region that it has left.
+    let contested = reports.iter().filter(|(region, report)| {
+        uncontested.is_some_and(|time| {
+            report.highest_own_time > time
+                || report.had_later_add
+                || (report.had_later_delete && !access.enrolment().reads(region))
+        })
+    });
     let contested = Vec::from_iter(contested.map(|(region, _)| *region));
     let overruled =
         (!contested.is_empty()).then(|| Box::pin(overruled::find(chunk, access, contested)));

@@ -223,20 +223,25 @@ async fn a_found_tablets_losers_are_counted_in_a_region_that_holds_or_that_it_ha
     }
 }
 
-/// An open bug: only the reply to its upload tells of such a loser.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loser isn't counted")]
 async fn a_loser_to_a_held_add_is_counted_though_its_reply_is_lost() {
-    let site = Site::new("hold").await;
-    let lost = site.tablet().await;
-    lost.add([100]);
-    advance(MINUTE).await;
-    let spare = new_image(&lost);
-    spare.try_add("100", 200).unwrap();
-    spare.sync().await;
-    crate::histories::upload_unheard(&lost).await;
-    lost.link.heal();
-    assert_eq!(lost.sync().await.overruled_writes, 1, "the loser isn't counted");
+    for restarts in [false, true] {
+        let site = Site::new("hold").await;
+        let mut lost = site.tablet().await;
+        lost.add([100]);
+        advance(MINUTE).await;
+        let spare = new_image(&lost);
+        spare.try_add("100", 200).unwrap();
+        spare.sync().await;
+        crate::histories::upload_unheard(&lost).await;
+        lost.link.heal();
+        if restarts {
+            lost = lost.restart(|_, _| {});
+        }
+        assert_eq!(lost.sync().await.overruled_writes, 1, "the loser isn't counted");
+        assert_eq!(lost.restart(|_, _| {}).sync().await.overruled_writes, 1);
+        assert_eq!(site.feed("r").await.len(), 2);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -439,7 +444,6 @@ async fn a_copy_does_not_date_an_add_above_the_originals_final_delete() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "hold, false")]
 async fn a_loser_is_counted_though_its_folder_sends_a_later_write_first() {
     for (mode, moves, deletes) in
         [("hold", false, false), ("hold", true, true), ("share", true, true)]
@@ -471,4 +475,24 @@ async fn a_loser_is_counted_though_its_folder_sends_a_later_write_first() {
         }
         assert_eq!(tablet.sync().await.overruled_writes, 1, "{mode}, {moves}");
     }
+}
+
+/// An open bug: the folder never hears of a time that isn't its own.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loser isn't counted")]
+async fn a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_lost() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    tablet.add([100]);
+    advance(MINUTE).await;
+    let spare = new_image(&tablet);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    advance(MINUTE).await;
+    tablet.add([101]);
+    crate::histories::upload_unheard(&tablet).await;
+    tablet.link.heal();
+    assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
 }

@@ -4,7 +4,8 @@ finding them. It is then upgraded and syncs again, and still lacks them, with `c
 though the cloud holds them as live. Needs CELLSYNC_0_3_0_BIN.
 
 Right: a capture stays in its tablet's searches until it is deleted or overwritten, at the latest
-once the tablet is upgraded and in step. CONTROL=1 upgrades the tablet before it hears of the rollback.
+once the tablet is upgraded and in step. CONTROL=1 upgrades the tablet before it hears of the
+rollback.
 """
 
 import os

@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cloud/tests/node/storage/passed_over.rs`.
 
-**Cost.** `verify` reads up to four tiny objects for each log and each day of the store's age. An update still refuses a damaged slot that is new to it, until that is mended or has expired. An epoch expires only after eight retrains, so back up to an empty prefix then.
+**Cost.** `verify` reads up to four tiny objects for each log and each day of the store's age. An update still refused a damaged slot that was new to it, until [a later fix](update-refused-a-harmed-edition.md).

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cellsync_cloud::{StoreAt, api};
 
 use crate::connect::Connection;
@@ -76,6 +76,9 @@ pub struct Backup {
     /// An empty folder or prefix, or an earlier backup to bring up to date
     #[arg(value_name = "TO")]
     to: String,
+    /// Accept a TO that keeps old versions of objects, and so of erased records
+    #[arg(long)]
+    allow_versioning: bool,
     #[command(flatten)]
     access: StoreAccess,
 }
@@ -84,7 +87,12 @@ impl Backup {
     pub async fn run(self) -> Result<()> {
         let (from, to) = (self.access.at(&self.store), self.access.at(&self.to));
         let progress = Progress::counting("copying", "bytes", None);
-        Ok(from.back_up(to, &|bytes| progress.advance(bytes)).await?)
+        from.back_up(to, &|bytes| progress.advance(bytes)).await?;
+        // Only now, so that a job from before this check goes on making its backups.
+        if !self.allow_versioning {
+            to.check_erases().await.context("the copy is finished, but may keep erased records")?;
+        }
+        Ok(())
     }
 }
 

@@ -178,7 +178,8 @@ impl Publication {
         for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
             if unless_damaged(run.blobs(&self.blobs, &mut needed).await)?.is_none() {
                 // An index that is put back may name any blob that was stored by its time.
-                needed.extend(blobs.iter().filter(|blob| !blob.is_later_than(run.index.blob)));
+                let latest = first_snapshot_for(run.index.blob);
+                needed.extend(blobs.iter().filter(|&&blob| first_snapshot_for(blob) <= latest));
             }
         }
         for blob in &oldest.unreadable_blobs {
@@ -336,6 +337,14 @@ impl Publication {
             }
         }
         Ok(snapshot.manifest.version)
+    }
+}
+
+/// The number of the first snapshot that can refer to a `blob`.
+fn first_snapshot_for(blob: BlobId) -> u64 {
+    match blob {
+        BlobId::Snapshot { number, .. } => number,
+        BlobId::Part(part) => Parts::staged_at(part).saturating_add(1),
     }
 }
 

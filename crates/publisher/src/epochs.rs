@@ -163,7 +163,8 @@ impl Publisher {
 
     /// Reads the epochs from the slot `first` of their log on.
     pub async fn verify_epochs_from(&self, first: u64) -> Result<()> {
-        self.shared.epochs.verify_from(first, |epoch| vec![epoch.centres]).await.map(drop)
+        let (epochs, no_more) = (&self.shared.epochs, |_| async { Ok(()) });
+        epochs.verify_sound_slots(first, |epoch| vec![epoch.centres], no_more).await.map(drop)
     }
 
     async fn sources(&self, regions: &[String]) -> Result<Vec<SampleSource>> {

@@ -70,7 +70,7 @@ impl Publication {
                 read => read,
             }
         };
-        self.chain.verify_slots(first, |_| Vec::new(), check).await.map(drop)
+        self.chain.verify_sound_slots(first, |_| Vec::new(), check).await.map(drop)
     }
 
     /// Checks the chain, and returns the first fault in what the newest snapshot does without.

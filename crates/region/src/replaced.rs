@@ -64,7 +64,15 @@ impl Region {
         if end <= acknowledged && reads.count().is_some() {
             return Ok(());
         }
-        self.raise(reads, end).await
+        let has_had_reader = reads.count().is_some();
+        match self.raise(reads, end).await {
+            // With too low a count, a node of 0.3.0 only skips more. With none, it would share a correction.
+            Err(error) if has_had_reader => {
+                tracing::warn!(%error, "couldn't note how far a feed was read");
+                Ok(())
+            }
+            noted => noted,
+        }
     }
 
     /// Notes that the feed has had a reader in a lost history.

@@ -93,9 +93,18 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
         if refusal.is_none() && is_sync {
             refusal = check_restored(&cloud).await.err();
         }
-        match refusal {
-            Some(error) => refuse(request, error).await,
-            None => next.run(request).await,
+        if let Some(error) = refusal {
+            return refuse(request, error).await;
+        }
+        let is_read = request.method().is_safe() || route.ends_with("/search");
+        let repaired = cloud.context.metrics.repaired_blobs.get();
+        let response = next.run(request).await;
+        let has_failed = response.status() == StatusCode::INTERNAL_SERVER_ERROR;
+        match has_failed && is_read && !is_sync && Box::pin(cloud.repairs_more_than(repaired)).await
+        {
+            true => ApiError::unavailable("the node has had to make a damaged object again")
+                .into_response(),
+            false => response,
         }
     };
     let Some(mut response) = cloud.context.until_killed(answer).await else {

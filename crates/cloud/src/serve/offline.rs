@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use cellsync_admin::{Restore, Restored, Verified};
 use cellsync_host::Host;
-use cellsync_store::backend::Location;
+use cellsync_store::backend::{Location, hidden_versions};
 use cellsync_store::context::Context;
-use cellsync_store::{Format, backend, with_retries};
+use cellsync_store::{Format, backend, probe, with_retries};
 
 use crate::node::{Cloud, Reading, back_up, check_first_run_finished, discard_unfinished_update};
 use crate::{Error, Result, Tuning};
@@ -40,6 +40,19 @@ impl StoreAt<'_> {
         let from = self.context().await?;
         let reading = Reading::begin(&from.store).await?;
         back_up(&from, &reading, &to.open().await?, private_folder()?.path(), progress).await
+    }
+
+    /// Fails if the store is a bucket that may keep old versions of the objects that are removed from it.
+    pub async fn check_erases(self) -> Result<()> {
+        let opened = backend::open(self.location, self.instance_credentials).await?;
+        let Some(bucket) = opened.bucket else { return Ok(()) };
+        let context =
+            |tuning| Context::new("command", Host::real(), opened.objects.clone(), tuning);
+        let Context { store, host, .. } = &*context(Tuning::default());
+        let store_lists_no_versions =
+            with_retries(|| hidden_versions::rule_out(store, bucket.clone(), host)).await?;
+        let probed = context(Tuning { store_lists_no_versions, ..Tuning::default() });
+        with_retries(|| probe(&probed)).await.map(drop)
     }
 
     /// Does what [`Client::restore`](cellsync_admin::Client::restore) does, and needs no running node.

@@ -74,3 +74,13 @@ async fn a_slow_reader_takes_back_no_later_read() {
     });
     assert_eq!(noted(cluster.link()).await, Some(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_has_had_a_reader_is_read_while_the_store_refuses_writes() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = holding(&cluster, 3).await;
+    read(&node, "", 1).await;
+    *node.link.refused.lock() = Some("");
+    assert_eq!(node.captured("north").await.len(), 3);
+    assert_eq!(noted(cluster.link()).await, Some(1));
+}

@@ -53,11 +53,6 @@ impl BlobId {
         self
     }
 
-    /// Whether it is known to be written for a later snapshot than `other`.
-    pub fn is_later_than(self, other: BlobId) -> bool {
-        matches!((self, other), (BlobId::Snapshot { number, .. }, BlobId::Snapshot { number: other, .. }) if number > other)
-    }
-
     fn name(self) -> String {
         match self {
             BlobId::Snapshot { number, nonce } => {

@@ -33,12 +33,14 @@ impl Context {
     /// as when this process is paused, the work is dropped without a further step.
     pub async fn claiming<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut claim = Box::pin(Claim::take(self)).await?;
+        self.claim_renewed.send_replace(Instant::now());
         // When a renewal began to confirm the claim, and whether the work has had a step since.
         let (confirmed, has_ended) = (Mutex::new((Instant::now(), false)), Notify::new());
         let keep = async {
             while timeout(RENEWAL_INTERVAL, has_ended.notified()).await.is_err() {
                 let at = claim.renew().await?;
                 *confirmed.lock() = (at, false);
+                self.claim_renewed.send_replace(at);
             }
             // One that stays only makes the next command wait.
             _ = with_retries(|| claim.remove(claim.number)).await;
@@ -58,6 +60,14 @@ impl Context {
             })
         });
         tokio::try_join!(biased; Box::pin(keep), work)?.1
+    }
+
+    /// Has a task that the work has spawned wait for an overdue renewal, as the work itself does.
+    pub async fn until_claim_is_trusted(&self) {
+        let mut renewed = self.claim_renewed.subscribe();
+        if renewed.borrow_and_update().elapsed() > TRUSTED_FOR {
+            _ = renewed.changed().await;
+        }
     }
 
     /// Whether this node or command holds its store's claim.

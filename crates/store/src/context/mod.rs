@@ -18,7 +18,7 @@ pub use metrics::Metrics;
 use object_store::ObjectStore;
 pub use publish_tuning::PublishTuning;
 pub use sightings::{Era, Sighting, Sightings};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 pub use tuning::Tuning;
@@ -46,6 +46,8 @@ pub struct Context {
     pub commit_rate: RateLimiter,
     /// How many of its commands take the store's [claim] for theirs.
     claims: AtomicU32,
+    /// When the last renewal of such a claim began.
+    claim_renewed: watch::Sender<Instant>,
     started: Instant,
     killed: CancellationToken,
 }
@@ -62,6 +64,7 @@ impl Context {
             clock: StoreClock::new(host.clock.unix_ms(), tuning.longest_restart()),
             sightings: Sightings::default(),
             claims: AtomicU32::new(0),
+            claim_renewed: watch::Sender::new(Instant::now()),
             started: Instant::now(),
             killed: CancellationToken::new(),
             host,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::past_damage::PASSED_OVER;
 use super::{Log, Piece, Slot, State, Tip};
 use crate::store::{numbered, stored};
 use crate::{Error, Result};
@@ -46,17 +47,38 @@ impl<S: State> Log<S> {
         Ok(self.verify_slots(first, pieces, |_| async { Ok(()) }).await?.0)
     }
 
-    /// The same, and `check_more` of each slot. It also returns the number of slots read.
+    /// Has `check` done on those slots from `first` on that are sound, with their `pieces`, for a log that
+    /// is read [past damage](super::past_damage). Neighbours among them must be of one history.
+    pub async fn verify_sound_slots<F: Future<Output = Result<()>>>(
+        &self,
+        first: u64,
+        pieces: fn(&S::Entry) -> Vec<Piece>,
+        check: impl Fn(Arc<Slot<S::Entry>>) -> F,
+    ) -> Result<Arc<Tip<S>>> {
+        Ok(self.read_back(first, pieces, check, S::IS_LAST_ENTRY).await?.0)
+    }
+
+    /// [`Log::verify_from`], and `check_more` of each slot. It also returns the number of slots read.
     pub async fn verify_slots<F: Future<Output = Result<()>>>(
         &self,
         first: u64,
         pieces: fn(&S::Entry) -> Vec<Piece>,
         check_more: impl Fn(Arc<Slot<S::Entry>>) -> F,
     ) -> Result<(Arc<Tip<S>>, u64)> {
+        self.read_back(first, pieces, check_more, false).await
+    }
+
+    async fn read_back<F: Future<Output = Result<()>>>(
+        &self,
+        first: u64,
+        pieces: fn(&S::Entry) -> Vec<Piece>,
+        check_more: impl Fn(Arc<Slot<S::Entry>>) -> F,
+        skips_unreadable: bool,
+    ) -> Result<(Arc<Tip<S>>, u64)> {
         let (tip, check_more) = (self.refresh().await?, &check_more);
         let lacks = |number: u64| stored::damaged(&self.folder, &format!("lacks slot {number}"));
         let room = &Semaphore::new(BODY_BYTES as usize);
-        let check = |number| async move {
+        let read = |number| async move {
             let (slot, start) =
                 self.slots.get_with_start(number).await?.ok_or_else(|| lacks(number))?;
             let mut pieces = pieces(&slot.entry);
@@ -65,8 +87,17 @@ impl<S: State> Log<S> {
             let bytes = pieces.iter().map(|piece| piece.len).sum::<u64>().min(BODY_BYTES.into());
             let _room = room.acquire_many(bytes as u32).await;
             self.pieces(&slot, &pieces).await?;
-            let slot = Arc::new(slot);
-            check_more(slot.clone()).await.map(|()| slot)
+            Ok(Arc::new(slot))
+        };
+        let check = |number| async move {
+            match read(number).await {
+                Ok(slot) => check_more(slot.clone()).await.map(|()| Some(slot)),
+                Err(Error::Damaged(fault)) if skips_unreadable => {
+                    tracing::warn!("{fault}{PASSED_OVER}");
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            }
         };
         let check = |number| check(number).map(move |slot| (number, slot));
         let mut slots = stream::iter(first.max(self.floor().await?)..=tip.slot)
@@ -74,6 +105,10 @@ impl<S: State> Log<S> {
             .buffered(PARALLEL_SLOTS);
         let (mut parent, mut count) = (None, 0);
         while let Some((number, slot)) = slots.next().await {
+            let Some(slot) = slot.transpose() else {
+                parent = None;
+                continue;
+            };
             // The floor is read only after a fault, which is none in a slot that was collected.
             parent = match slot {
                 Ok(slot) if parent.is_none_or(|parent| parent == slot.parent) => Some(slot.digest),

@@ -1,7 +1,7 @@
 //! Copying logs that are being appended to and collected.
 
 use cellsync_store::log::Floor;
-use cellsync_store::{leading_number, numbered, stored, with_retries};
+use cellsync_store::{Store, leading_number, numbered, stored, with_retries};
 use futures::future::try_join_all;
 use object_store::path::Path;
 
@@ -29,7 +29,7 @@ impl Copier<'_> {
         for attempt in 1..=ATTEMPTS {
             let mut is_whole = true;
             for (log, floors) in logs.iter().zip(&floors) {
-                is_whole &= self.log(log, floors).await?;
+                is_whole &= self.log(log, floors, attempt == ATTEMPTS).await?;
             }
             // What has gone meanwhile was needed by none of what was copied before it.
             copy_referred().await?;
@@ -49,13 +49,23 @@ impl Copier<'_> {
     }
 
     /// Says whether the copy has got all that the log keeps.
-    async fn log(&self, log: &str, floors: &Listings) -> Result<bool> {
+    async fn log(&self, log: &str, floors: &Listings, is_last_attempt: bool) -> Result<bool> {
+        let is_dispensable = log == "epochs" || log.starts_with("published/");
         let (folder, floor) = (format!("{log}/slots"), Floor::new(self.from.clone(), &log.into()));
         let slot_path = |number| numbered(&Path::from(&*folder), number);
         let copied = list(self.to, &folder).await?;
         // The store doesn't continue the copy if it has been put back to an older backup.
         let last = last_number(&copied);
-        let has_last = last == 0 || self.is_same_slot(&slot_path(last)).await?;
+        let has_last = last == 0
+            || match is_same_slot(self.from, self.to, &slot_path(last)).await {
+                // The other logs show whose history it is.
+                Ok(false) | Err(Error::Damaged(_))
+                    if is_dispensable && self.is_passed_over(&folder, last, &floor).await? =>
+                {
+                    true
+                }
+                is_same => is_same?,
+            };
         let floor = with_retries(|| floor.read()).await?;
         if !(has_last || last < floor) || !self.has_copys_floor(floors).await? {
             return Err(other_store());
@@ -73,7 +83,10 @@ impl Copier<'_> {
             stored.extend(listed.remove_entry(&path).or(is_new.then_some((path, 0))));
         }
         let slots = Listings { folder, stored, copied };
-        is_whole &= self.copy_new(&slots, Content::Sealed).await?;
+        is_whole &= match is_dispensable {
+            true => self.copy_new(&slots, Content::DispensableSlot).await? || is_last_attempt,
+            false => self.copy_new(&slots, Content::Slot).await?,
+        };
         let stripes = self.folder(format!("{log}/stripes"), Content::Bulk).await?;
 
         // The copy's readers go by the copy's floor.
@@ -118,9 +131,23 @@ impl Copier<'_> {
         Ok(original.zip(copy).is_none_or(|(original, copy)| original == copy))
     }
 
-    /// Whether the store has the copy's slot at `path`, which stands for all before it.
-    async fn is_same_slot(&self, path: &Path) -> Result<bool> {
-        let (Some(original), Some(copy)) = self.get_both(path).await? else { return Ok(false) };
-        Ok(original == copy || stored::digest(path, &original)? == stored::digest(path, &copy)?)
+    /// Whether the store's nodes read past its slot with this `number`, and so give that to no other.
+    async fn is_passed_over(&self, slots: &str, number: u64, floor: &Floor) -> Result<bool> {
+        let path = numbered(&slots.into(), number);
+        Ok(match with_retries(|| self.from.get(&path)).await? {
+            Some(bytes) => stored::digest(&path, &bytes).is_err(),
+            None => {
+                last_number(&list(self.from, slots).await?) > number
+                    || (number > 1 && with_retries(|| floor.read()).await? == number)
+            }
+        })
     }
+}
+
+/// Whether the `store` has the `copy`'s slot at `path`, which stands for all before it.
+pub(super) async fn is_same_slot(store: &Store, copy: &Store, path: &Path) -> Result<bool> {
+    let (stored, copied) = (|| store.get(path), || copy.get(path));
+    let both = tokio::try_join!(biased; with_retries(stored), with_retries(copied))?;
+    let (Some(original), Some(copy)) = both else { return Ok(false) };
+    Ok(original == copy || stored::digest(path, &original)? == stored::digest(path, &copy)?)
 }

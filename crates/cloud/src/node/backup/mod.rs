@@ -9,6 +9,7 @@
 
 mod log_ends;
 mod logs;
+mod lost_editions;
 mod objects;
 mod run;
 mod settle;
@@ -67,13 +68,30 @@ pub(crate) async fn back_up(
 ) -> Result<()> {
     // Not even a claim is written into what is no backup.
     let is_first = Run::is_first(&to.store).await?;
+    if !is_first
+        && with_retries(|| from.store.is_drill()).await?
+        && !with_retries(|| to.store.is_drill()).await?
+    {
+        return Err(Error::Conflict(
+            "the store is a drill's copy, in which every token is revoked, so it can't update a real \
+             backup: check the order of the two stores, or use an empty folder or prefix"
+                .into(),
+        ));
+    }
     let runs = async {
         let was_interrupted = Update::read(&to.store).await?.is_some();
         let copy = || Cloud::alone(to.clone(), cache.into());
-        match Box::pin(run_once(from, reading, &copy(), progress)).await {
+        let run = || async { Box::pin(run_once(from, reading, &copy(), progress)).await };
+        let outcome = match run().await {
             // The fault may have been in what the interrupted update had copied, which is discarded now.
-            Err(Error::Conflict(_) | Error::Damaged(_)) if was_interrupted => {
-                Box::pin(run_once(from, reading, &copy(), progress)).await
+            Err(Error::Conflict(_) | Error::Damaged(_)) if was_interrupted => run().await,
+            outcome => outcome,
+        };
+        match outcome {
+            Err(Error::Conflict(_))
+                if !is_first && Box::pin(lost_editions::remove(&from.store, &copy())).await? =>
+            {
+                run().await
             }
             outcome => outcome,
         }
@@ -94,8 +112,9 @@ async fn run_once(
     let unanswered = usize::from(Update::read(&copy.context.store).await?.is_some()).into();
     let run = Run::begin(from, &copy.context).await?;
     let (to, room) = (&copy.context.store, Semaphore::new(objects::BYTES_UNDER_WAY as usize));
-    let deferred = Mutex::default();
-    let copier = Copier { from: &from.store, to, progress, run, room, deferred, unanswered };
+    let (deferred, claimed) = (Mutex::default(), &copy.context);
+    let copier =
+        Copier { from: &from.store, to, claimed, progress, run, room, deferred, unanswered };
     let copied = async {
         let control = copier.everything(from, &copy.context).await;
         reading.check_undisturbed().await?;
@@ -241,6 +260,8 @@ async fn delete_many(store: &Store, paths: impl IntoIterator<Item = Path>) -> Re
 struct Copier<'a> {
     from: &'a Store,
     to: &'a Store,
+    /// What holds the claim on `to`.
+    claimed: &'a Arc<Context>,
     progress: &'a (dyn Fn(u64) + Sync),
     run: Run,
     /// In bytes, for the objects that are under way.

@@ -27,6 +27,10 @@ pub(super) enum Content {
     Note,
     /// It starts with a sealed value.
     Sealed,
+    /// A slot of a log, which starts with a sealed value too.
+    Slot,
+    /// An edition or an epoch. Nodes do without one that is damaged, so a backup is none the worse for it.
+    DispensableSlot,
     /// A raise of a log's floor, which is now this. They never expire, so a damaged one is made again.
     Floor(u64),
     /// Uploaded frames, each with a checksum.
@@ -36,11 +40,23 @@ pub(super) enum Content {
 }
 
 impl Content {
+    /// A write may land after the copy has been restored, and has given the name to an object of its own.
+    async fn write(self, copy: &Store, path: &Path, bytes: Bytes) -> Result<()> {
+        match self {
+            Content::Slot | Content::DispensableSlot | Content::Floor(_) => {
+                copy.create_or_get(path, bytes).await.map(drop)
+            }
+            _ => copy.put(path, bytes).await,
+        }
+    }
+
     fn check(self, path: &Path, mut bytes: &[u8]) -> Result<()> {
         match self {
-            Content::Note | Content::Sealed | Content::Floor(_) => {
-                stored::digest(path, bytes).map(drop)
-            }
+            Content::Note
+            | Content::Sealed
+            | Content::Slot
+            | Content::DispensableSlot
+            | Content::Floor(_) => stored::digest(path, bytes).map(drop),
             Content::Bulk => Ok(()),
             Content::Frames => loop {
                 let frame = sealed_len(bytes).ok().and_then(|len| bytes.split_off(..len));
@@ -148,8 +164,15 @@ impl Copier<'_> {
             if self.admits(&path, &bytes, content).await? {
                 let size = bytes.len() as u64;
                 self.unanswered.fetch_add(1, Relaxed);
-                on_any_core(async move { with_retries(|| to.put(&target, bytes.clone())).await })
-                    .await?;
+                let claimed = self.claimed.clone();
+                let write = async move {
+                    let attempt = || async {
+                        claimed.until_claim_is_trusted().await;
+                        content.write(&to, &target, bytes.clone()).await
+                    };
+                    with_retries(attempt).await
+                };
+                on_any_core(write).await?;
                 self.unanswered.fetch_sub(1, Relaxed);
                 (self.progress)(size);
             }
@@ -177,6 +200,7 @@ impl Copier<'_> {
         let is_admitted = match self.run {
             Run::First => with_retries(|| self.to.get(path)).await?.is_none(),
             Run::Update(_) if content == Content::Note => false,
+            Run::Update(_) if content == Content::DispensableSlot => true,
             Run::Update(_) => return Err(damage),
         };
         tracing::warn!("{damage}");

@@ -1,13 +1,29 @@
 //! Mending the published blobs that this node's reads have found damaged, whoever writes their regions.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use cellsync_admin::Action;
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, Batch, KeyId, Ticket, Write};
+use tokio::time::timeout;
 
 use crate::Result;
 use crate::node::Cloud;
 
+/// How long a request that has failed waits to hear whether its damage can be repaired.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(2);
+
 impl Cloud {
+    /// Repairs what is due. It says whether that is still under way, or the node has made more than
+    /// `count` blobs again since its start.
+    pub async fn repairs_more_than(self: &Arc<Self>, count: u64) -> bool {
+        let cloud = self.clone();
+        let repair = self.context.detach(async move { cloud.repair_blobs().await });
+        timeout(REPAIR_PATIENCE, repair).await.is_err()
+            || self.context.metrics.repaired_blobs.get() > count
+    }
+
     /// Makes each such blob again, or else has a version made that does without it.
     pub(super) async fn repair_blobs(&self) -> Result<()> {
         let Some(tip) = self.control.seen() else { return Ok(()) };

@@ -107,3 +107,84 @@ async fn a_tablet_of_0_2_gets_no_step_without_its_receipts_whichever_blob_is_los
         tablet.capture(&node, 2).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_is_logged_while_all_blobs_are_lost_is_published_once_they_are_back() {
+    let (sound, device) = with_old_blobs().await;
+    let blobs = sound.stored(BLOBS).await;
+    let cluster = without(&sound, blobs.keys()).await;
+    let node = cluster.start().await;
+    device.upload(&node, &[home((2, 1), &[delete("1", 9)])]).await;
+    wait(400).await;
+    for (name, bytes) in blobs {
+        cluster.objects.put(&name.into(), bytes.into()).await.unwrap();
+    }
+    wait(10).await;
+    assert_eq!(node.region("north").await.1, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_refuses_dates_fails_only_the_surveys_that_bring_a_new_one() {
+    use cellsync_protocol::v2::{Date, UploadHead};
+
+    let node = Cluster::lone().await;
+    let device = Device::enroll(&node, "north").await;
+    let status = async |open, shift| {
+        let head = UploadHead { dates: Some(vec![Date { open, shift }]), ..survey(&[]) };
+        let line = format!("POST {}", cellsync_protocol::routes::upload("north"));
+        node.with_key(&device.old.token).send_bytes(&line, body(&head, &[])).await.status()
+    };
+    assert_eq!(status(1, 5).await, 200);
+    *node.link.refused.lock() = Some("dates/");
+    assert_eq!([status(1, 5).await, status(2, 0).await, status(2, 5).await], [200, 200, 503]);
+    *node.link.refused.lock() = None;
+    assert_eq!(status(2, 5).await, 200);
+}
+
+fn early_ids() -> Vec<String> {
+    (0..40).map(|number| format!("early-{number:02}")).collect()
+}
+
+/// Loses each blob of a region whose originals take several, writes two later records, and then checks
+/// the erasure of each of some `deletes` in turn.
+async fn check_erasure_after_each_loss(deletes: &[Vec<String>]) {
+    let sound = Cluster::new(Tuning::tiny());
+    let node = sound.start().await;
+    let record =
+        |id| json!({"id": id, "vector": vector("a"), "payload": {"text": "x".repeat(500)}});
+    node.ok(CHANGE, json!({"upsert": Vec::from_iter(early_ids().into_iter().map(record))})).await;
+    wait(400).await;
+    sound.kill(&node);
+    for blob in sound.stored(BLOBS).await.keys() {
+        let cluster = without(&sound, [blob]).await;
+        let node = cluster.start().await;
+        node.upsert("north", &["later-1", "later-2"]).await;
+        node.region("north").await;
+        for ids in deletes {
+            node.ok(CHANGE, json!({"delete": ids})).await;
+            wait(1500).await;
+            for id in ids {
+                assert!(!cluster.has_stored(id).await, "without {blob}, the store keeps {id}");
+            }
+        }
+        cluster.kill(&node);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_came_after_a_lost_index_of_originals_are_erased() {
+    // The first erasure makes a copy of the second record.
+    check_erasure_after_each_loss(&[vec!["later-1".into()], vec!["later-2".into()]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_records_under_a_lost_index_of_originals_are_erased_once_none_is_live() {
+    check_erasure_after_each_loss(&[early_ids()]).await;
+}
+
+/// A known bug: its blob also has the only originals of live records, and only that index says where.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the store keeps early-00")]
+async fn a_record_under_a_lost_index_of_originals_is_erased() {
+    check_erasure_after_each_loss(&[vec!["early-00".into()]]).await;
+}

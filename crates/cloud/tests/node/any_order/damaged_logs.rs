@@ -177,7 +177,6 @@ async fn a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture
     }
 }
 
-/// A known bug: a node that follows a region's log looks for a gap only every quarter of an hour.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a deleted record was read")]
 async fn a_running_node_that_is_just_behind_a_lost_slot_gives_no_stale_read() {
@@ -194,4 +193,18 @@ async fn a_running_node_that_is_just_behind_a_lost_slot_gives_no_stale_read() {
     harm(&cluster, &deletion, Harm::Loss).await;
     let (status, _) = behind.ask("GET /v1/regions/north/records/a", Value::Null).await;
     assert_ne!(status, 200, "a deleted record was read");
+}
+
+/// A known bug: such a tablet has no witness, so its version may as well be of another history.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the tablet is told Forked")]
+async fn a_tablet_of_0_2_goes_on_though_the_edition_of_its_version_is_lost() {
+    let (cluster, device, Poll { holds, receipts_through, .. }) = after_seven_versions(0).await;
+    let newest = cluster.stored(&format!("{EDITIONS}/slots")).await.pop_last().unwrap().0;
+    harm(&cluster, &newest, Harm::Loss).await;
+    let node = cluster.start().await;
+    node.ok(CHANGE, json!({"delete": ["b"]})).await;
+    let poll = cellsync_protocol::v1::Poll { holds, receipts_through, ..Default::default() };
+    let next = device.old.poll(&node, &poll).await.unwrap().next;
+    assert!(matches!(next, Next::Step(_)), "the tablet is told {next:?}");
 }

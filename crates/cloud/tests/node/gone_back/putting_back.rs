@@ -258,3 +258,32 @@ async fn a_closed_clouds_revocation_reports_no_success_while_a_node_is_silent() 
     node.ok("DELETE /v1/devices/t", Value::Null).await;
     assert!(closed.stored("regions").await == before);
 }
+
+/// An incident in which the tablet `t` was then revoked beside a running node of an earlier release.
+async fn incident_beside_an_old_node() -> Incident {
+    let incident = Incident::stage().await;
+    let old = start_old_node(&incident.closed, 4, seconds(1)).await;
+    incident.closed.start().await.ok("DELETE /v1/devices/t", Value::Null).await;
+    old.abort();
+    incident
+}
+
+/// A known bug: such a node heeds only the logs, so the revocation takes the names of lost slots.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the store is not whole")]
+async fn lost_objects_can_be_put_back_after_a_revocation_beside_a_running_old_node() {
+    let Incident { lost, closed, nodes: [node, _], .. } = incident_beside_an_old_node().await;
+    put_back(&lost, &closed, false).await;
+    let (_, verified) = node.ask("GET /v1/verify", Value::Null).await;
+    assert!(verified["faults"] == json!([]), "the store is not whole: {verified}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node() {
+    let incident = incident_beside_an_old_node().await;
+    let node = &incident.nodes[0];
+    node.node.restore_after(incident.lost.objects.clone(), Default::default()).await.unwrap();
+    incident.check_shut_out(node).await;
+    assert_eq!(node.captured("north").await, ["t/1", "t/2", "t/3"]);
+    assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+}

@@ -41,6 +41,53 @@ async fn a_backup_that_was_paused_and_overtaken_leaves_the_finished_one_sound() 
     }
 }
 
+/// A node, and a backup that lacks its region's last `count` writes.
+async fn ahead_of_backup(count: usize) -> (Member, Cluster) {
+    let cluster = Cluster::new(Tuning { store_timeout: seconds(40), ..Tuning::default() });
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let copy = cluster.backup_by_command(&node).await;
+    for _ in 0..count {
+        node.upsert("north", &["lost"]).await;
+    }
+    (node, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_an_update_that_has_lost_its_claim_replaces_no_slot_of_the_restored_copy() {
+    let (node, copy) = ahead_of_backup(1).await;
+    let (link, until) = (Arc::new(copy.link()), tokio::time::Instant::now() + seconds(30));
+    *link.mishap.lock() = Some(("regions/north/slots", Mishap::Frozen(until)));
+    let mut stalled = pin!(node.node.back_up(link));
+    timeout(seconds(1), &mut stalled).await.unwrap_err();
+    // As the command does before it restores.
+    copy.objects.delete(&"unfinished-update".into()).await.unwrap();
+    let restored = copy.start_idle().await;
+    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    restored.upsert("north", &["b"]).await;
+    let before = copy.stored("regions/north/slots").await;
+    wait(60).await;
+    stalled.await.unwrap_err();
+    assert!(copy.stored("regions/north/slots").await == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_whose_claim_has_lapsed_repeats_no_write_that_timed_out() {
+    let (node, copy) = ahead_of_backup(30).await;
+    let link = Arc::new(copy.link());
+    *link.longest_write.lock() = Some(200);
+    let mut stalled = pin!(node.node.back_up(link.clone()));
+    timeout(seconds(1), &mut stalled).await.unwrap_err();
+    let before = copy.stored("").await;
+    wait(20).await;
+    *link.longest_write.lock() = None;
+    wait(60).await;
+    assert!(copy.stored("").await == before);
+    // Nobody has taken over, so it goes on once it has renewed its claim.
+    stalled.await.unwrap();
+    assert_is_sound_backup(&copy).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_second_restore_waits_for_a_slow_one_and_takes_nothing_from_it() {
     let lost = Cluster::new(Tuning::default());

@@ -179,3 +179,51 @@ async fn an_edition_that_is_put_back_after_it_was_passed_over_costs_the_region_n
         live.kill(&node);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_updated_past_an_edition_or_an_epoch_that_is_newly_harmed() {
+    let (sound, nightly) = stopped_cloud(0).await;
+    let recent = sound.backup_by_command(&sound.backup().start_idle().await).await;
+    for (log, backup) in [EDITIONS, "epochs"].map(|it| [(it, &nightly), (it, &recent)]).concat() {
+        for &(place, kind) in ANY_SLOT {
+            let (live, backup) = (sound.backup(), backup.backup());
+            let name = from_end(&live, &format!("{log}/slots"), place).await;
+            let case = &format!("{kind:?} of {name}");
+            harm(&live, &name, kind).await;
+            let node = live.start_idle().await;
+            node.node.back_up(backup.objects.clone()).await.expect(case);
+            publish(&node, "later").await;
+            node.node.back_up(backup.objects.clone()).await.expect(case);
+            check_restores(&backup, &live, false, case).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_updated_from_a_store_that_has_lost_the_backups_newest_edition() {
+    for is_updated_at_once in [false, true] {
+        let (live, _) = stopped_cloud(0).await;
+        let backup = live.backup_by_command(&live.backup().start_idle().await).await;
+        harm(&live, &from_end(&live, &format!("{EDITIONS}/slots"), 0).await, Harm::Loss).await;
+        let node = live.start_idle().await;
+        if is_updated_at_once {
+            node.node.back_up(backup.objects.clone()).await.unwrap();
+        }
+        node.region("north").await;
+        publish(&node, "later").await;
+        node.node.back_up(backup.objects.clone()).await.unwrap();
+        assert_eq!(faults(&backup).await, json!([]));
+        check_restores(&backup, &live, false, "a lost edition").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_gone_back_by_one_version_takes_no_edition_from_a_backup() {
+    let (live, _) = stopped_cloud(0).await;
+    let (snapshot, node) = (live.backup(), live.start_idle().await);
+    publish(&node, "later").await;
+    let backup = live.backup_by_command(&node).await;
+    let before = backup.stored("published").await;
+    snapshot.start_idle().await.node.back_up(backup.objects.clone()).await.unwrap_err();
+    assert!(backup.stored("published").await == before);
+}

@@ -24,6 +24,7 @@ use crate::{Error, Result};
 
 const REGION_PATIENCE: Duration = Duration::from_secs(20);
 
+#[derive(Clone)]
 pub struct Bucket {
     pub client: AmazonS3,
     pub prefix: Path,

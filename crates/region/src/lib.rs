@@ -138,14 +138,18 @@ impl Region {
         self.has_news.swap(false, Relaxed)
     }
 
-    /// A head that covers every write confirmed before this call.
+    /// A head that covers every write confirmed before this call. The node's own upkeep gives no answer,
+    /// and so looks for a lost slot only now and then.
     pub async fn head(&self) -> Result<Head> {
-        self.log.refresh().await
+        match caller::Caller::current() {
+            Some(_) => self.log.refresh_checking_for_gap().await,
+            None => self.log.refresh().await,
+        }
     }
 
     /// The same for a device, which on a busy node waits to share the read with others.
     pub async fn head_in_turn(&self) -> Result<Head> {
-        self.polls.run_after(self.context.poll_rate.turn(), || self.head()).await
+        self.polls.run_after(self.context.poll_rate.turn(), || self.log.refresh()).await
     }
 
     /// Gives the log a first slot that changes nothing, unless it has one.

@@ -2,8 +2,8 @@
 
 After a backup, a tablet shares a capture. The back office rolls an unrelated mistake back, and then
 deletes the capture. 22 days later the backup is restored with the lost store. The restored store
-publishes the capture and its delete anew, and dates that pack from the restore. So the payload stays
-until day 53. The days pass by libfaketime.
+publishes the capture and its delete anew, and dates that pack from the restore. So the payload
+stays until day 53. The days pass by libfaketime.
 
 Right: a deleted record's bytes leave the store within 46 days. CONTROL=1 leaves the restore out.
 """

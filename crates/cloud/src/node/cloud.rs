@@ -125,12 +125,25 @@ impl Cloud {
     /// The head of a region, unless that doesn't exist.
     pub async fn existing_region(&self, control: &Control, name: &str) -> Result<Head> {
         if control.regions.contains(name) {
-            let head = self.region(name).head().await?;
+            // Another node may be asking on behalf of its caller.
+            let head = self.region(name).log().refresh_checking_for_gap().await?;
             if !head.state.is_deleted() {
                 return Ok(head);
             }
         }
         Err(Error::no_region(name))
+    }
+
+    /// Readies `region` for a device's upload. If it is deleted, the upload's commit makes it again.
+    pub async fn prepare_for_upload(&self, control: &Control, region: &str) -> Result<()> {
+        if !control.regions.contains(region) {
+            return self.prepare(control, region, None).await.map(drop);
+        }
+        if let captures @ Some(_) = control.default_captures {
+            self.region(region)
+                .set_first_settings(RegionSettings { captures, keep_captures: None });
+        }
+        Ok(())
     }
 
     /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes

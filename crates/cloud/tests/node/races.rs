@@ -120,6 +120,25 @@ async fn a_late_upload_to_an_unaware_node_makes_a_deleted_region_in_the_collecti
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_upload_to_a_deleted_region_that_held_its_captures_shares_none() {
+    for is_aware in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let (unaware, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        other.ok("PUT /v1/collection", json!({"captures": "share"})).await;
+        other.hold("north").await;
+        let tablet = Tablet::enroll(&other, "t", "north").await;
+        unaware.region("north").await;
+        other.upsert("south", &["a"]).await;
+        other.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+        other.ok(DELETE, Value::Null).await;
+        tablet.capture(if is_aware { &other } else { &unaware }, 1).await;
+        let region = other.get("/v1/regions/north").await;
+        assert_eq!((&region["captures"], &region["count"]), (&json!("hold"), &json!(0)));
+        assert_eq!(other.captured("north").await, ["t/1"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_import_is_published_whenever_its_caller_leaves_and_its_region_is_deleted() {
     for seed in 0..40 {
         let cluster = Cluster::new(Tuning::tiny());

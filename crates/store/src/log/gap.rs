@@ -3,23 +3,35 @@
 //! Both read as "no such object". A log has a gap if a later slot is stored too, other than by a
 //! [graft](super::graft), which stores its first slot last.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::v2::LogPosition;
 use tokio::time::Instant;
 
-use super::{Log, State};
+use super::{Log, State, Tip};
 use crate::store::stored;
 use crate::{Error, Result};
 
-/// How often a node that follows a log makes sure of its end.
+/// How often a node that follows a log makes sure of its end, unless a caller asks.
 const CHECK_INTERVAL: Duration = Duration::from_mins(15);
 /// The same for the control log. A revocation returns only this long after it is logged.
 const CONTROL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<S: State> Log<S> {
+    /// [`Log::refresh`] for a tip that an answer rests on. It takes one more request, beside the others.
+    pub async fn refresh_checking_for_gap(&self) -> Result<Arc<Tip<S>>> {
+        self.ask_for_gap_check();
+        self.refresh().await
+    }
+
+    /// Has the next read look for a gap, whoever makes it.
+    pub fn ask_for_gap_check(&self) {
+        *self.slots.gap_check_asked.lock() = Some(Instant::now());
+    }
+
     /// Whether the slot after `end` is lost. A node's first read of a log lists all later slots. Its
-    /// others, which requests wait for, ask only for the nearest, and only now and then.
+    /// others, which requests wait for, ask only for the nearest.
     pub(super) async fn ends_at_gap(
         &self,
         end: u64,
@@ -27,13 +39,14 @@ impl<S: State> Log<S> {
         last_listed: Option<u64>,
     ) -> Result<bool> {
         let (began, checked) = (Instant::now(), *self.gap_checked.lock());
+        let asked = *self.slots.gap_check_asked.lock();
         let is_control = self.folder.as_ref() == "control";
         let interval = if is_control { CONTROL_CHECK_INTERVAL } else { CHECK_INTERVAL };
         let beyond = if last_listed.is_some() {
             last_listed.filter(|&last| last > end + 1)
         } else if is_first_read {
             self.slots.any_after(end + 1).await?
-        } else if checked.is_some_and(|at| began - at < interval) {
+        } else if checked.is_some_and(|at| began - at < interval) && checked > asked {
             return Ok(false);
         } else {
             self.slots.exists(end + 2).await?.then_some(end + 2)

@@ -19,6 +19,7 @@ use object_store::PutPayload;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::body::{Body, Piece};
 use crate::context::{Context, Moment};
@@ -162,13 +163,24 @@ pub(super) struct Slots<E> {
     known: Mutex<BTreeMap<u64, Digest>>,
     /// The numbers of those that this node has begun to create, and doesn't know to be taken.
     unsettled: Mutex<BTreeSet<u64>>,
+    /// When a caller last asked for a read that looks for a [gap](super::gap) among them.
+    pub gap_check_asked: Mutex<Option<Instant>>,
 }
 
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known, unsettled) = Default::default();
-        Slots { store: context.store.clone(), context, folder, stripes, newest, known, unsettled }
+        let (newest, known, unsettled, gap_check_asked) = Default::default();
+        Slots {
+            store: context.store.clone(),
+            context,
+            folder,
+            stripes,
+            newest,
+            known,
+            unsettled,
+            gap_check_asked,
+        }
     }
 
     /// Whether `slot` got its number.

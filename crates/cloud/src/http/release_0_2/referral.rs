@@ -110,7 +110,7 @@ impl Referral {
             Some(tip) => tip,
             None => cloud.control.refresh().await?,
         };
-        cloud.prepare(&control.state, region, None).await?;
+        cloud.prepare_for_upload(&control.state, region).await?;
         let (marks, generation) = ordered.log(cloud, &control.state, region, &streams).await?;
         Ok(Marks { marks, generation })
     }

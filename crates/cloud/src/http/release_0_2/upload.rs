@@ -104,8 +104,8 @@ async fn log_inline(chunk: &Chunk<'_>) -> Answer<UploadReply> {
     let (ordered, refused) = chunk.check(&access, 0, OrderedUpload::check).await?;
     let (ordered, control) =
         (OrderedUpload { generation, is_overtaken, ..ordered }, access.control());
-    if has_frames && (ordered.upload.has_adds() || !control.regions.contains(region)) {
-        cloud.prepare(control, region, None).await?;
+    if has_frames {
+        cloud.prepare_for_upload(control, region).await?;
     }
     let (mut marks, generation) = ordered.log(cloud, control, region, &streams).await?;
     let mut gaps = None;

@@ -178,7 +178,6 @@ async fn a_damaged_slot_holds_up_no_regions_erasure_unless_it_may_hold_a_capture
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a deleted record was read")]
 async fn a_running_node_that_is_just_behind_a_lost_slot_gives_no_stale_read() {
     let cluster = Cluster::new(Tuning::default());
     let (behind, ahead) = (cluster.start_idle().await, cluster.start_idle().await);
@@ -193,6 +192,20 @@ async fn a_running_node_that_is_just_behind_a_lost_slot_gives_no_stale_read() {
     harm(&cluster, &deletion, Harm::Loss).await;
     let (status, _) = behind.ask("GET /v1/regions/north/records/a", Value::Null).await;
     assert_ne!(status, 200, "a deleted record was read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_that_is_just_behind_a_lost_slot_tells_no_tablet_that_it_is_in_step() {
+    let (cluster, device, poll) = after_seven_versions(0).await;
+    let (behind, ahead) = (cluster.start_idle().await, cluster.start_idle().await);
+    cluster.set_reachable(&behind, false);
+    cluster.set_reachable(&ahead, false);
+    assert_eq!(device.poll(&behind, &poll).await.next, Next::InStep);
+    ahead.ok(CHANGE, json!({"delete": ["b"]})).await;
+    let deletion = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
+    ahead.ok(CHANGE, json!({"delete": ["c"]})).await;
+    harm(&cluster, &deletion, Harm::Loss).await;
+    assert_eq!(device.send_poll(&behind, &poll).await.status(), 500);
 }
 
 /// A known bug: such a tablet has no witness, so its version may as well be of another history.

@@ -1,0 +1,19 @@
+# The promise check after 0.3.0
+
+An independent tester of the core ran [the checker](../tests/faultcheck/README.md) on 7f1bed1c, and wrote five more plays for what it left out.
+Of 220 promises, 125 held, 34 held as far as they were checked, 15 were broken and 46 were not checked. Two of the breaks were new. Those not checked need a whole fleet or other platforms, or concern rates, retries and upgrades.
+That took 681 power cuts of tablets and 25 of the store, 261 restores in 190 runs against an exact model, and 594 cases of damage.
+
+`local.py` has a race of its own: `unpark` fails if its tablet was killed before it made its folder. That ended one run of three.
+
+## Rules that had asserted 0.3.0's behaviour
+
+After each change, `doctor.py` and `order.py` still notice every falsified record (100 and 19 cases).
+
+| Where | Change | Why | What keeps it strict |
+| --- | --- | --- | --- |
+| `workload.py`, `follow` | `promote` passes the page's cursor. | Without one it now skips an id that has two captures (operations.md). | The check is unchanged. |
+| `model.py`, `order` and `expect` | A capture has left its tablet only in the eras in which the write that ended it counts. | A rollback holds a promoted, overwritten or deleted capture again (operations.md). | In such an era its tablet now *must* search it. A tablet's own delete counts in every era. |
+| `check.py`, `a folder exports its captures` | Promoted captures may be in the export. | CHANGELOG.md: "`export --device` includes promoted captures". | They now *must* be in it, and so must those that are held again. |
+| `order.py`, `the clock's lead is told` | A write's least time is by the calendar at its open. Once that open has tried to sync, it is at most the true time less the nodes' 60 days of error. | The clock starts at the calendar and then only counts on, and a survey corrects it (protocol.md, `table/spans.rs`). | The lead must still cover every unsent write, within 5 s. After a survey the bound is looser, as the record doesn't say which node answered. |
+| `order.py`, `a retry changes nothing` | An incomplete tablet may refuse *other* content for an id that the cloud has. | A folder that is restored without `index/` knows of that record by its receipt. The 409 is true, and is what the complete tablet says. No document describes this case: it is the tester's judgement. | The record must still stand, and be from before that folder's last try to sync. The rule for a retry is unchanged. |

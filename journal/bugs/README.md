@@ -509,20 +509,14 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A tablet searched an old region whose deletes it no longer got](moves-that-the-tablet-never-heard-of.md)
 - [Near-copies at the centre of a wide leaf were missed](near-copies-in-a-wide-leaf.md)
 - [Some near-ties were excused though they could be mended](near-ties-that-could-be-mended.md)
-- [A node with an empty cache begins a cloud on an empty mount point](new-cloud-on-an-empty-mount-point.md)
 - [A new start-up key was refused in some regions](new-startup-key-was-refused.md)
 - [A tablet that was upgraded on a full disk took no deletes](no-room-for-the-first-journal.md)
 - [A tablet ended when the system had no thread to give](no-thread-to-give.md)
 - [An odd key failed a bucket's listings](odd-key-failed-listings.md)
 - [A snapshot from before the last restore was never closed](older-snapshot-stayed-open.md)
 - [One write had two times](one-write-had-two-times.md)
-- [Three bugs of older tablets that are still open](open-after-an-upgrade.md)
-- [Open bugs of the dates](open-bugs-of-dates.md)
 - [A move in two steps stops deletes behind a node of 0.3.0](open-move-behind-an-old-node.md)
-- [Paging across a move skips a new capture](open-paging-skips-a-new-capture.md)
-- [Open: the record under a wrongly shared capture is lost after 8 days](open-record-under-a-shared-capture.md)
-- [A running node just behind a lost slot gives stale reads](open-running-node-behind-a-gap.md)
-- [Syncs that are shorter than a flush bring no delete](syncs-shorter-than-a-flush.md)
+- [Syncs that were shorter than a flush brought no delete](syncs-shorter-than-a-flush.md)
 - [Open: visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
 - [Paging across a move skipped another region's record](paging-across-a-move-skipped-a-record.md)
 - [A partitioned Parquet folder got other rows' ids](partitioned-rows-got-other-ids.md)
@@ -573,7 +567,76 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A region that awaited its first write missed the collection's `hold`](waiting-region-missed-its-default.md)
 - [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)
 - [Admin writes starved a resend](admin-writes-starved-a-resend.md)
-- [A lost reply lets a restore share a held capture](open-lost-reply-shares-a-held-capture.md)
-- [A patch overwrites an unsent correction](open-patch-over-an-unsent-correction.md)
-- [After two lossy restores, a resend undoes a patch](open-second-loss-undoes-a-patch.md)
-- [A slightly slow tablet believes one fast node](open-slow-tablet-believes-a-fast-node.md)
+- [A backup kept erased records in a bucket with versioning](backup-to-a-versioned-bucket.md)
+- [A writer that lost its races gained more rivals](contention-drew-more-writers.md)
+- [A new image believed a date from before its enrolment](date-from-before-the-enrolment.md)
+- [The dates of many opens never fitted into a short one](dates-never-fitted-a-short-open.md)
+- [A region named `SlowDown` had its deletes fail](errors-name-in-a-key-failed-deletes.md)
+- [A faint category lost recall under a heavy weight](faint-category-lost-recall.md)
+- [A new image lost to an old release's fast calendar](fast-time-that-had-come.md)
+- [Reading the feed failed while the store refused writes](feed-needed-writes.md)
+- [A Windows or iOS tablet whose clock was behind refused every new certificate](flat-battery-on-windows.md)
+- [A gateway's 503 passed for a request to slow down](gateways-503-passed-for-throttling.md)
+- [An import went back to a frozen node](import-went-back-to-a-frozen-node.md)
+- [In Kotlin, half an emoji threw the wrong exception](kotlin-half-an-emoji.md)
+- [An import or a large upsert never ended on a slow link](large-bodies-never-fitted-a-slow-link.md)
+- [Late captures of a deleted region were shared, though it had held them](late-captures-of-a-deleted-region-were-shared.md)
+- [`match` dropped a leading decimal point](leading-decimal-point-was-dropped.md)
+- [Under `f16`, `like` refused a copy that `get` gave](like-refused-a-copy-in-half-precision.md)
+- [Lists, long numbers and suffixes hid words](lists-thousands-and-suffixes-hid-words.md)
+- [Losers to another folder's writes went uncounted](losers-went-uncounted.md)
+- [A lost index of originals kept later records from being erased](lost-index-kept-later-records.md)
+- [A lost reply let a restore share a held capture](lost-reply-shares-a-held-capture.md)
+- [A node of 0.3.0 let in a key that a closed cloud had revoked](old-node-let-a-closed-clouds-key-in.md)
+- [A tablet of 0.2.0 found a deleted region's oldest held captures](old-tablet-missed-a-lost-deletion.md)
+- [An upgrade doubles, or never sends, captures that a release before 0.2.0 had dropped](open-adds-that-an-old-release-dropped.md)
+- [Wrong calendars that leave no trace](open-calendars-that-leave-no-trace.md)
+- [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
+- [A deleted record under a lost index of originals isn't erased](open-erasure-under-a-lost-index.md)
+- [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
+- [Half precision loses vectors whose dimensions have different large offsets](open-half-precision-with-uneven-offsets.md)
+- [A lone node doesn't notice a full link](open-lone-node-on-a-full-link.md)
+- [A loser isn't counted if its reply is lost and its folder's later write hides the winner](open-loser-behind-a-later-write.md)
+- [A lost newest edition forks a tablet of 0.2.0](open-lost-edition-forks-an-old-tablet.md)
+- [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
+- [Recall is low where a huge value marks missing readings](open-marks-of-missing-values.md)
+- [A node with an empty cache begins a cloud on an empty mount point](open-new-cloud-on-an-empty-mount-point.md)
+- [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
+- [A region that has lost both its originals and its cells publishes no delete](open-originals-and-cells-both-lost.md)
+- [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](open-putting-back-beside-an-old-node.md)
+- [A receipt ends the held capture of another id with the same key](open-receipts-of-two-ids-with-one-key.md)
+- [A restore puts the erasure of a deleted record off](open-restore-puts-erasure-off.md)
+- [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
+- [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
+- [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
+- [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
+- [Two live copies of a folder date one open differently](open-two-copies-date-one-open.md)
+- [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
+- [Recall is low along directions that are fifty times weaker than the rest](open-very-weak-directions.md)
+- [A tablet's write hid another writer's record with the same key](own-write-hid-another-writers-record.md)
+- [Paging across a move skips a new capture](paging-skips-a-new-capture.md)
+- [One panic ended a node's upkeep, or a region's commits](panic-ended-a-nodes-upkeep.md)
+- [A partitioned frame's default index went to other rows](partitioned-frame-lost-its-default-index.md)
+- [A partition's codes became numbers and nulls](partitions-turned-codes-into-numbers.md)
+- [A patch overwrote an unsent correction](patch-over-an-unsent-correction.md)
+- [Python aborted at its exit during an `add` or a `list`](python-aborted-at-exit-in-json.md)
+- [A read got 500 for a blob that the node was about to make again](read-of-a-mendable-blob.md)
+- [The record under a wrongly shared capture was lost after 8 days](record-under-a-shared-capture.md)
+- [Two copies of a refused patch got 404 and 409](refused-copies-got-different-answers.md)
+- [A resend undid a snapshot's deletion of its region](resend-undid-a-regions-deletion.md)
+- [An upgraded tablet lacked the held captures that a rollback had given back](rollback-before-a-tablets-upgrade.md)
+- [A running node just behind a lost slot gave stale reads](running-node-behind-a-gap.md)
+- [A salvaged region took a cursor past undone promotions](salvage-took-a-cursor-past-promotions.md)
+- [Searches took two things with one 64-bit hash for the same](searches-took-equal-hashes-for-one.md)
+- [After two lossy restores, a resend undid a patch](second-loss-undoes-a-patch.md)
+- [A seeded tablet beat its replacement](seeded-tablet-beat-its-replacement.md)
+- [A slightly slow tablet believed one fast node](slow-tablet-believed-a-fast-node.md)
+- [A lost tablet that was steadily fast beat its replacement](steadily-fast-lost-tablet.md)
+- [A store that began under a fast calendar let a lost tablet win](store-began-under-a-fast-calendar.md)
+- [A closed cloud's revocation didn't stop a commit that was stuck](stuck-commit-in-a-closed-cloud.md)
+- [A device's two ids with one key shared their order of writes](two-ids-shared-their-order.md)
+- [A cloud of two nodes never noticed a full link](two-nodes-missed-a-full-link.md)
+- [An update from a drill's copy ruined the backup](update-from-a-drill.md)
+- [An update refused a store with a newly harmed edition or epoch](update-refused-a-harmed-edition.md)
+- [No wipe reached a token from after the backup](wipe-missed-a-token-from-after-the-backup.md)
+- [An update that had lost its claim overwrote a restored copy's slot](writes-after-a-lapsed-claim.md)

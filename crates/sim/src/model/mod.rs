@@ -182,14 +182,19 @@ impl Model {
         self.writes[id].iter().all(|(batch, _)| self.outcomes[batch.0].author.is_none())
     }
 
-    /// The writes that the cloud is known to have replaced.
-    pub fn replaced(&self) -> BTreeSet<Tag> {
+    /// An id's writes before the last that is known to have replaced them, and the rest.
+    fn split_at_last_replacement<'a>(&self, writes: &'a [Write]) -> (&'a [Write], &'a [Write]) {
         let replaces = |(batch, _): &Write| {
             self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
         };
+        writes.split_at(writes.iter().rposition(replaces).unwrap_or(0))
+    }
+
+    /// The writes that the cloud is known to have replaced.
+    pub fn replaced(&self) -> BTreeSet<Tag> {
         let mut replaced = BTreeSet::new();
         for writes in self.writes.values() {
-            let (earlier, later) = writes.split_at(writes.iter().rposition(replaces).unwrap_or(0));
+            let (earlier, later) = self.split_at_last_replacement(writes);
             // A promotion or a rollback writes an earlier tag again.
             let is_back = |tag: &Tag| later.iter().any(|write| write.1 == Some(*tag));
             replaced.extend(earlier.iter().filter_map(|write| write.1).filter(|tag| !is_back(tag)));

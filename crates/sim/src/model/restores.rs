@@ -11,6 +11,8 @@ use super::{Batch, Mode, Model, Tag, Write};
 pub(crate) struct Backup {
     /// The writes that it has replaced.
     pub replaced: BTreeSet<Tag>,
+    /// The captures that a rollback has left held, and that nothing has ended since.
+    pub held_again: BTreeSet<Tag>,
     rollbacks: Vec<Batch>,
     /// The ids of which it has every write so far.
     settled: BTreeMap<String, Vec<Write>>,
@@ -91,7 +93,24 @@ impl Model {
         let rollbacks = self.rollbacks.iter().copied().filter(is_logged).collect();
         let settled = self.writes.iter().filter(|(id, _)| self.is_settled(id));
         let settled = settled.map(|(id, writes)| (id.clone(), writes.clone())).collect();
-        Backup { replaced: self.replaced(), rollbacks, settled }
+        let held_again = self.writes.iter().flat_map(|(id, writes)| {
+            self.held_again_by(id, self.split_at_last_replacement(writes).1.iter())
+        });
+        Backup { replaced: self.replaced(), held_again: held_again.collect(), rollbacks, settled }
+    }
+
+    /// The captures that the rollbacks since `backup` have left held.
+    pub fn held_again_since(&self, backup: &Backup) -> BTreeSet<Tag> {
+        let is_later = |write: &&Write| !backup.rollbacks.contains(&write.0);
+        let ids = self.writes.iter();
+        ids.flat_map(|(id, writes)| self.held_again_by(id, writes.iter().filter(is_later)))
+            .collect()
+    }
+
+    /// For how long the region may have had `version`.
+    pub fn age_of_version(&self, version: u64) -> Option<Duration> {
+        let included = self.outcomes.iter().filter(|outcome| *outcome.versions.end() <= version);
+        included.map(|outcome| outcome.made_at.elapsed()).min()
     }
 
     /// The writes that `backup` has replaced, and that no rollback since has written again.

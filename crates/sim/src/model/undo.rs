@@ -84,10 +84,13 @@ impl Model {
         Some((None, held))
     }
 
-    /// Whether a rollback has given `tablet` its held capture `tag` back.
-    pub fn is_uncovered_for(&self, tablet: &str, tag: Tag) -> bool {
-        let mut captures = self.uncovered.values().flatten();
-        captures.any(|&(batch, held)| held == Some(tag) && self.outcomes[batch.0].is_by(tablet))
+    /// The held captures of `id` that the rollbacks among `writes` have given back to their tablet.
+    pub(super) fn held_again_by<'a>(
+        &'a self,
+        id: &'a str,
+        writes: impl Iterator<Item = &'a Write>,
+    ) -> impl Iterator<Item = Tag> {
+        writes.flat_map(|write| self.uncovered_by(write.0, id)).filter_map(|held| held.1)
     }
 
     /// The held captures of `id` that their tablet searches again after `batch`, if that is a rollback.

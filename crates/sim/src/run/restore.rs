@@ -40,6 +40,8 @@ struct Fork {
     /// The writes that the backup has replaced, less those that a rollback which was carried over
     /// has brought back.
     ended: BTreeSet<Tag>,
+    /// Those of them that ended only as records, since a rollback undid their promotion.
+    held_again: BTreeSet<Tag>,
     /// In each region, the ids that the lost history removed, as far as that was carried over.
     deleted: BTreeMap<&'static str, BTreeSet<String>>,
     /// The regions of which every tablet's confirmed writes were carried over.
@@ -49,17 +51,20 @@ struct Fork {
 }
 
 impl Fork {
-    /// A tablet may show a capture whose record has ended, if that `is_held_again` on it.
+    /// Checks what the cloud has `shown`, or a `tablet`.
     fn check_deletes(
         &self,
         region: &str,
         shown: &BTreeMap<String, Tag>,
-        is_held_again: impl Fn(Tag) -> bool,
+        tablet: Option<&str>,
     ) -> Result<()> {
         let mut deleted = self.deleted.get(region).into_iter().flatten();
         let revived = deleted.find(|id| shown.get(*id).is_some_and(|&tag| tag < self.last_tag));
         ensure!(revived.is_none(), "{revived:?} is back, though its delete was carried over");
-        let ended = shown.iter().find(|(_, tag)| self.ended.contains(tag) && !is_held_again(**tag));
+        let is_held = |id: &str, tag| {
+            self.held_again.contains(tag) && tablet.is_some_and(|name| id.starts_with(name))
+        };
+        let ended = shown.iter().find(|&(id, tag)| self.ended.contains(tag) && !is_held(id, tag));
         ensure!(ended.is_none(), "{ended:?} is back, though the backup had ended it");
         Ok(())
     }
@@ -86,6 +91,7 @@ impl Run {
         self.tablets.iter().for_each(|tablet| tablet.set_offline(true));
         let carried = self.run_restore_command(lost).await?;
         sleep(NEWS_OF_CLOSURE).await;
+        fork.held_again.extend(backup.regions.iter().flat_map(|it| &it.held_again));
         match &carried {
             Some(carried) => self.note_carried(&mut fork, &backup, carried)?,
             None => fork.ended.extend(backup.regions.iter().flat_map(|it| &it.replaced)),
@@ -96,7 +102,7 @@ impl Run {
         for (region, backup) in REGIONS.into_iter().zip(&backup.regions) {
             let (version, records) = self.admin.search(region).await?.required()?;
             ensure!(version > fork.issued, "a restore reused a version of {region}");
-            fork.check_deletes(region, &records, |_| false)?;
+            fork.check_deletes(region, &records, None)?;
             world.model(region).restored(backup, fork.whole.contains(region), version, &records)?;
             self.admin.everything(region).await?.required()?;
         }
@@ -213,14 +219,24 @@ impl Run {
                 // Versions expire before the restore, if a node runs on the snapshot, but never during it.
                 let may_lack_version =
                     has_expired || (fork.has_served && world.sim.elapsed() > world.rollback_window);
+                // One that goes back into the collected part of the lost log undoes unknown writes.
+                let target = fault.split_once("the one to version ");
+                let target = target.and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+                let is_in_gap = target.filter(|_| !is_whole).is_some_and(|version| {
+                    let now = world.sim.elapsed();
+                    model
+                        .age_of_version(version)
+                        .is_none_or(|age| world.has_expired(now - age, now))
+                });
                 let lacks_version =
-                    !is_whole || (may_lack_version && fault.ends_with("is no longer kept"));
+                    is_in_gap || (may_lack_version && fault.ends_with("is no longer kept"));
                 fault.starts_with(&format!("the rollbacks of {region} "))
                     && model.has_rollbacks_after(backup)
                     && lacks_version
             };
             let lacks_rollback = faults.extract_if(.., is_rollback).count() > 0;
             fork.ended.extend(model.still_replaced(backup));
+            fork.held_again.extend(model.held_again_since(backup));
             if is_whole {
                 let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
                 fork.whole.insert(region);
@@ -300,7 +316,7 @@ impl Run {
         let (mut feeds, mut clouds, mut lost) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for region in REGIONS {
             let (_, cloud) = self.admin.everything(region).await?.required()?;
-            fork.check_deletes(region, &cloud, |_| false)?;
+            fork.check_deletes(region, &cloud, None)?;
             let feed = self.admin.whole_feed(region).await?;
             let model = self.world.model(region);
             let was_deleted =
@@ -332,8 +348,7 @@ impl Run {
             for &region in &tablet.regions {
                 let (cloud, model) = (&clouds[region], self.world.model(region));
                 let standing = model.standing_writes();
-                let is_held_again = |tag| model.is_uncovered_for(&tablet.name, tag);
-                fork.check_deletes(region, &contents[region], is_held_again)?;
+                fork.check_deletes(region, &contents[region], Some(&tablet.name))?;
                 // Unless it is carried over, a delete that has outlived the tablet's retention,
                 // or a wipe, is lost with the store.
                 let is_kept = tablet.keeps_writes() || fork.whole.contains(region);

@@ -118,3 +118,34 @@ async fn a_resend_undoes_no_import_and_brings_back_no_write_from_before_that() {
         assert_eq!(node.get(&format!("/v1/regions/north/records/t%2F{key}")).await["payload"], 7);
     }
 }
+
+/// This and the next are known issues: see journal/bugs/open-old-tablets-resends.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the snapshot's delete is undone")]
+async fn a_resend_of_0_2_undoes_no_write_of_a_snapshot() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let snapshot = lost.backup().start_idle().await;
+    tablet.capture(&node, 1).await;
+    snapshot.ok(CHANGE, json!({"delete": ["t/1"]})).await;
+    snapshot.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    tablet.capture(&snapshot, 1).await;
+    assert_eq!(snapshot.region("north").await.1, 1, "the snapshot's delete is undone");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has the backup's mode")]
+async fn a_held_capture_of_0_2_is_held_again() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let restored = lost.backup().start_idle().await;
+    node.hold("north").await;
+    tablet.capture(&node, 1).await;
+    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    tablet.capture(&restored, 1).await;
+    assert_eq!(restored.region("north").await.1, 1, "it has the backup's mode");
+}

@@ -273,3 +273,89 @@ async fn a_resend_brings_back_no_capture_of_a_region_that_a_snapshot_has_deleted
         assert_eq!(own(&tablet), set([102]), "{mode}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_capture_is_shared_again_only_if_the_restored_region_has_lately_shared() {
+    for (mode, days, shared) in [("share", 0, true), ("hold", 0, false), ("share", 31, false)] {
+        let mut site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        let backup = site.store.fork();
+        for (mode, number) in [("share", 100), ("hold", 101), ("share", 102)] {
+            site.call("PUT", "regions/r", json!({"captures": mode})).await;
+            tablet.add([number]);
+            tablet.sync().await;
+        }
+        tablet.add([103]);
+        lose_store(&mut site, backup).await;
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        tokio::time::advance((1 + days * 24 * 60) * MINUTE).await;
+        tablet.add([104]);
+
+        let other = new_image(&tablet);
+        tablet.sync().await;
+        other.sync().await;
+        let records = set([100, 102].into_iter().filter(|_| shared));
+        assert_eq!((own(&tablet), own(&other)), (set(100..105), records), "{mode}, {days}");
+    }
+}
+
+/// Has the tablet say no more of its resends than one of 0.3.0 does.
+fn upload_as_0_3(tablet: &Tablet) {
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/upload") {
+            let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
+            let head = v2::UploadHead { resent: None, ..v2::open(head).unwrap() };
+            *request.body_mut() = [&v2::seal(&head), frames].concat().into();
+        }
+        Delivery::Passes
+    });
+}
+
+/// This and the next two are known issues: see journal/bugs/open-old-tablets-resends.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the snapshot's delete is undone")]
+async fn a_resend_of_0_3_undoes_no_write_of_a_snapshot() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    upload_as_0_3(&tablet);
+    let snapshot = site.store.fork();
+    tablet.add([100]);
+    tablet.sync().await;
+    site.go_back_to(snapshot).await;
+    tokio::time::advance(5 * MINUTE).await;
+    site.delete(&["t/100"]).await;
+    accept_loss(&site).await;
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([]), "the snapshot's delete is undone");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has the backup's mode")]
+async fn a_held_capture_of_0_3_is_held_again() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    upload_as_0_3(&tablet);
+    let backup = site.store.fork();
+    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+    tablet.add([100]);
+    tablet.sync().await;
+    lose_store(&mut site, backup).await;
+    tablet.sync().await;
+    assert_eq!(promote(&site, &["t/100"]).await, 1, "it has the backup's mode");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the correction has the old record's patch")]
+async fn a_patch_leaves_an_unsent_correction_of_0_3() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    upload_as_0_3(&tablet);
+    tablet.add([100]);
+    tablet.sync().await;
+    let backup = site.store.fork();
+    correct(&tablet, 100, 200);
+    lose_store(&mut site, backup).await;
+    patch(&site, "t/100", 300).await;
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([200]), "the correction has the old record's patch");
+}

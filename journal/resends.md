@@ -22,12 +22,21 @@ The first version left imports out, and so put an earlier patch over an import's
 
 ## Which writes are resent
 
-In format 2, the tablet says how high the times of its lost writes go. For one of 0.3.0, the floor stands in.
+When a tablet first hears of a new floor, it notes which of its writes the cloud may have had.
 
-The tablet also names the store's time in the lost history's last reply. That history had confirmed a write which this store lacks, so the two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
+| A write that is | May have been sent |
+| --- | --- |
+| Confirmed | yes |
+| Not yet final, or of this open and carried by no request that could be logged | no |
+| A delete after the last confirmed write, or an add that waits behind it | no |
+| Any other | yes |
+
+An upload has the writes of one loss, or none that were sent, and says which. For a tablet of 0.3.0, all under the floor count as resent.
+
+The tablet also names the store's time in the lost history's last reply, if that history had confirmed a write which this store lacks. The two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
 Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.
 
-Lastly it names the adds that were held, and those are held again whatever the backup's mode is. The cloud doesn't take the mode itself from a tablet, which would let a token change a region's settings.
+Lastly it names the adds that were held, and those are held again whatever the backup's mode is. Those that were shared are [shared again](bugs/resent-shared-captures-were-held.md) only if the restored region has shared, as a token must not choose a region's mode.
 
 A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order.
 
@@ -43,7 +52,7 @@ The first version counted all as resent until the tablet had caught up. The rand
 
 ## What is left
 
-A snapshot's deletion of a region is not logged again.
-A tablet of 0.3.0 or earlier names neither a time nor a mode, so its resends still undo a snapshot's writes, and take the backup's mode.
+A tablet of 0.3.0 or earlier [names neither a time nor a mode](bugs/open-old-tablets-resends.md).
+A final add that got no reply, or whose open ended first, counts as sent though it may not have arrived.
 A rollback to a version before the resend undoes the repeat, and keeps the resend.
 The store's time lags after a reboot of a folder's machine, so a snapshot's write that comes within that lag is still undone. A mere restart used to lose up to a second too, since the time since boot was read in whole seconds.

@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use cellsync_admin::Action;
-use cellsync_protocol::v2::{Timestamp, WriteId};
+use cellsync_admin::{Action, CaptureMode};
+use cellsync_protocol::v2::{TIME_UNITS_PER_MS, Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId, capture_id, split_capture_id};
 use cellsync_store::log::{ATTEMPTS, Body, Slot};
 use cellsync_store::{Error, Result};
@@ -27,6 +28,9 @@ use super::{
     Streams, Timestamps, Undone, Upload, Write,
 };
 
+/// For how long after a restore the cloud believes what it can't check about resends.
+const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
+
 /// What is known of a restore that may have lost a device's writes.
 #[derive(Clone, Copy, Debug)]
 pub struct Loss {
@@ -38,6 +42,14 @@ pub struct Loss {
     pub store_ms: Option<u64>,
     /// The last of them, if a device that uploads in format 1 has named it, and it isn't logged yet.
     pub last_write: Option<WriteId>,
+}
+
+impl Loss {
+    /// Whether its restore was under 30 days before this time of the store.
+    pub fn is_recent(&self, now_ms: u64) -> bool {
+        Duration::from_millis(now_ms.saturating_sub(self.version / TIME_UNITS_PER_MS))
+            < LONGEST_WAIT
+    }
 }
 
 /// An upload that may have lost writes, with what has followed those.
@@ -118,6 +130,14 @@ impl DeviceWrite for Resend {
     }
 
     fn decide(&self, state: &RegionState, streams: Streams, body: &mut Body) -> Result<Option<Op>> {
+        // A device's word alone would let any token share in a region that holds.
+        let is_shared_again = self.upload().resent.as_ref().is_some_and(|told| told.were_shared)
+            && state.shared_until >= self.loss.version
+            && self.loss.is_recent(self.replay.region.context.steady_unix_ms());
+        if is_shared_again {
+            let as_at_first = RegionState { mode: CaptureMode::Share, ..state.clone() };
+            return self.write.decide(&as_at_first, streams, body);
+        }
         self.write.decide(state, streams, body)
     }
 

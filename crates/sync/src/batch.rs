@@ -160,7 +160,11 @@ impl BatchPlan {
                     if !frames.is_empty() && questions + frames.len() + sealed.len() > max_bytes {
                         break 'full;
                     }
-                    if tablet.resent(&frame).is_some_and(|it| !tell(&mut head, it)) {
+                    let resent = tablet.resent(&frame);
+                    let [was_shared, were_shared] = [&resent, &head.resent]
+                        .map(|it| it.as_ref().is_some_and(|it| it.were_shared));
+                    let has_other_mode = !frames.is_empty() && was_shared != were_shared;
+                    if has_other_mode || resent.is_some_and(|it| !tell(&mut head, it)) {
                         is_full = true;
                         break 'full;
                     }
@@ -191,13 +195,13 @@ pub fn question_bytes(question: &Question) -> usize {
 }
 
 /// Adds what is known of another frame's writes, unless the head tells of another restore.
-fn tell(head: &mut UploadHead, Resent { time, store_ms, held, version }: Resent) -> bool {
-    let told = head.resent.get_or_insert(Resent { store_ms, version, ..Resent::default() });
-    if told.version != version {
+fn tell(head: &mut UploadHead, resent: Resent) -> bool {
+    let told = head.resent.get_or_insert(Resent { held: Vec::new(), ..resent });
+    if told.version != resent.version {
         return false;
     }
-    told.time = told.time.max(time);
-    for (stream, seqs) in held {
+    told.time = told.time.max(resent.time);
+    for (stream, seqs) in resent.held {
         match told.held.last_mut().filter(|(last, _)| *last == stream) {
             Some((_, all)) => seqs.ranges().for_each(|seqs| all.insert(seqs)),
             None => told.held.push((stream, seqs)),

@@ -78,6 +78,9 @@ pub struct HomeFacts {
     /// Whether the region holds its captures, as the last reply about an add said.
     #[cbor(n(9), default)]
     pub is_holding: bool,
+    /// The numbers of the adds that the region shared when it confirmed them.
+    #[n(10)]
+    pub shared: Option<SeqSet>,
 }
 
 /// The records that local writes hid in one version of a region.

@@ -37,22 +37,26 @@ impl Loss {
 }
 
 impl Home {
-    /// Notes which of the adds that `statuses` are about to confirm are held.
+    /// Notes which of the adds that `statuses` are about to confirm are held, and which shared.
     pub(super) fn note_held(&mut self, statuses: &Statuses) {
         let is_own = |id| self.adds.streams.iter().any(|(_, stream)| stream.id == id);
         let mode = statuses.iter().find_map(|(id, status)| status.is_held.filter(|_| is_own(*id)));
         if let Some(is_holding) = mode.filter(|&it| it != self.facts.is_holding) {
             self.facts.edit_lazily().is_holding = is_holding;
         }
-        let holding = statuses.iter().filter(|(_, status)| status.is_held == Some(true));
-        let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(holding.cloned()));
-        for numbers in &logged & &self.adds.unconfirmed {
-            self.set_held(numbers);
+        for is_held in [true, false] {
+            let alike = statuses.iter().filter(|(_, status)| status.is_held == Some(is_held));
+            let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(alike.cloned()));
+            for numbers in &logged & &self.adds.unconfirmed {
+                self.note_mode(numbers, is_held);
+            }
         }
     }
 
-    fn set_held(&mut self, numbers: Range<u64>) {
-        self.facts.edit().held.get_or_insert_default().insert(numbers);
+    fn note_mode(&mut self, numbers: Range<u64>, is_held: bool) {
+        let facts = self.facts.edit();
+        let alike = if is_held { &mut facts.held } else { &mut facts.shared };
+        alike.get_or_insert_default().insert(numbers);
     }
 
     /// Takes a receipt's word that an add is shared, as its region may have changed its mode since.
@@ -86,7 +90,10 @@ impl Table {
         for (region, home) in self.homes.iter_mut().filter(|(_, home)| home.facts.is_holding) {
             let unanswered = SeqSet::from_iter(home.adds.unconfirmed.iter().cloned());
             for sent in loss.sent_in(LogName::Adds(region)) {
-                unanswered.intersection(sent).ranges().for_each(|numbers| home.set_held(numbers));
+                unanswered
+                    .intersection(sent)
+                    .ranges()
+                    .for_each(|numbers| home.note_mode(numbers, true));
             }
         }
         let has_kept_writes = |loss: &&Loss| {
@@ -160,9 +167,11 @@ impl Table {
         })
     }
 
-    fn was_held(&self, log: LogName<&str>, slot: &Slot) -> bool {
-        let held = log.home().and_then(|region| self.home(region).facts.held.as_ref());
-        held.is_some_and(|held| held.contains(slot.number))
+    /// There is none unless the cloud has told an add's mode.
+    fn was_held(&self, log: LogName<&str>, slot: &Slot) -> Option<bool> {
+        let facts = &self.home(log.home()?).facts;
+        let has = |set: &Option<SeqSet>| set.as_ref().is_some_and(|set| set.contains(slot.number));
+        if has(&facts.held) { Some(true) } else { has(&facts.shared).then_some(false) }
     }
 
     /// Whether one frame may have both writes, as the cloud treats all of a frame's alike.
@@ -175,7 +184,8 @@ impl Table {
     /// See [`cellsync_sync::Tablet::resent`].
     pub fn resent(&self, &Frame { first, ref writes, .. }: &Frame) -> Option<Resent> {
         let Some((log, _, [slot, ..])) = self.run_from(first) else { return None };
-        let is_held_again = self.was_held(log, slot) && !self.heard.losses.is_empty();
+        let was_held = self.was_held(log, slot);
+        let is_held_again = was_held == Some(true) && !self.heard.losses.is_empty();
         let seqs = std::iter::once(first.seq..first.seq + writes.len() as u64).collect();
         let held = Vec::from_iter(is_held_again.then_some((first.stream, seqs)));
         let mut times = writes.iter().map(|write| write.time);
@@ -184,6 +194,7 @@ impl Table {
             return (is_under_floor || is_held_again).then(|| Resent { held, ..Resent::default() });
         };
         let store_ms = loss.last_reply_ms.filter(|_| loss.has_lost_confirmed);
-        Some(Resent { time: times.max()?, store_ms, held, version: Some(loss.version) })
+        let (version, were_shared) = (Some(loss.version), was_held == Some(false));
+        Some(Resent { time: times.max()?, store_ms, held, version, were_shared })
     }
 }

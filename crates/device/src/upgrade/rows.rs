@@ -234,6 +234,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         in_step_ms: None,
         held: None,
         is_holding: false,
+        shared: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

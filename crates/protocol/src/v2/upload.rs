@@ -68,6 +68,10 @@ pub struct Resent {
     /// A version that came after they were first sent, and so did all above it.
     #[n(3)]
     pub version: Option<u64>,
+    /// Whether all the adds among these frames were shared.
+    #[cbor(n(4), default)]
+    #[serde(default)]
+    pub were_shared: bool,
 }
 
 /// How far the writes that an open made before its survey were moved, since its calendar was wrong.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cellsync_protocol::v1::Position;
-use cellsync_protocol::v2::{TIME_UNITS_PER_MS, WriteId};
+use cellsync_protocol::v2::WriteId;
 use cellsync_region::Loss;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,6 @@ use crate::{Error, Result};
 
 /// How long a tablet is given from its first poll, as a write that it can't send stays pending for good.
 const TIME_TO_RESEND: Duration = Duration::from_hours(24);
-/// How long after a restore any tablet's writes may count as resent, as no backup has the notes.
-const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
 
 /// What a tablet's polls have shown since a restore.
 #[derive(Serialize, Deserialize)]
@@ -75,12 +73,9 @@ pub(super) async fn note_poll(
     cloud.context.store.put_value(&path(device), &(loss.version, note)).await
 }
 
+/// No tablet's writes count as resent for ever, as no backup has the notes.
 fn recent_loss(cloud: &Cloud, control: &Control, device: &str) -> Option<Loss> {
-    control.loss_of(device).filter(|loss| {
-        let age_ms =
-            cloud.context.steady_unix_ms().saturating_sub(loss.version / TIME_UNITS_PER_MS);
-        Duration::from_millis(age_ms) < LONGEST_WAIT
-    })
+    control.loss_of(device).filter(|loss| loss.is_recent(cloud.context.steady_unix_ms()))
 }
 
 async fn read_note(cloud: &Cloud, device: &str, loss: Loss) -> Result<Option<Note>> {

@@ -359,3 +359,30 @@ async fn a_patch_leaves_an_unsent_correction_of_0_3() {
     tablet.sync().await;
     assert_eq!(own(&tablet), set([200]), "the correction has the old record's patch");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_restore_carries_a_resend_over_with_the_backups_patch_that_followed_it() {
+    for is_written in [false, true] {
+        let mut site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let first = site.store.fork();
+        correct(&tablet, 100, 200);
+        tablet.sync().await;
+        lose_store(&mut site, first).await;
+        patch(&site, "t/100", 300).await;
+        let (second, lost) = (site.store.fork(), site.store.clone());
+        tablet.sync().await;
+
+        site.go_back_to(second).await;
+        if is_written {
+            site.insert("r", [60]).await;
+        }
+        for _ in 0..2 {
+            site.restore_after(lost.clone()).await;
+            tablet.sync().await;
+            assert_eq!(own(&tablet), set([300]), "{is_written}");
+        }
+    }
+}

@@ -23,6 +23,8 @@ const MOMENTS: u32 = 32;
 const SAVES: u32 = 256;
 /// How far back a rollback reaches, whatever retention the app has chosen.
 const ROLLBACK_WINDOW: Duration = Duration::from_hours(7 * 24);
+/// How far back a restore undoes promotions and keeps all else, with the cloud's default retention.
+const RESTORE_WINDOW: Duration = Duration::from_hours(30 * 24);
 
 /// How readily confirmed writes expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,10 +80,15 @@ impl Judge {
             (WriteState::Replaced, _) if is_add && is_pressed => confirmed().is_some(),
             (WriteState::Away, _) => self.urgency == Urgency::Wipe,
             (WriteState::Promoted, _) if self.has_left && !is_pressed => false,
-            // A rollback that has yet to be downloaded may have made it live again.
+            // A rollback or a restore that has yet to be downloaded may have made it live again.
             (WriteState::Promoted | WriteState::EndedByCloud, _) if !is_pressed => {
                 let now = Moment { store_ms: self.in_step_ms, ..self.now };
-                let then = Judge { now, retention: self.retention.max(ROLLBACK_WINDOW), ..*self };
+                let window = if slot.state == WriteState::Promoted {
+                    RESTORE_WINDOW
+                } else {
+                    ROLLBACK_WINDOW
+                };
+                let then = Judge { now, retention: self.retention.max(window), ..*self };
                 confirmed().is_some_and(|moment| then.has_outlived(moment))
             }
             _ => confirmed().is_some_and(|moment| self.has_outlived(moment)),

@@ -1,8 +1,8 @@
 """A held capture is backed up, and then promoted. Its tablet stays in step. Eleven days later that
 backup is restored with the lost store, which is whole, and the restore reports no loss.
 
-The promotion is undone, so the cloud holds the capture as live again. But the tablet has dropped the
-original eight days after the promotion. It no longer finds its own capture, which nobody has
+The promotion is undone, so the cloud holds the capture as live again. But the tablet has dropped
+the original eight days after the promotion. It no longer finds its own capture, which nobody has
 deleted, and says that it is complete. The days pass by libfaketime.
 
 Right: a capture stays in its tablet's searches until it is deleted or overwritten, also across

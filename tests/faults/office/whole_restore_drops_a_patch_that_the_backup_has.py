@@ -2,11 +2,11 @@
 
 An earlier `restore --accept-loss` has lost a tablet's correction. The back office patches that
 record, and a backup is made. The tablet then resends its correction, and the cloud logs the patch
-again behind it, so the patch holds. That backup is restored with the lost store, which is whole. The
-restore keeps the resend, but drops the repeat as a patch from after the backup.
+again behind it, so the patch holds. That backup is restored with the lost store, which is whole.
+The restore keeps the resend, but drops the repeat as a patch from after the backup.
 
-Right: a write that both the backup and the lost store have survives. CONTROL=1 has the tablet resend
-before that backup.
+Right: a write that both the backup and the lost store have survives. CONTROL=1 has the tablet
+resend before that backup.
 """
 
 import os

@@ -13,6 +13,8 @@ from .errors import InvalidError
 
 def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
     """Contiguous rows of float32. A single vector counts as one row."""
+    if isinstance(vectors, np.ma.MaskedArray) and vectors.mask.any():
+        raise InvalidError("a vector has masked values: fill them in first")
     try:
         array = np.asarray(vectors)
         if array.dtype == object:  # such as a pandas column of arrays

@@ -18,7 +18,7 @@ macro_rules! in_python {
 
 /// One vector. It is copied, since other threads may change the array once the GIL is released.
 pub fn vector(given: &Bound<'_, PyAny>) -> PyResult<Vec<f32>> {
-    if let Ok(array) = given.cast::<PyArray1<f32>>()
+    if let Ok(array) = given.cast_exact::<PyArray1<f32>>()
         && array.is_aligned()
         && let Ok(values) = array.to_vec()
     {

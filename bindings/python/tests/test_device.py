@@ -146,3 +146,11 @@ def test_numpy_values_keep_their_meaning_or_are_refused(
             device.add(vectors[0], [{"at": time}])
     with pytest.raises(cellsync.InvalidError, match="one column"):
         device.delete(pd.DataFrame({first: [1]}))
+
+
+def test_a_masked_value_is_refused_and_not_read_from_under_its_mask(tmp_path: Path) -> None:
+    with cellsync.Device.open(tmp_path, dim=2) as device:
+        for call in (device.add, device.search):
+            with pytest.raises(cellsync.InvalidError, match="masked"):
+                call(np.ma.masked_equal(np.array([1, -9999], np.float32), -9999))
+        assert len(device.add(np.ma.masked_equal([1, 2], -9999))) == 1

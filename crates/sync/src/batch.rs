@@ -197,7 +197,7 @@ pub fn question_bytes(question: &Question) -> usize {
 /// Adds what is known of another frame's writes, unless the head tells of another restore.
 fn tell(head: &mut UploadHead, resent: Resent) -> bool {
     let told = head.resent.get_or_insert(Resent { held: Vec::new(), ..resent });
-    if told.version != resent.version {
+    if (told.version, told.store_ms) != (resent.version, resent.store_ms) {
         return false;
     }
     told.time = told.time.max(resent.time);

@@ -75,9 +75,6 @@ pub struct HomeFacts {
     /// The numbers of the adds that the region held when it confirmed them.
     #[n(8)]
     pub held: Option<SeqSet>,
-    /// Whether the region holds its captures, as the last reply about an add said.
-    #[cbor(n(9), default)]
-    pub is_holding: bool,
     /// The numbers of the adds that the region shared when it confirmed them.
     #[n(10)]
     pub shared: Option<SeqSet>,

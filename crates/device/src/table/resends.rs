@@ -28,9 +28,19 @@ pub(super) struct Loss {
     /// The numbers of the writes that the cloud may have had before it.
     #[n(4)]
     sent: Vec<(LogName, SeqSet)>,
+    /// The folder's time of the last write that was confirmed before it.
+    #[n(5)]
+    last_confirmed: Option<u64>,
 }
 
 impl Loss {
+    /// A time of the store after which every admin write follows this write. An unconfirmed one may
+    /// have been made after those that a snapshot took.
+    fn made_by_ms(&self, slot: &Slot) -> Option<u64> {
+        self.last_reply_ms
+            .filter(|_| self.has_lost_confirmed && Some(slot.time) <= self.last_confirmed)
+    }
+
     fn sent_in(&self, log: LogName<&str>) -> impl Iterator<Item = &SeqSet> {
         self.sent.iter().filter(move |(it, _)| it.map(String::as_str) == log).map(|(_, sent)| sent)
     }
@@ -39,11 +49,6 @@ impl Loss {
 impl Home {
     /// Notes which of the adds that `statuses` are about to confirm are held, and which shared.
     pub(super) fn note_held(&mut self, statuses: &Statuses) {
-        let is_own = |id| self.adds.streams.iter().any(|(_, stream)| stream.id == id);
-        let mode = statuses.iter().find_map(|(id, status)| status.is_held.filter(|_| is_own(*id)));
-        if let Some(is_holding) = mode.filter(|&it| it != self.facts.is_holding) {
-            self.facts.edit_lazily().is_holding = is_holding;
-        }
         for is_held in [true, false] {
             let alike = statuses.iter().filter(|(_, status)| status.is_held == Some(is_held));
             let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(alike.cloned()));
@@ -78,7 +83,14 @@ impl Table {
             let before = self.heard.last_reply.filter(|&(earlier, _)| earlier < floor);
             let (last_reply_ms, sent) = (before.map(|(_, ms)| ms), self.perhaps_sent());
             let version = history.version;
-            self.add_loss(Loss { floor, version, last_reply_ms, has_lost_confirmed: false, sent });
+            self.add_loss(Loss {
+                floor,
+                version,
+                last_reply_ms,
+                has_lost_confirmed: false,
+                sent,
+                last_confirmed: self.last_confirmed(),
+            });
         }
         // A reply of the lost history may come late.
         if floor >= known {
@@ -87,15 +99,6 @@ impl Table {
     }
 
     fn add_loss(&mut self, loss: Loss) {
-        for (region, home) in self.homes.iter_mut().filter(|(_, home)| home.facts.is_holding) {
-            let unanswered = SeqSet::from_iter(home.adds.unconfirmed.iter().cloned());
-            for sent in loss.sent_in(LogName::Adds(region)) {
-                unanswered
-                    .intersection(sent)
-                    .ranges()
-                    .for_each(|numbers| home.note_mode(numbers, true));
-            }
-        }
         let has_kept_writes = |loss: &&Loss| {
             self.logs().any(|(log, writes)| {
                 let sent = loss.sent_in(log).flat_map(SeqSet::ranges);
@@ -106,12 +109,17 @@ impl Table {
         self.heard.edit().losses = earlier.chain([loss]).collect();
     }
 
-    /// The numbers of each log's writes that the cloud may have had from this folder.
-    fn perhaps_sent(&self) -> Vec<(LogName, SeqSet)> {
+    /// The folder's time of the last write that the cloud has ever confirmed.
+    fn last_confirmed(&self) -> Option<u64> {
         let last_confirmed = self.logs().filter_map(|(_, writes)| {
             writes.slots.iter().rfind(|slot| writes.is_confirmed(slot.number)).map(|slot| slot.time)
         });
-        let last_confirmed = last_confirmed.max().max(self.heard.last_lost);
+        last_confirmed.max().max(self.heard.last_lost)
+    }
+
+    /// The numbers of each log's writes that the cloud may have had from this folder.
+    fn perhaps_sent(&self) -> Vec<(LogName, SeqSet)> {
+        let last_confirmed = self.last_confirmed();
         // Deletes go first, so a correction is tried before its delete is confirmed only once the link fails.
         let is_recent = |slot: &Slot| Some(slot.time) > last_confirmed;
         let waiting = self.deletes.slots.iter().filter(|delete| is_recent(delete));
@@ -176,8 +184,12 @@ impl Table {
 
     /// Whether one frame may have both writes, as the cloud treats all of a frame's alike.
     pub fn are_resent_alike(&self, log: LogName<&str>, slots: [&Slot; 2]) -> bool {
-        let [a, b] =
-            slots.map(|it| (self.was_held(log, it), self.loss_of(log, it).map(|loss| loss.floor)));
+        let [a, b] = slots.map(|it| {
+            (
+                self.was_held(log, it),
+                self.loss_of(log, it).map(|loss| (loss.floor, loss.made_by_ms(it))),
+            )
+        });
         a == b
     }
 
@@ -193,7 +205,7 @@ impl Table {
             let is_under_floor = times.any(|time| (1..=self.heard.time_floor).contains(&time));
             return (is_under_floor || is_held_again).then(|| Resent { held, ..Resent::default() });
         };
-        let store_ms = loss.last_reply_ms.filter(|_| loss.has_lost_confirmed);
+        let store_ms = loss.made_by_ms(slot);
         let (version, were_shared) = (Some(loss.version), was_held == Some(false));
         Some(Resent { time: times.max()?, store_ms, held, version, were_shared })
     }

@@ -233,7 +233,6 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         converted_through: last,
         in_step_ms: None,
         held: None,
-        is_holding: false,
         shared: None,
     };
     entries.extend([

@@ -1,0 +1,55 @@
+"""After `restore --accept-loss`, a region's deletion takes captures that were made after it.
+
+The store is put back to a snapshot, on which the back office deletes a region and loads it anew.
+Only then does a tablet take five photos. Its sync closes the cloud, which logs none of them. After
+the restore they count as resends, so the deletion is repeated: they are confirmed, and are gone
+from every search, with no write counted as overruled.
+
+Right: captures that came after the deletion stay. With CONTROL=1 the photos are taken just after
+the refused sync.
+"""
+
+import os
+import shutil
+import time
+
+from bucket import node_on, staged, vectors
+from rig import status_of
+
+
+def main(rig, _):
+    live, snapshot, photos = rig.dir / "live", rig.dir / "snapshot", vectors(5, seed=1)
+    node = node_on(rig, live)
+    node.upsert("r", ["a"], vectors(1))
+    node.upsert("spare", ["s"], vectors(1))
+    tablet = rig.tablet("t", node.url)
+    tablet.sync(60)
+    node.kill()
+    shutil.copytree(live, snapshot)
+    node.start()
+    tablet.add(vectors(1, seed=2), key="lost"), tablet.sync(60)
+    node.kill()
+    shutil.rmtree(live)
+    snapshot.rename(live)
+    node.start()
+    time.sleep(2)
+    rig.cli("reassign", "t", "--region", "spare")
+    node.call("DELETE", "/v1/regions/r")
+    node.upsert("r", ["b"], vectors(1))
+    rig.cli("reassign", "t", "--region", "r")
+    ids = [] if os.environ.get("CONTROL") else tablet.add(photos)
+    assert status_of(lambda: tablet.sync(5)) != 200
+    ids = ids or tablet.add(photos)
+    node.kill()
+    rig.cli("restore", "--store", live, "--accept-loss")
+    node.start()
+    report = tablet.sync(60)
+    assert report["pending"] == 0
+    tablet.sync(60)
+    hits = node.call("POST", "/v1/regions/r/search", {"vector": photos[0], "k": 10})["hits"]
+    found = [len(set(ids) & set(it)) for it in (tablet.ids(photos[0]), [h["id"] for h in hits])]
+    print(f"of 5, the tablet and the cloud find {found}; overruled: {report['overruled_writes']}")
+    return found != [5, 5]
+
+
+staged(main)

@@ -75,7 +75,7 @@ pub struct HomeFacts {
     /// The numbers of the adds that the region held when it confirmed them.
     #[n(8)]
     pub held: Option<SeqSet>,
-    /// The numbers of the adds that the region shared when it confirmed them.
+    /// The numbers of the adds that receipts have shown to be shared.
     #[n(10)]
     pub shared: Option<SeqSet>,
 }

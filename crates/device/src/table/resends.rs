@@ -1,13 +1,12 @@
 //! What the device tells the cloud of the writes that a restore has lost, so that they count as at first.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use cellsync_protocol::v2::{Frame, Resent, SeqSet, Standing, WriteId};
 use cellsync_sync::{Findings, Statuses};
 use minicbor::{Decode, Encode};
 
-use super::writes::runs;
+use super::writes::{only, runs};
 use super::{Home, LogName, Slot, Table, Writes};
 
 /// A restore that may have lost writes.
@@ -47,25 +46,18 @@ impl Loss {
 }
 
 impl Home {
-    /// Notes which of the adds that `statuses` are about to confirm are held, and which shared.
+    /// Notes which of the adds that `statuses` are about to confirm are held.
     pub(super) fn note_held(&mut self, statuses: &Statuses) {
-        for is_held in [true, false] {
-            let alike = statuses.iter().filter(|(_, status)| status.is_held == Some(is_held));
-            let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(alike.cloned()));
-            for numbers in &logged & &self.adds.unconfirmed {
-                self.note_mode(numbers, is_held);
-            }
+        let holding = statuses.iter().filter(|(_, status)| status.is_held == Some(true));
+        let (logged, _) = self.adds.logged_and_missing(&Vec::from_iter(holding.cloned()));
+        for numbers in &logged & &self.adds.unconfirmed {
+            self.facts.edit().held.get_or_insert_default().insert(numbers);
         }
-    }
-
-    fn note_mode(&mut self, numbers: Range<u64>, is_held: bool) {
-        let facts = self.facts.edit();
-        let alike = if is_held { &mut facts.held } else { &mut facts.shared };
-        alike.get_or_insert_default().insert(numbers);
     }
 
     /// Takes a receipt's word that an add is shared, as its region may have changed its mode since.
     pub(super) fn note_shared(&mut self, number: u64) {
+        self.facts.edit_lazily().shared.get_or_insert_default().insert(only(number));
         if let Some(held) = self.facts.held.as_ref().filter(|held| held.contains(number)) {
             let others = SeqSet::from_iter([0..number, number + 1..u64::MAX]);
             self.facts.edit().held = Some(held.intersection(&others));

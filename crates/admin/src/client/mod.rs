@@ -6,6 +6,7 @@ mod bulk;
 mod operations;
 mod patience;
 mod regions;
+mod sending;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -136,7 +137,7 @@ impl Client {
             ));
         }
         let attempts = AtomicUsize::new(0);
-        let (turn, is_long) = (AtomicUsize::new(0), patience::is_long(path, &body));
+        let (turn, body) = (AtomicUsize::new(0), &body);
         let send = |attempt: usize| {
             turn.store(self.turn.load(Relaxed), Relaxed);
             let base = &self.urls[turn.load(Relaxed) % self.urls.len()];
@@ -146,8 +147,8 @@ impl Client {
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1");
             async move {
-                if !is_long {
-                    return Ok(request.timeout(TIMEOUT).send().await?);
+                if !patience::is_long(path) {
+                    return sending::send_while_moving(request, body.clone()).await;
                 }
                 tokio::select! {
                     response = request.send() => Ok(response?),

@@ -9,41 +9,6 @@ use super::split::STOP_WORDS;
 /// The last is Arabic's.
 const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
 
-/// How the units of four letters or more end, in the singular.
-const UNITS: [&str; 31] = [
-    "ampere",
-    "bar",
-    "celsius",
-    "degree",
-    "dollar",
-    "euro",
-    "fahrenheit",
-    "farad",
-    "feet",
-    "foot",
-    "gallon",
-    "gram",
-    "hertz",
-    "hour",
-    "inch",
-    "kcmil",
-    "kelvin",
-    "liter",
-    "litre",
-    "meter",
-    "metre",
-    "mile",
-    "ohm",
-    "pascal",
-    "percent",
-    "pound",
-    "psig",
-    "tonne",
-    "var",
-    "volt",
-    "watt",
-];
-
 fn is_digit(character: char) -> bool {
     Class::of(character) == Class::Digit
 }
@@ -71,22 +36,16 @@ pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
 pub(super) fn is_leading_point(text: &str, at: usize) -> bool {
     let Some(after) = text.get(at..).and_then(|rest| rest.strip_prefix('.')) else { return false };
     let later = after.trim_start_matches(is_digit).strip_prefix('.');
-    let may_lead = |it: char| it.is_whitespace() || "([=<>≤≥~±+-−–$€£".contains(it);
+    let may_lead = |it: char| !is_letter(it) && !is_digit(it) && it != '.';
     text[..at].chars().next_back().is_none_or(may_lead)
         && after.starts_with(is_digit)
         && !later.is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether `word` says something of the numbers after `lead`, as in `pole 98,101 replaced` and
-/// `poles 98,101 need paint`, and is not what they measure or count.
-fn is_predicate(lead: &str, word: &str) -> bool {
-    let (lead, word) = (lead.trim_end_matches(' '), word.to_ascii_lowercase());
-    let subject = lead[lead.trim_end_matches(is_letter).len()..].to_ascii_lowercase();
-    let is_plural = |it: &str| it.len() >= 4 && it.ends_with('s') && !it.ends_with("ss");
-    let may_be_unit =
-        word.len() < 4 || is_plural(&word) || UNITS.iter().any(|unit| word.ends_with(unit));
-    let is_participle = word.ends_with("ed") || word.ends_with("ing");
-    word.is_ascii() && !may_be_unit && (is_participle || is_plural(&subject))
+/// Whether `word` says something of the numbers before it, as in `poles 98,101 replaced`. No unit ends so.
+fn is_participle(word: &str) -> bool {
+    let word = word.to_ascii_lowercase();
+    word.is_ascii() && word.len() >= 4 && (word.ends_with("ed") || word.ends_with("ing"))
 }
 
 /// Whether a number between `lead` and `rest` has no unit and no currency.
@@ -97,7 +56,7 @@ fn is_bare(lead: &str, rest: &str) -> bool {
     let word = &rest[..rest.len() - rest.trim_start_matches(is_letter).len()];
     let is_prose = STOP_WORDS.iter().any(|&it| it != "in" && it.eq_ignore_ascii_case(word));
     let is_last = rest.is_empty() || rest.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
-    (is_prose || is_last || is_predicate(lead, word))
+    (is_prose || is_last || is_participle(word))
         && !lead.ends_with(is_letter)
         && !lead.trim_end().ends_with(is_currency)
 }
@@ -159,11 +118,14 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         parting.extend(may_part.then_some(at));
         grouping.extend(matches!((point, digits, decimals), (",", ..=3, 3)).then_some(at));
     }
-    // As in `pole .7613`, where a full stop has strayed to a code.
+    // As in `pole .7613` and `(done).5 left`, where it may be a full stop.
+    let opens_number = |it: char| it.is_whitespace() || "([=:/<>≤≥~±+-−–$€£".contains(it);
+    let may_end = |at: usize| !text[..at].chars().next_back().is_none_or(opens_number);
     let starts_code =
         |at: usize| text[at + 1..].chars().take_while(|&it| is_digit(it)).count() >= 4;
     let stops = text.match_indices('.').map(|(at, _)| at);
-    parting.extend(stops.filter(|&at| is_leading_point(text, at) && starts_code(at)));
+    parting
+        .extend(stops.filter(|&at| is_leading_point(text, at) && (starts_code(at) || may_end(at))));
     parting.sort_unstable();
     grouping.sort_unstable();
     let edits =

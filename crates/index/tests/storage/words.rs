@@ -399,6 +399,10 @@ fn a_fraction_is_the_same_without_its_zero() {
     for note in ["gap 5 mm", "No.5", "wait...5"] {
         assert_matches(note, &["5"], &[".5"]);
     }
+    assert_matches("PF:.95 and shims .5/.75 mm", &[".95", ".75 mm"], &["95", "75 mm"]);
+    for note in ["marked \".25 in", "间隙.25", "(done).25 left"] {
+        assert_matches(note, &[".25", "25"], &[]);
+    }
     assert_matches("see pole .7613", &["7613", "0.7613"], &[]);
 }
 
@@ -490,8 +494,15 @@ fn thousands_are_found_before_a_unit_however_many_groups_they_have() {
 }
 
 #[test]
+#[should_panic(expected = "require paint")]
+fn two_numbers_may_be_a_list_before_any_verb() {
+    assert_matches("poles 98,101 require paint", &["98", "101", "98101"], &[]);
+}
+
+#[test]
 fn two_numbers_may_be_a_list_before_a_word_that_is_no_unit() {
-    for note in ["poles 98,101 replaced", "pole 98,101 leaning", "poles 98,101 need paint"] {
+    assert_matches("weighs 12,500 when full, and affects 14,200 people", &[], &["500", "200"]);
+    for note in ["poles 98,101 replaced", "pole 98,101 leaning"] {
         assert_matches(note, &["98", "101", "98101"], &[]);
     }
     for note in ["reads 21,25 kvar", "reads 21,25 percent", "weighs 21,25 kg", "at 21,25 degrees"] {

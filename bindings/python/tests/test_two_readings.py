@@ -123,7 +123,8 @@ def test_a_partitioned_frames_default_index_gives_no_other_row_its_id(tmp_path: 
 
 
 @pytest.mark.parametrize(
-    ("name", "bays"), [("12E3", ["0", "12E3"]), ("NA", ["0", "NA"]), ("nan", [0, None])]
+    ("name", "bays"),
+    [("12E3", ["0", "12E3"]), ("NA", ["0", "NA"]), ("nan", [0, None]), ("null", [0, None])],
 )
 def test_a_folders_code_stays_text_beside_a_number(
     tmp_path: Path, name: str, bays: list[object]

@@ -50,7 +50,8 @@ pub(super) struct Queue {
     /// The slot of the commit under way, once its callers have passed their check.
     chosen_slot: Option<u64>,
     /// What is logged ahead of an upload that turns out to make a deleted region again.
-    first_settings: Option<RegionSettings>,
+    /// With whether they may end the holding of captures.
+    first_settings: Option<(RegionSettings, bool)>,
 }
 
 impl Queue {
@@ -95,8 +96,11 @@ impl Region {
     }
 
     /// Has later uploads give the region these `settings`, should they find it deleted.
-    pub fn set_first_settings(&self, settings: RegionSettings) {
-        self.queue.lock().first_settings = Some(settings);
+    ///
+    /// No tablet has a region when that is deleted. So unless the uploader `is_assigned` to it again, its
+    /// captures are from before then, and a region that held its captures goes on doing so.
+    pub fn set_first_settings(&self, settings: RegionSettings, is_assigned: bool) {
+        self.queue.lock().first_settings = Some((settings, is_assigned));
     }
 
     /// Logs that a request is refused, and says so, unless it has taken effect.
@@ -248,7 +252,10 @@ impl Region {
             if let Some(outcome) = write.settled(&state, unsearched_slot) {
                 return outcome;
             }
-            if let Some(first) = first_settings.filter(|_| write.is_upload_that_revives(&state)) {
+            if let Some((first, is_assigned)) = first_settings
+                && (is_assigned || state.mode != cellsync_admin::CaptureMode::Hold)
+                && write.is_upload_that_revives(&state)
+            {
                 state.apply_op(slot, &Op::Settings(first));
                 entry.ops.push(Op::Settings(first));
             }

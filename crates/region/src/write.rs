@@ -122,12 +122,9 @@ impl Write {
     }
 
     /// Whether it is an upload whose frames make the region exist again after `state`.
-    /// Whether it makes a deleted region again, in the collection's mode. One that held its captures goes on
-    /// doing so, as the upload's were made before the deletion.
     pub(super) fn is_upload_that_revives(&self, state: &RegionState) -> bool {
         let revives = |decision| matches!(decision, Decision::Log(op) if op.revives());
         state.is_deleted()
-            && state.mode != cellsync_admin::CaptureMode::Hold
             && matches!(self, Write::Upload(..))
             && self.decide(state, &mut Body::default()).is_ok_and(revives)
     }

@@ -141,7 +141,7 @@ impl Cloud {
         }
         if let captures @ Some(_) = control.default_captures {
             self.region(region)
-                .set_first_settings(RegionSettings { captures, keep_captures: None });
+                .set_first_settings(RegionSettings { captures, keep_captures: None }, false);
         }
         Ok(())
     }
@@ -165,7 +165,7 @@ impl Cloud {
             let log = self.region(region);
             let settings = RegionSettings { captures: Some(mode), keep_captures: None };
             // This node may not have seen a deletion yet.
-            log.set_first_settings(settings);
+            log.set_first_settings(settings, false);
             if !control.regions.contains(region) || log.seen().await?.state.is_deleted() {
                 log.write(Write::FirstSettings(settings)).await?;
             }

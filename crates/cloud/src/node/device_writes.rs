@@ -72,7 +72,10 @@ impl Cloud {
             self.name_region(control, region, upload.has_adds()).await?;
         }
         if let Some(mode) = control.default_captures {
-            log.set_first_settings(RegionSettings { captures: Some(mode), keep_captures: None });
+            let device = control.devices.get(&upload.device);
+            let is_assigned = device.is_some_and(|it| it.regions.iter().any(|name| name == region));
+            let settings = RegionSettings { captures: Some(mode), keep_captures: None };
+            log.set_first_settings(settings, is_assigned);
         }
         if upload.has_adds() {
             // A node may have stopped between the region's deletion and that step.

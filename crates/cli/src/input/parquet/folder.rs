@@ -22,8 +22,6 @@ const MOST_LEVELS: usize = 16;
 /// Those of a 64-bit number.
 const MOST_DIGITS: usize = 20;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
-/// How writers name the folder of a value that is no finite number.
-const NO_NUMBER: [&str; 5] = ["nan", "NaN", "inf", "-inf", "NULL"];
 
 pub struct FolderPart {
     pub path: PathBuf,
@@ -89,11 +87,9 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
             None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
-    // No writer names a null `NA`, or a number `12E3`.
-    let is_code = |cell: &str| match CellType::Missing.widened(cell) {
-        CellType::Missing => !cell.is_empty() && !NO_NUMBER.contains(&cell),
-        own => own == CellType::Number && is_lettered(cell),
-    };
+    // Arrow reads `NA` and `12E3` as codes, and names no null or number so unless it is told to.
+    let is_number = |cell: &str| CellType::Missing.widened(cell) == CellType::Number;
+    let is_code = |cell: &str| cell == "NA" || (is_number(cell) && is_lettered(cell));
     let kind =
         if kind == CellType::Missing || cells().any(is_code) { CellType::Text } else { kind };
     // One number would have one folder, so `1.1` beside `1.10` is text too.

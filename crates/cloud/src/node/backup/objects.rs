@@ -200,7 +200,15 @@ impl Copier<'_> {
         let is_admitted = match self.run {
             Run::First => with_retries(|| self.to.get(path)).await?.is_none(),
             Run::Update(_) if content == Content::Note => false,
-            Run::Update(_) if content == Content::DispensableSlot => true,
+            // Unless a second read agrees, the damage is not the store's.
+            Run::Update(_)
+                if content == Content::DispensableSlot
+                    && with_retries(|| self.from.get(path))
+                        .await?
+                        .is_some_and(|it| it == bytes) =>
+            {
+                true
+            }
             Run::Update(_) => return Err(damage),
         };
         tracing::warn!("{damage}");

@@ -1,7 +1,7 @@
 """`cellsync import` stands still for ten minutes if a node behind a balancer freezes under a part.
 
-A large body is now waited for while the URL answers checks of health. The balancer gives those to the
-live node, so the part has the 600 s of a long request, in place of 120 s.
+A large body is now waited for while the URL answers checks of health. The balancer gives those to
+the live node, so the part has the 600 s of a long request, in place of 120 s.
 
 Right: the part is sent again within about 120 s, as it was before. With CONTROL=1 no node freezes.
 It takes four minutes, so it is one to run by hand.

@@ -3,7 +3,8 @@
 The import now takes `null`, `None` and a backslash with N for codes, though `NULL` is still a null.
 Arrow writes such a folder if it is given that `null_fallback`.
 
-Right: the years stay numbers, as before, or the import is refused. With CONTROL=1 it is `year=NULL`.
+Right: the years stay numbers, as before, or the import is refused. With CONTROL=1 it is
+`year=NULL`.
 """
 
 import os

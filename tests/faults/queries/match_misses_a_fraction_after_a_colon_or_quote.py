@@ -1,9 +1,11 @@
-"""`match ".95"` no longer finds `PF:.95`, nor `.75 mm` the list `.5/.75 mm`, though both have that text.
+"""`match ".95"` no longer finds `PF:.95`, nor `.75 mm` the list `.5/.75 mm`, though both have that
+text.
 
 A query that starts with a point is read as `0.95`. A payload's point is read so only after a space,
 a sign or a bracket, and after a colon, quote, slash, comma or Chinese character it gives `95`.
 
-Right: each note is found by the fraction as it is written there. With CONTROL=1 a space comes before it.
+Right: each note is found by the fraction as it is written there. With CONTROL=1 a space comes
+before it.
 """
 
 import os

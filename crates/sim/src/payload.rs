@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use cellsync::Hit;
@@ -38,9 +39,22 @@ impl Payload {
 
     /// The tags of the whole payloads that lie anywhere in `bytes`.
     pub fn tags_in(bytes: &[u8]) -> BTreeSet<Tag> {
+        Payload::find_all(bytes).map(|(_, tag)| tag).collect()
+    }
+
+    /// The tags of the payloads that start within `range`, and of the nearest on either side.
+    pub fn tags_around(bytes: &[u8], range: Range<usize>) -> BTreeSet<Tag> {
+        let all = Vec::from_iter(Payload::find_all(bytes));
+        let [first, end] =
+            [range.start, range.end].map(|bound| all.partition_point(|it| it.0 < bound));
+        all.iter().take(end + 1).skip(first.saturating_sub(1)).map(|&(_, tag)| tag).collect()
+    }
+
+    /// The offset and the tag of each payload.
+    fn find_all(bytes: &[u8]) -> impl Iterator<Item = (usize, Tag)> {
         let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"{\""));
         let parse = |at| Payload::deserialize(&mut Deserializer::from_slice(&bytes[at..])).ok();
-        starts.filter_map(parse).map(|payload| payload.tag).collect()
+        starts.filter_map(move |at| Some((at, parse(at)?.tag)))
     }
 }
 

@@ -72,6 +72,7 @@ impl File for MemoryFile {
         let mut state = self.running()?;
         if let Some(left) = state.failing_reads.checked_sub(1) {
             state.failing_reads = left;
+            state.counters.medium_errors += 1;
             self.lender.has_bad_sectors.store(true, Relaxed);
             return Err(crate::unreadable());
         }
@@ -81,6 +82,7 @@ impl File for MemoryFile {
         let outcome = inode.check_readable(offset as usize..offset as usize + buffer.len());
         outcome.inspect_err(|_| {
             buffer.fill(0);
+            state.counters.medium_errors += 1;
             self.lender.has_bad_sectors.store(true, Relaxed);
         })
     }
@@ -89,7 +91,11 @@ impl File for MemoryFile {
         self.reopen_to_write()?;
         let mut state = self.running()?;
         self.inode.lock().check_not_lent(offset as usize, &self.lender)?;
-        self.inode.lock().check_writable(offset as usize..offset as usize + bytes.len())?;
+        let range = offset as usize..offset as usize + bytes.len();
+        self.inode
+            .lock()
+            .check_writable(range)
+            .inspect_err(|_| state.counters.medium_errors += 1)?;
         state.counters.writes += 1;
         state.counters.bytes_written += bytes.len() as u64;
         let fitting = bytes.len().min(self.size_limit(&state).saturating_sub(offset) as usize);

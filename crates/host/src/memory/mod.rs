@@ -49,6 +49,8 @@ pub struct Counters {
     pub syncs: u64,
     /// Injected faults that have struck.
     pub faults: u64,
+    /// Reads and writes that a bad sector or a loose contact has failed.
+    pub medium_errors: u64,
 }
 
 struct State {

@@ -75,7 +75,8 @@ impl Model {
             let is_tablets = |write: &Write| self.outcomes[write.0.0].author.is_some();
             let may_show =
                 |write: &Write| write.1 == tag && (is_tablets(write) || version.is_none());
-            let is_right = tag.is_none() || tag == record || self.writes[id].iter().any(may_show);
+            let may_lack_it = tag.is_none() && version.is_none();
+            let is_right = may_lack_it || tag == record || self.writes[id].iter().any(may_show);
             ensure!(is_right, "{id} can't be {tag:?} after a restore that gave it {record:?}");
             doubtful.insert(id.clone());
         }

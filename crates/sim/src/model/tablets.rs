@@ -108,6 +108,18 @@ impl Model {
         last.is_some_and(|(batch, _)| self.outcomes[batch.0].saved_on(Some(tablet)) == Saved::Yes)
     }
 
+    /// Whether a tablet must still have its capture of `id`. It may let a sent one go with its region,
+    /// and at any time unless it `keeps_writes`.
+    pub fn has_original(&self, tablet: &str, id: &str, keeps_writes: bool) -> bool {
+        let last = self.writes.get(id).and_then(|writes| writes.last());
+        let is_kept = match last.and_then(|(batch, _)| self.outcomes[batch.0].upload) {
+            Some(Upload::Unsent(_)) => true,
+            Some(Upload::Sent) => keeps_writes,
+            Some(Upload::LeftBehind) | None => false,
+        };
+        is_kept && self.is_last_writer(tablet, id)
+    }
+
     /// The tablet's captures that are still the last writes to their ids, and that it can follow.
     pub fn standing_captures(&self, tablet: &str) -> Vec<String> {
         let is_standing = |&(id, tag): &(&str, Option<Tag>)| {

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::admin::{Admin, Feed};
 use crate::cluster::Cluster;
-use crate::model::Mode;
+use crate::model::{Mode, Tag};
 use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::{REGIONS, World};
 
@@ -32,6 +32,8 @@ pub(crate) struct Run {
     feeds: [Feed; REGIONS.len()],
     /// The token of a tablet that is never switched on, to be revoked after a backup.
     spare_token: String,
+    /// The captures that had been sent when the second region was deleted.
+    sent_before_deletion: BTreeSet<Tag>,
 }
 
 impl Run {
@@ -44,6 +46,7 @@ impl Run {
             tablets: Vec::new(),
             feeds: Default::default(),
             spare_token: String::new(),
+            sent_before_deletion: BTreeSet::new(),
         }
     }
 

@@ -24,8 +24,8 @@ use crate::world::REGIONS;
 
 /// Within this, every node knows that the cloud is closed, or that it is open again.
 pub(super) const NEWS_OF_CLOSURE: Duration = Duration::from_secs(1);
-/// How often an operator runs a restore that running nodes' collections keep overtaking.
-const RESTORE_ATTEMPTS: u32 = 3;
+/// How often an operator runs a restore that a running node's collection has overtaken.
+const RESTORE_ATTEMPTS: u32 = 2;
 
 /// Where the two histories part.
 #[derive(Default)]
@@ -320,13 +320,13 @@ impl Run {
             let feed = self.admin.whole_feed(region).await?;
             let model = self.world.model(region);
             let was_deleted =
-                region == REGIONS[1] && self.world.sim.has_injected(Fault::RegionDeleted);
+                |tag| region == REGIONS[1] && self.sent_before_deletion.contains(&tag);
             // Only an acknowledgement lets a held capture expire, and none has followed the fork.
             let expiring_until = if model.mode == Mode::Holds { fork.time } else { Duration::MAX };
             let is_lost = |&(_, tag): &(String, Tag)| {
                 !feed.contains(&tag)
                     && !self.may_have_left_feed(tag, expiring_until)
-                    && (!was_deleted || tag > fork.last_tag)
+                    && !was_deleted(tag)
             };
             lost.extend(model.kept_captures().filter(is_lost));
             // A shared capture that nothing had replaced is a record again, once it is in the feed.

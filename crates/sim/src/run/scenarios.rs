@@ -139,6 +139,7 @@ impl Run {
         while !admin.follow(region, &mut self.feeds[1]).await? {}
         admin.acknowledge(region, &self.feeds[1]).await.required()?;
         ensure!(admin.delete_region(region).await?, "it stays though nothing depends on it");
+        self.sent_before_deletion = self.tablets.iter().flat_map(|it| it.uploads()).collect();
 
         admin.create_region(region).await?;
         admin.change(region).await?;

@@ -9,11 +9,11 @@ use anyhow::{Context, Result, ensure};
 use cellsync::{Engine, ErrorKind, Filter, List, Scope, Search, Status, SyncOptions};
 
 use super::faults::INDEX_FOLDER;
-use super::outages::is_segment;
+use super::outages::{Outage, is_segment};
 use super::{FOLDER, LogDamage, Tablet};
 use crate::faults::Fault;
 use crate::model::Tag;
-use crate::payload::{Payload, RandomFilter, tag_in, tags_of};
+use crate::payload::{RandomFilter, tag_in, tags_of};
 use crate::world::{EVERYTHING, REGIONS};
 
 /// What a sync has when nothing stands in its way.
@@ -85,16 +85,24 @@ impl Tablet {
         let found = engine.search(Search::new(&query, EVERYTHING).filter(&filter).scope(scope))?;
         world.check_scores(&query, &found.hits)?;
         let list = List { filter: Some(&filter), scope, ..List::default() };
-        let Some(listed) = self.list_all(engine, list)? else { return Ok(()) };
+        let listed = self.list_all(engine, list)?;
         let may_differ = !found.complete && self.has_unreadable_log();
         let hits = found
             .hits
             .iter()
             .map(|hit| Ok(((hit.region.clone(), hit.id.clone()), tag_in(hit.payload.as_deref())?)));
-        ensure!(
-            listed == hits.collect::<Result<_>>()? || may_differ || self.has_met_damage(engine),
-            "a list of {json} in {scope:?} is {listed:?}"
-        );
+        let mut hits: Listed = hits.collect::<Result<_>>()?;
+        if let Some(mut listed) = listed {
+            if may_differ {
+                let missed = self.missed_captures();
+                listed.retain(|_, tag| !missed.contains(tag));
+                hits.retain(|_, tag| !missed.contains(tag));
+            }
+            ensure!(
+                listed == hits || self.has_met_damage(engine),
+                "a list of {json} in {scope:?} is {listed:?}"
+            );
+        }
         self.check_pending_list(engine, &contents)?;
         for (region, all) in &contents {
             let mut wanted = all.clone();
@@ -179,11 +187,12 @@ impl Tablet {
     }
 
     /// Pages through a list, in which each record must come once. The result is by region and id,
-    /// unless the disk refused a part of it. After an outage, only the last, empty page may fail.
+    /// unless the disk refused a part of it. Otherwise only the last, empty page may fail.
     fn list_all(&self, engine: &Engine, list: List<'_>) -> Result<Option<Listed>> {
         let (mut listed, mut after) = (BTreeMap::new(), None);
         loop {
             let limit = self.world.sim.range(1..60) as usize;
+            let errors = self.disk.counters().medium_errors;
             let page = match engine.list(List { after: after.as_deref(), limit, ..list }) {
                 Err(error) if error.kind() == ErrorKind::Storage && self.is_dead() => {
                     return Ok(None);
@@ -193,7 +202,10 @@ impl Tablet {
                         && (self.has_opened_in_outage || !self.missed_captures().is_empty())
                         && !engine.status().complete =>
                 {
-                    return Ok(Some(listed).filter(|_| !self.has_unreadable_log()));
+                    let is_refused = self.disk.counters().medium_errors > errors
+                        || matches!(self.outage, Some(Outage::Away(..)));
+                    let is_last = error.to_string().contains("the list can't end");
+                    return Ok(Some(listed).filter(|_| is_last || !is_refused));
                 }
                 Err(cellsync::Error::Damaged(_)) if self.cannot_read_records(engine) => {
                     return Ok(None);
@@ -249,6 +261,7 @@ impl Tablet {
         let (missed, keeps_writes) = (self.missed_captures(), self.keeps_writes());
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
         self.was_complete = *complete && !is_in_repair;
+        let has_read_error = self.has_read_error_struck();
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -262,7 +275,8 @@ impl Tablet {
             let keeper = keeps_writes.then_some(&**name);
             let doubtful = model.saw_doubtful(keeper, whole_version, seen)?;
             let own_index = Path::new(INDEX_FOLDER).join(region).join("own");
-            let lacks_index = self.damaged_indexes.iter().any(|it| own_index.starts_with(it));
+            let lacks_index =
+                has_read_error || self.damaged_indexes.iter().any(|it| own_index.starts_with(it));
             let saw_some = || model.saw_some(name, *acknowledged, seen, &doubtful);
             match whole_version {
                 Some(version) => model.saw_all(Some(name), version, seen, &doubtful),
@@ -351,9 +365,8 @@ impl Tablet {
             return Ok(());
         }
         let is_excused =
-            self.log_damage.as_ref().is_some_and(|LogDamage { fault, around, .. }| {
-                let hit = Payload::tags_in(around);
-                own.iter().all(|(_, tag)| hit.contains(tag))
+            self.log_damage.as_ref().is_some_and(|LogDamage { fault, captures, .. }| {
+                own.iter().all(|(_, tag)| captures.contains(tag))
                     && (own.len() == 1 || *fault == Fault::LogSectorUnreadable)
             });
         ensure!(is_excused, "the cloud never got {own:?}");

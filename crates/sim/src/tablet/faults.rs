@@ -21,7 +21,7 @@ pub(super) const JOURNAL_FILES: [&str; 2] =
 /// The extensions of the files that a record is read from.
 const RECORD_FILES: [&str; 5] = ["anchors", "brief", "records", "tables", "texts"];
 /// What one unreadable sector takes with it.
-const PAGE_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 /// More than an entry of the capture log has beside its vector and its payload.
 const LOG_FRAMING_BYTES: u64 = 75;
 
@@ -61,7 +61,6 @@ impl Tablet {
         if sim.favours(passing) && self.armed.is_none() && sim.plans(passing, 0.2) {
             self.armed = Some((passing, self.disk.counters().faults));
             self.disk.inject(sim.range(0..30), cellsync_host::Fault::PassingReadError);
-            self.damaged_indexes.insert(INDEX_FOLDER.into());
         }
         if let Some((_, process)) = &self.running
             && process.is_mid_call()
@@ -188,6 +187,8 @@ impl Tablet {
         let entry_bytes = 4 * world.dim as u64 + MAX_PAYLOAD_BYTES + LOG_FRAMING_BYTES;
         let end = file.size()?.min(start + length + entry_bytes);
         let around = file.map(start.saturating_sub(entry_bytes)..end)?.to_vec();
+        let offset = start.min(entry_bytes) as usize;
+        let captures = Payload::tags_around(&around, offset..offset + length as usize);
         match fault {
             Fault::LogBitFlipped => self.disk.flip_bit(&path, bit)?,
             _ => self.disk.break_sector(&path, start)?,
@@ -195,7 +196,7 @@ impl Tablet {
         world.sim.record(fault);
         let is_unreadable = fault == Fault::LogSectorUnreadable;
         (self.log_damage, self.backup) =
-            (Some(LogDamage { fault, path, around, is_unreadable }), None);
+            (Some(LogDamage { fault, path, around, captures, is_unreadable }), None);
         if fault == Fault::LogBitFlipped {
             self.release_damaged_captures();
         } else {
@@ -205,7 +206,7 @@ impl Tablet {
     }
 
     pub(super) fn captures_near_log_damage(&self) -> BTreeSet<Tag> {
-        self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around)).collect()
+        self.log_damage.iter().flat_map(|damage| &damage.captures).copied().collect()
     }
 
     pub(super) fn release_damaged_captures(&self) {

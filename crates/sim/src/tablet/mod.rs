@@ -31,6 +31,7 @@ use crate::env::process::Process;
 use crate::faults::Fault;
 use crate::model::{Batch, Tag};
 use crate::pages::Pages;
+use crate::tablet::faults::INDEX_FOLDER;
 use crate::tablet::link::TabletLink;
 use crate::tablet::observer::LinkObserver;
 use crate::tablet::outages::Outage;
@@ -103,6 +104,8 @@ struct LogDamage {
     path: PathBuf,
     /// What lay within an entry's length of it.
     around: Vec<u8>,
+    /// The captures in whose entries it may lie.
+    captures: BTreeSet<Tag>,
     /// Whether a sector of the file can't be read just now.
     is_unreadable: bool,
 }
@@ -161,7 +164,7 @@ impl Tablet {
 
     /// The running device, started first if it has died. Only a failing disk may keep it down.
     pub fn engine(&mut self) -> Result<Option<Engine>> {
-        self.has_damaged_records |= self.has_read_error_struck();
+        self.note_read_error();
         if let Some((fault, _)) = self.armed.take_if(|armed| self.disk.counters().faults > armed.1)
         {
             self.world.sim.record(fault);
@@ -170,17 +173,21 @@ impl Tablet {
             self.crash()?;
         }
         if self.running.is_none() {
-            let faults = self.disk.counters().faults;
+            let before = self.disk.counters();
             match self.start() {
                 Ok(running) => (self.running, self.has_opened) = (Some(running), true),
                 Err(error) => {
                     // A folder that was never set up has nothing to search or to send.
                     let has_no_room = error.kind() == ErrorKind::DiskFull && !self.has_opened;
-                    let is_loose = matches!(self.outage, Some(Outage::LooseContact));
+                    let after = self.disk.counters();
+                    // All that an open can't do without is in two files.
+                    let lacks_both_files = matches!(self.outage, Some(Outage::LooseContact))
+                        && after.medium_errors >= before.medium_errors + 2
+                        && error.to_string().contains("the disk refuses to read");
                     let is_excused = has_no_room
-                        || is_loose
+                        || lacks_both_files
                         || self.refuses_unwritten_journal()
-                        || self.disk.counters().faults > faults;
+                        || after.faults > before.faults;
                     ensure!(is_excused, "{} doesn't open: {error}", self.name);
                 }
             }
@@ -274,7 +281,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        self.has_damaged_records |= self.has_read_error_struck();
+        self.note_read_error();
         self.armed = None;
         self.observer.note_departures();
         self.observer.engine.lock().take();
@@ -287,28 +294,51 @@ impl Tablet {
         self.disk.is_halted()
     }
 
-    /// Makes a write, and says whether it returned. Only the disk excuses a failure.
-    pub fn attempt<T>(&self, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
-        let faults = self.disk.counters().faults;
+    /// Makes a write that needs this much `room`, and says whether it returned. Only what the disk
+    /// does during the call excuses a failure.
+    fn attempt<T>(&self, room: u64, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
+        let (before, spare) = (self.disk.counters(), self.spare_bytes());
         let Err(error) = write() else { return Ok(true) };
         self.world.sim.trace(format_args!("{} fails to write: {error}", self.name));
         let is_excused = match error.kind() {
             ErrorKind::Storage => {
-                self.is_dead() || self.disk.counters().faults > faults || self.outage.is_some()
+                let after = self.disk.counters();
+                self.is_dead()
+                    || after.faults > before.faults
+                    || after.medium_errors > before.medium_errors
             }
             ErrorKind::DiskFull => {
                 self.world.sim.record(Fault::TabletDiskFull);
-                self.has_small_disk
+                self.has_small_disk && spare < room
             }
             _ => false,
         };
-        ensure!(is_excused, "{} refuses a good write: {error}", self.name);
+        ensure!(
+            is_excused,
+            "{} refuses a good write with {spare} bytes to spare: {error}",
+            self.name
+        );
         Ok(false)
+    }
+
+    /// The free space, and what the device holds in reserve.
+    fn spare_bytes(&self) -> u64 {
+        let folder = Path::new(FOLDER);
+        let reserve = self.disk.open(&folder.join("reserve")).and_then(|file| file.size());
+        self.disk.free_bytes(folder).unwrap_or_default() + reserve.unwrap_or_default()
     }
 
     /// Whether a search may miss a record for damage that no check has reached yet.
     fn may_have_index_damage(&self) -> bool {
-        !self.damaged_indexes.is_empty()
+        !self.damaged_indexes.is_empty() || self.has_read_error_struck()
+    }
+
+    /// Remembers a passing read error that has struck, before its fault is disarmed.
+    fn note_read_error(&mut self) {
+        if self.has_read_error_struck() {
+            self.damaged_indexes.insert(INDEX_FOLDER.into());
+            self.has_damaged_records = true;
+        }
     }
 
     fn has_read_error_struck(&self) -> bool {

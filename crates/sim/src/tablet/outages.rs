@@ -16,7 +16,7 @@ use crate::payload::Payload;
 use crate::world::REGIONS;
 
 pub(super) enum Outage {
-    /// The file has another name. These are its bytes.
+    /// The file has another name, though the device may still append to it. These were its bytes.
     Away(PathBuf, Vec<u8>),
     /// A sector of the file gives read errors. These were its bytes.
     Unreadable(PathBuf, Vec<u8>),
@@ -59,13 +59,7 @@ impl Tablet {
             return Ok(false);
         }
         let is_away = world.sim.chance(0.5);
-        let segments = self.disk.files().into_iter().map(|(path, _)| path);
-        let segments = Vec::from_iter(segments.filter(|it| is_segment(it)));
-        // The newest may go without a trace, and then no tablet could tell that it lacks anything.
-        let closed = segments.windows(2).filter(|pair| pair[0].parent() == pair[1].parent());
-        let is_closed = |path: &str| closed.clone().any(|pair| pair[0] == Path::new(path));
         let is_target = |path: &str| match is_away {
-            true if fault == Fault::LogOutage => is_closed(path),
             true => path.ends_with(".log"),
             false => path.starts_with(LOG_FOLDER),
         };
@@ -92,7 +86,10 @@ impl Tablet {
         let Some(outage) = self.outage.take() else { return Ok(()) };
         self.world.sim.trace(format_args!("{} can read its log again", self.name));
         match &outage {
-            Outage::Away(path, _) => self.rename(&away(path), path)?,
+            Outage::Away(path, _) => {
+                self.rename(&away(path), path)?;
+                self.missed.extend(Payload::tags_in(&self.bytes_of(path)));
+            }
             // Upkeep may have removed a file of which it needed nothing.
             Outage::Unreadable(path, _) => {
                 if_found(self.disk.mend_sectors(path))?;
@@ -107,9 +104,10 @@ impl Tablet {
         Ok(())
     }
 
-    /// Empty if the file is gone, or the process is.
+    /// Empty if the file is gone.
     fn bytes_of(&self, path: &Path) -> Vec<u8> {
-        let bytes = self.disk.open(path).and_then(|file| file.map(0..file.size()?));
+        let disk = if self.is_dead() { self.disk.copy(0) } else { self.disk.clone() };
+        let bytes = disk.open(path).and_then(|file| file.map(0..file.size()?));
         bytes.unwrap_or_default().to_vec()
     }
 
@@ -162,6 +160,9 @@ impl Tablet {
             Some(Outage::Unreadable(path, _)) => {
                 &self.missed | &Payload::tags_in(&self.bytes_of(path))
             }
+            Some(Outage::Away(path, _)) => {
+                &self.missed | &Payload::tags_in(&self.bytes_of(&away(path)))
+            }
             _ if self.may_miss_log => self.missed.clone(),
             _ => BTreeSet::new(),
         }
@@ -170,13 +171,18 @@ impl Tablet {
     /// Whether the disk may refuse a write to `id` just now.
     pub(super) fn may_be_unreadable(&self, id: &str) -> bool {
         match &self.outage {
-            Some(Outage::Away(_, bytes)) => self.has_key(bytes, id),
+            Some(Outage::Away(..)) => self.is_in_missing_file(id),
             Some(Outage::Unreadable(path, bytes)) => {
                 self.has_key(bytes, id) || self.has_key(&self.bytes_of(path), id)
             }
             Some(Outage::LooseContact) => id.starts_with(&self.name),
             None => self.bad_sector().is_some() && self.is_near_log_damage(id),
         }
+    }
+
+    pub(super) fn is_in_missing_file(&self, id: &str) -> bool {
+        let Some(Outage::Away(path, bytes)) = &self.outage else { return false };
+        self.has_key(bytes, id) || self.has_key(&self.bytes_of(&away(path)), id)
     }
 
     /// How many writes a sync may leave pending.

@@ -3,10 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
+use cellsync::Error::Damaged;
 use cellsync::{Capture, Engine, ErrorKind};
 
-use super::Tablet;
+use super::faults::PAGE_BYTES;
 use super::outages::Outage;
+use super::{RESERVE_BYTES, Tablet};
 use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::{Model, Saved, Tag};
@@ -14,6 +16,8 @@ use crate::payload::Payload;
 use crate::world::{REGIONS, World};
 
 const MAX_UPKEEP_STEPS: u32 = 10_000;
+/// A new page for each of the journal's four copies.
+const DELETE_BYTES: u64 = 4 * PAGE_BYTES;
 
 impl Tablet {
     /// Adds, deletes, syncs and searches until the run is over.
@@ -135,9 +139,8 @@ impl Tablet {
                 || (model.has_only_admin_writes(id) && is_unseen(id))
         };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
-        // The receipts of a record that has arrived keep its key, even if the replica has lost it.
-        let may_be_taken = !engine.status().complete
-            && reused.as_ref().is_some_and(|id| world.model(home).has_only_admin_writes(id));
+        let may_be_taken =
+            reused.as_ref().is_some_and(|id| self.may_have_only_receipt(engine, home, id));
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -153,8 +156,8 @@ impl Tablet {
             .collect();
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
-        let mut is_taken = false;
-        let mut is_saved = self.attempt(|| {
+        let (mut is_taken, room) = (false, room_for(&captures));
+        let mut is_saved = self.attempt(room, || {
             let outcome = engine.add(&captures).map(drop);
             is_taken =
                 may_be_taken && matches!(outcome, Err(cellsync::Error::Conflict { index: 0, .. }));
@@ -165,7 +168,7 @@ impl Tablet {
         }
         let is_retried = sim.chance(0.2);
         if is_retried {
-            is_saved |= self.attempt(|| engine.add(&captures))?;
+            is_saved |= self.attempt(room, || engine.add(&captures))?;
         }
         let writes: Vec<_> =
             records.iter().map(|(id, tag, ..)| (id.as_str(), Some(*tag))).collect();
@@ -174,6 +177,19 @@ impl Tablet {
             records.iter().for_each(|(id, tag, ..)| self.retried(home, id, *tag));
         }
         Ok(())
+    }
+
+    /// Whether receipts may keep a key for the back office's record, which the replica lacks. That
+    /// takes a region with no version, and a record whose end the tablet has never applied.
+    fn may_have_only_receipt(&self, engine: &Engine, home: &str, id: &str) -> bool {
+        let model = self.world.model(home);
+        let acknowledged = self.acknowledged.get(home).copied().unwrap_or_default();
+        let may_stand = |tag| {
+            model.saw_some(&self.name, acknowledged, &[(id.into(), tag)].into(), &[].into()).is_ok()
+        };
+        !engine.status().versions.contains_key(home)
+            && model.has_only_admin_writes(id)
+            && model.tags_of(id).into_iter().any(may_stand)
     }
 
     /// Adds a key whose capture the tablet searches, which changes nothing. After the tablet was
@@ -198,10 +214,19 @@ impl Tablet {
         let capture = Capture::new(&vector).key(&id[prefix.len()..]).payload(&payload);
         let needs_sync = !self.seeded.is_empty() || sim.has_injected(Fault::CloudRestored);
         let may_lack_receipts = !before.complete || (needs_sync && !self.has_synced);
-        let mut is_refused = false;
-        let has_returned = self.attempt(|| match engine.add(&[capture]) {
+        let has_capture = REGIONS
+            .iter()
+            .any(|region| world.model(region).has_original(&self.name, id, self.keeps_writes()));
+        let may_need_sync = may_lack_receipts && !has_capture && new_tag == tag;
+        let (mut is_refused, mut is_undecided) = (false, false);
+        let has_returned = self.attempt(room_for(&[capture]), || match engine.add(&[capture]) {
             // Only the receipts tell whether a record has this vector.
-            Err(cellsync::Error::Damaged(_)) if may_lack_receipts && new_tag == tag => Ok(()),
+            Err(Damaged(why)) if may_need_sync && why.contains("only a sync can tell") => Ok(()),
+            // Only the original tells other content from another spelling.
+            Err(Damaged(_)) if new_tag != tag && self.is_in_missing_file(id) => {
+                is_undecided = true;
+                Ok(())
+            }
             Err(error) if error.kind() == ErrorKind::Conflict => {
                 is_refused = true;
                 Ok(())
@@ -211,7 +236,7 @@ impl Tablet {
         if new_tag == tag {
             REGIONS.iter().for_each(|region| self.retried(region, id, tag));
         }
-        let is_right = !has_returned || is_refused == (new_tag != tag);
+        let is_right = !has_returned || is_undecided || is_refused == (new_tag != tag);
         ensure!(
             is_right,
             "adding {id} again, first as {tag} and now as {new_tag}, is refused: {is_refused}"
@@ -238,7 +263,7 @@ impl Tablet {
             (other, former)
         };
         let Some(id) = self.world.sim.pick(ids) else { return Ok(()) };
-        self.wrote(region, &[(&id, None)], self.attempt(|| engine.delete(&[&id]))?);
+        self.wrote(region, &[(&id, None)], self.attempt(DELETE_BYTES, || engine.delete(&[&id]))?);
         Ok(())
     }
 
@@ -257,9 +282,7 @@ impl Tablet {
         }
         self.finish_upkeep(engine)?;
         self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
-        if !matches!(self.outage, Some(Outage::LooseContact))
-            && !matches!(self.armed, Some((Fault::ReadErrorPasses, _)))
-        {
+        if !matches!(self.outage, Some(Outage::LooseContact)) {
             self.damaged_indexes.clear();
             self.has_damaged_records = false;
         }
@@ -277,6 +300,13 @@ impl Tablet {
         }
         Ok(())
     }
+}
+
+/// The room with which an add must be taken: half as much again as it has, beside a margin, the
+/// reserve, and as much for compacting the log.
+fn room_for(captures: &[Capture<'_>]) -> u64 {
+    let bytes = captures.iter().map(|it| size_of_val(it.vector) + it.payload.map_or(0, str::len));
+    bytes.sum::<usize>() as u64 * 3 / 2 + 3 * RESERVE_BYTES
 }
 
 /// Adds the capture `tag` under `key`.

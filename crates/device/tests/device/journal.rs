@@ -154,6 +154,50 @@ fn the_loss_of_one_file_and_of_any_sector_of_the_other_loses_no_delete() {
 }
 
 #[test]
+fn a_bad_sector_in_a_journal_that_a_full_disk_left_unwritten_fails_no_open() {
+    let mut unwritten = 0;
+    for capacity in (0..64 << 10).step_by(2048) {
+        let original = MemoryDisk::new(1);
+        original.set_capacity(Some(capacity));
+        let Ok(engine) = open(&original, &enrolled(Tuning::default())) else { continue };
+        _ = delete(&engine, [0]);
+        for half in halves() {
+            let bytes = read(&*original, &half).unwrap().unwrap_or_default();
+            for offset in (0..bytes.len() as u64).step_by(4096) {
+                unwritten += usize::from(bytes.iter().all(|&byte| byte == 0));
+                let disk = original.copy(1);
+                disk.break_sector(&half, offset).unwrap();
+                let engine = reopen(&disk);
+                add(&engine, 1..3).unwrap();
+                delete(&engine, [1]).unwrap();
+                disk.lose_power();
+                assert_eq!(
+                    found(&reopen(&disk)),
+                    set(2..3),
+                    "{capacity} bytes, sector at {offset}"
+                );
+            }
+        }
+    }
+    assert!(unwritten > 0);
+}
+
+#[test]
+fn a_journal_whose_only_records_lie_in_bad_sectors_is_not_taken_for_unwritten() {
+    for is_cut in [false, true] {
+        let (disk, [a, b]) = (with_deletes().copy(1), halves());
+        disk.remove_file(&b).unwrap();
+        assert!(end_of(&disk, &a) < 4096);
+        copies(&disk, &a).iter().for_each(|&copy| disk.break_sector(&a, copy).unwrap());
+        if is_cut {
+            disk.open(&a).unwrap().set_size(4096).unwrap();
+        }
+        let error = open(&disk, &enrolled(Tuning::default())).map(drop).unwrap_err();
+        assert!(error.to_string().contains("the disk refuses to read"), "{error}");
+    }
+}
+
+#[test]
 fn a_lost_journal_is_reported_and_built_again_from_the_log() {
     let disk = with_deletes();
     halves().iter().for_each(|half| disk.remove_file(half).unwrap());

@@ -184,10 +184,8 @@ impl Tablet {
                     let lacks_both_files = matches!(self.outage, Some(Outage::LooseContact))
                         && after.medium_errors >= before.medium_errors + 2
                         && error.to_string().contains("the disk refuses to read");
-                    let is_excused = has_no_room
-                        || lacks_both_files
-                        || self.refuses_unwritten_journal()
-                        || after.faults > before.faults;
+                    let is_excused =
+                        has_no_room || lacks_both_files || after.faults > before.faults;
                     ensure!(is_excused, "{} doesn't open: {error}", self.name);
                 }
             }

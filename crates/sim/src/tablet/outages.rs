@@ -8,7 +8,7 @@ use cellsync::ErrorKind;
 use cellsync_host::Disk;
 use cellsync_host::files::if_found;
 
-use super::faults::{INDEX_FOLDER, JOURNAL_FILES, LOG_FOLDER};
+use super::faults::{INDEX_FOLDER, LOG_FOLDER};
 use super::{SYNC_TIME, Tablet};
 use crate::faults::Fault;
 use crate::model::Tag;
@@ -139,14 +139,6 @@ impl Tablet {
             Some(Outage::Unreadable(path, _)) => is_segment(path),
             None => self.bad_sector().is_some_and(|path| is_segment(path)),
         }
-    }
-
-    /// Whether the disk refuses a part of a journal that has never been written. An open can't tell
-    /// that from a journal whose only records lie in that part.
-    pub(super) fn refuses_unwritten_journal(&self) -> bool {
-        let Some(Outage::Unreadable(path, before)) = &self.outage else { return false };
-        let now = JOURNAL_FILES.map(|file| self.bytes_of(file.as_ref())).concat();
-        !is_segment(path) && before.iter().chain(&now).all(|&byte| byte == 0)
     }
 
     fn own_captures(&self) -> BTreeSet<Tag> {

@@ -271,11 +271,30 @@ The model knows only what clients sent and were told. It keeps bounds on the ver
 A seed fails on an answer that no version within the bounds explains, or on a cosine score that is off by more than 0.02. It also fails on a panic,
 a failed search, a refusal of a good request, and a request that a node works on for 130 s.
 
-The model excuses a failure only where the promises do, and only if the run had the fault that causes it. For example, an add may fail to reach the cloud
-only if damage lay in that add's own bytes, and the tablet reports it. In two places the model is more lenient than the promises. It counts retention from when an add was first sent,
-since the confirmation can't be seen from outside. And destroyed bytes in a tablet's log excuse the neighbouring adds from local search.
+The model excuses a failure only if the run had the fault that causes it. These excuses [were once wider](bugs/simulator-excuses.md), and each now rests on a sentence.
 
-The simulator never loses both files of a tablet's journal, or the log file that a running tablet is writing. It races writers only in regions that share their captures, and with no other fault. It pauses a process only where that sends or receives.
+| It excuses | Because |
+| --- | --- |
+| A failed open, if two reads failed during it and the error names both files | [Device format](../docs/device-format.md#the-journal): "If the disk refuses to read both files, the open fails and changes nothing". The folder's other pairs of files get the same excuse. |
+| A failed write, if the disk failed a call during it | Promise 1: "A call that failed may have saved its records or not" |
+| `DiskFull`, if the free space and the reserve together are too small for that write and the device's margins | Device format: a tablet whose disk is full "refuses adds" |
+| A storage error for a retry, if the tablet may have neither the capture nor its receipts | Promise 1 covers retries "while the tablet has those captures". [App guide](../docs/app-guide.md): "If only a sync can tell, as when the key's record is damaged, the call fails with a storage error" |
+| `Conflict` for a key that the tablet doesn't show, if a region of which it has no version may have that record | App guide: "adding other content fails with `Conflict`". The guide says that of a record that the device has, and here it has only the receipt. |
+| A list whose last page fails while a capture is out of reach, or whose earlier page fails on a refused read or while a file is missing | Promise 2: it covers less "while a capture can't be read from the disk" |
+| An incomplete answer without some captures, once a fault has struck their index | Promise 2: "It covers less only during a first download, a wipe or a repair" |
+| One failure of a restore that a collection may have overtaken | The promises' first sentence: a fault "may cost time". [Operations](../docs/operations.md): "If it is interrupted, run it again." |
+| A delete or a rollback that a restore lists as lost, once a retention has passed | Operations: if part of the old store "has expired", `restore` "lists what it can't carry over" |
+
+It is still more lenient than the promises in these places:
+
+- It counts retention from when an add was first sent, since the confirmation can't be seen from outside.
+- It finds entries of a tablet's log by their payloads. So destroyed bytes excuse the nearest add on either side from local search, though one may be intact.
+  After a flipped bit only one may fail to reach the cloud, and the tablet must report it.
+- An id that a restore has left in doubt may show the restored record or any tablet's write to it, and may change between answers. Only the end state is held tighter.
+- Whether a lost rollback's version may have expired is judged by the age of the run or the backup, and not of that version.
+- A loose contact counts as damage to every index from when it begins.
+
+The simulator never loses both files of a tablet's journal. It races writers only in regions that share their captures, and with no other fault. It pauses a process only where that sends or receives.
 
 ## Fixed counts
 

@@ -34,3 +34,24 @@ A delete from the cloud was once refused on a full disk, and came back in none o
 
 Usual rates found five failures in 30,000 seeds. With a few kinds of fault made frequent, one seed in some hundreds or thousands failed, and that found most of the bugs.
 One false alarm came from the narrower exception, which at first didn't see replies that a node had deferred.
+
+**A third reading** held the exceptions of 0.3.0 against the promises. [The design note](../simulator.md#what-a-run-does-and-what-it-excuses) has what is left.
+
+| It allowed or lacked | Now | What that found |
+| --- | --- | --- |
+| An open could fail on a bad sector in an unwritten journal | removed | [that bug](unwritten-journal-failed-an-open.md), in 1 seed of 2,000 |
+| An open could fail under any loose contact | only if both files of a pair were refused | nothing |
+| Any write could fail during any outage | only if the disk failed a call during it, or other content meets a capture whose file is missing | nothing |
+| Any write could find a small disk full | only if the room is short of what that write needs | nothing |
+| An identical retry could fail on any incomplete tablet | not while the tablet must have the capture | nothing |
+| Any id of the back office's could be a `Conflict` on an incomplete tablet | only in a region with no version, and not once the tablet has applied the record's delete | nothing |
+| A list could fail on any page, which ended the cross-check, and could differ from a search in any way during an outage | An earlier page needs a refused read or a missing file. The other checks go on, and only captures that were out of reach may differ. | nothing |
+| A passing read error counted as damage from when it was set up | from when it strikes | nothing |
+| A running tablet never lost its newest file of captures | It does. | nothing |
+| Damage to the log excused every add within the longest entry's length | the nearest on either side | nothing |
+| After a restore, a region that was ever deleted was owed no capture from before the fork | It is owed those from after the deletion. | nothing |
+| An id that a restore left in doubt could be absent | only if the restore left it absent, or a tablet deleted it | nothing |
+| A restore could fail twice | once | nothing |
+
+I also tried to require every unsent capture while the index of captures is damaged. Four of the first 23 seeds failed, each on an answer that said `complete: false`.
+Promise 2 allows that during a repair, so the exception stays.

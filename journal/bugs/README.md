@@ -640,3 +640,20 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An update refused a store with a newly harmed edition or epoch](update-refused-a-harmed-edition.md)
 - [No wipe reached a token from after the backup](wipe-missed-a-token-from-after-the-backup.md)
 - [An update that had lost its claim overwrote a restored copy's slot](writes-after-a-lapsed-claim.md)
+- [Checks of health misjudged an import's parts](checks-of-health-misjudged-uploads.md)
+- [`match` missed a fraction after a colon or a quote](fraction-after-a-colon-was-missed.md)
+- [One bad read stopped all updates of a backup](one-bad-read-stopped-updates.md)
+- [Open: an earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
+- [`101` misses `poles 98,101 require paint`](open-list-before-a-verb.md)
+- [Open: the cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](open-old-tablets-resends.md)
+- [A node of 0.3.0 answers a repeated enrolment with a dead token](open-repeated-enrolment-at-an-old-node.md)
+- [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
+- [Open: a held capture that was never confirmed takes the backup's mode](open-unanswered-held-capture.md)
+- [A folder `year=null` made text of the other years](partition-of-nulls-made-text.md)
+- [Python read the values under an array's mask](python-ignored-masks.md)
+- [Shared captures were held when they were sent again](resent-shared-captures-were-held.md)
+- [A restore of an older backup took a promoted capture from its tablet](restore-took-a-promoted-capture.md)
+- [A deleted region's name was used again, and held new captures](reused-region-held-new-captures.md)
+- [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
+- [`match` took a quantity for a list](verb-passed-for-a-plural.md)
+- [A whole restore undid a patch that both stores had](whole-restore-dropped-a-repeat.md)

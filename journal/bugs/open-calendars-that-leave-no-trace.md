@@ -39,4 +39,6 @@ The calendar is five minutes behind the store's time, and the node an hour ahead
 After a reboot the node can't tell these apart, as [the store's time](store-time.md) explains. The rule takes the later time, which loses no correction, and lets a lost tablet win as 0.3.0 does.
 A node that has not rebooted does know that there was no outage, and could say so. That was not built.
 
-**Test,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py`.
+The same goes for a calendar that is only seconds behind, if the tablet has rebooted since it saw the node and the store agree. It [may have missed that outage too](slow-tablet-bore-out-a-lagging-store.md).
+
+**Tests,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.

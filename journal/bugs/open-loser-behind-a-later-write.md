@@ -10,3 +10,10 @@ The right write wins, but `overruled_writes` stays 0.
 **Options.** Sending every write again whose reply was lost would spend a poor link's bytes on repeats. A region could instead keep, for each stream, that it was contested, and say so in every status. That was not built.
 
 **Test,** expected to fail: `a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_lost`.
+
+## A survey in place of the later write
+
+The loser also goes uncounted if a survey, as at the next open, follows the lost reply and is the first to tell of the winner's time. It confirms the write, as it does those that a later copy of a restored folder has sent.
+Sending all such writes again was tried, and [counted false losers](restored-folder-counted-false-losers.md).
+
+**Test,** expected to fail: `a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hears_of_the_winner`.

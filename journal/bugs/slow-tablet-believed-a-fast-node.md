@@ -6,8 +6,8 @@
 
 **Cause.** A calendar that was behind both other clocks took the later of them. That came with [the fix for a lagging store](dates-that-reversed-writes.md).
 
-**Fix.** A calendar that is within a minute of the store's time, and nearer to it than the node is, bears the store's time out.
+**Fix.** A calendar that is within a minute of the store's time, and nearer to it than the node is, bears the store's time out, unless [it may have missed the same outage](slow-tablet-bore-out-a-lagging-store.md).
 
 **Test.** `tests/faults/tablet/slightly_slow_tablet_believes_one_fast_node.py`.
 
-**Cost.** None. A tablet that is slow by more [still believes the node](open-calendars-that-leave-no-trace.md).
+**Cost.** None. A tablet that is slow by more, or has rebooted since it saw the two agree, [still believes the node](open-calendars-that-leave-no-trace.md).

@@ -28,6 +28,9 @@ pub struct Clock {
     /// Whether `known` covers every bundle that it has taken. Those of release 0.3.0 have no times.
     #[n(5)]
     pub knows_bundles: Option<bool>,
+    /// The [steady clock](Steady) that ran when a survey last found the node and the store in step.
+    #[n(6)]
+    pub saw_cloud_agree: Option<u64>,
 }
 
 /// What the machine's clocks show at one moment.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cellsync_protocol::v2::{Date, Lead, Standing, TIME_UNITS_PER_MS};
 use cellsync_sync::Findings;
 
-use super::clock::time_of;
+use super::clock::{Clock, time_of};
 use super::spans::{Evidence, Span};
 use super::{Reading, Reread, Table};
 
@@ -46,7 +46,7 @@ struct Bounds {
 type Extents = BTreeMap<u64, Extent>;
 
 /// The median of the calendar, the node's and the store's time, so that one wrong clock is outvoted.
-pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
+pub(super) fn agreed_time(clock: &Clock, findings: &Findings, reading: Reading) -> u64 {
     let Findings { standing, exchange_ms, .. } = findings;
     let Standing { store_ms, node_ms, highest_time, .. } = standing;
     let calendar = time_of(reading.calendar_ms);
@@ -63,9 +63,11 @@ pub(super) fn agreed_time(findings: &Findings, reading: Reading) -> u64 {
     let [store, node] = [*store_ms, node_ms.unwrap_or(*store_ms)].map(vote);
     // The store's time lags by any outage that it hasn't counted. So it outvotes no later clock along
     // with a calendar that both show to be slow, or with a node of 0.3.0, which doesn't tell its own.
-    // But a calendar that is roughly right by the store's time bears that out against a node further off.
+    // But a calendar that is roughly right by the store's time bears that out against a node further off,
+    // if it has run since they agreed. Across a reboot it may have missed the same outage.
     let is_slow = calendar + TOLERANCE < store.min(node);
-    let bears_out = store.abs_diff(calendar) < SLACK.min(node.saturating_sub(store));
+    let bears_out = clock.saw_cloud_agree == Some(reading.steady.clock)
+        && store.abs_diff(calendar) < SLACK.min(node.saturating_sub(store));
     if (is_slow && !bears_out) || findings.dates.is_unsupported {
         return calendar.max(store).max(node);
     }
@@ -218,7 +220,10 @@ impl Table {
             }
             self.spans.set(start, Some(span));
         }
-        let (clock, now) = (self.clock.edit_lazily(), agreed_time(findings, reading));
+        let (now, clock) = (agreed_time(&self.clock, findings, reading), self.clock.edit_lazily());
+        if findings.standing.node_ms.is_none() && !findings.dates.is_unsupported {
+            clock.saw_cloud_agree = Some(reading.steady.clock);
+        }
         clock.calendar_lead = time_of(reading.calendar_ms).checked_sub(now).filter(|&it| it > 0);
         clock.known = Some(known.max(clock.known.unwrap_or(clock.time)));
         self.set_clock(now, reading);
@@ -263,7 +268,7 @@ impl Table {
     ) -> Vec<(u64, Span)> {
         let may_have_lost_dates =
             self.heard.history.is_some() && self.heard.time_floor != findings.standing.time_floor;
-        let now = agreed_time(findings, reading);
+        let now = agreed_time(&self.clock, findings, reading);
         let lead = time_of(reading.calendar_ms).saturating_sub(now);
         let steady_lead = lead.min(self.clock.calendar_lead.unwrap_or(0));
         let dater = Dater { findings, reading, now, may_have_lost_dates, steady_lead };

@@ -68,7 +68,7 @@ impl Table {
     /// Lifts an earlier release's unsent writes above all that the cloud has of the device's, if a
     /// wrong calendar may have put them under. Those releases kept no evidence of when they wrote.
     pub(super) fn lift_undatable(&mut self, findings: &Findings, reading: Reading, is_first: bool) {
-        let now = agreed_time(findings, reading);
+        let now = agreed_time(&self.clock, findings, reading);
         // A log that can't be read may have writes of any time until now.
         let unread = if findings.lacks_a_region { now } else { 0 };
         let highest = findings.standing.highest_time.max(unread);

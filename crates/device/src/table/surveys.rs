@@ -126,11 +126,15 @@ impl Table {
         }
     }
 
-    /// Takes what any reply says.
+    /// Takes what any reply but a survey's says.
     pub fn take_standing(&mut self, standing: &Standing, reading: Reading) {
+        self.take_times_and_witnesses(standing, reading);
+        self.note_rival(standing.highest_time);
+    }
+
+    fn take_times_and_witnesses(&mut self, standing: &Standing, reading: Reading) {
         let Standing { highest_time, time_floor, store_ms, node_ms, .. } = *standing;
         self.observe(highest_time.max(time_floor));
-        self.note_rival(highest_time);
         self.keep_pace_with(time_of(store_ms.min(node_ms.unwrap_or(store_ms))), reading);
         self.clock.edit_lazily().now.store_ms = store_ms;
         self.note_contact(standing);
@@ -156,11 +160,13 @@ impl Table {
         let has_lost_writes = !is_first && self.heard.time_floor != standing.time_floor;
         self.take_dates(findings, reading);
         self.take_history(standing);
-        self.take_standing(standing, reading);
+        self.take_times_and_witnesses(standing, reading);
         for region in standing.regions.first().into_iter().chain(&standing.former_regions) {
             self.add_write_region(region);
         }
         self.take_statuses(findings, retention);
+        // What the cloud has already may have been sent by a later copy of the folder, and have won.
+        self.note_rival(standing.highest_time);
         self.date_confirmations(retention);
         self.homes.values_mut().for_each(Home::sink_overtaken);
         let mut has_lost_converted = has_lost_writes;

@@ -496,3 +496,22 @@ async fn a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_l
     tablet.link.heal();
     assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
 }
+
+/// An open bug: the survey confirms the write, as it does those of a restored folder.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loser isn't counted")]
+async fn a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hears_of_the_winner() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    tablet.add([100]);
+    advance(MINUTE).await;
+    let spare = new_image(&tablet);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    crate::histories::upload_unheard(&tablet).await;
+    tablet.link.heal();
+    let tablet = tablet.restart(|_, _| {});
+    assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
+}

@@ -17,3 +17,5 @@ After each change, `doctor.py` and `order.py` still notice every falsified recor
 | `check.py`, `a folder exports its captures` | Promoted captures may be in the export. | CHANGELOG.md: "`export --device` includes promoted captures". | They now *must* be in it, and so must those that are held again. |
 | `order.py`, `the clock's lead is told` | A write's least time is by the calendar at its open. Once that open has tried to sync, it is at most the true time less the nodes' 60 days of error. | The clock starts at the calendar and then only counts on, and a survey corrects it (protocol.md, `table/spans.rs`). | The lead must still cover every unsent write, within 5 s. After a survey the bound is looser, as the record doesn't say which node answered. |
 | `order.py`, `a retry changes nothing` | An incomplete tablet may refuse *other* content for an id that the cloud has. | A folder that is restored without `index/` knows of that record by its receipt. The 409 is true, and is what the complete tablet says. No document describes this case: it is the tester's judgement. | The record must still stand, and be from before that folder's last try to sync. The rule for a retry is unchanged. |
+
+An independent reader found the last two rules too wide, and they are not mended yet. The rule for a retry should accept only an add that was shared, in a region that the folder has had, after a sync that reached a node. The lead should go by the nodes' real errors, and be relaxed only after an answered survey.

@@ -27,3 +27,5 @@ Sending them [was built twice](written-off-long-ago.md), and [doubled thousands 
 **Test,** expected to fail: `adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_sent`.
 
 A retry with two missing segments [may be doubled too](../converting-a-folder.md#what-is-left), and no test shows that.
+
+**An independent reader** found that a fix is impossible only for held captures that the cloud has erased. For the last week's adds, format 2 could ask what 0.2.0's inquiry asked. That is not built.

@@ -9,6 +9,7 @@ The README's known issues list them. Most have a file of their own here, whose n
 - [An update of a backup](update-refused-a-harmed-edition.md) is still refused after the loss of the newest epoch, or of two editions. [A slot that a lapsed update had sent](writes-after-a-lapsed-claim.md) may land past a log's end.
 - [A write that a killed or long-paused node had sent](stuck-commit-in-a-closed-cloud.md) may land after a closed cloud's revocation, and [a paused node of 0.3.0](old-node-let-a-closed-clouds-key-in.md) may miss that revocation.
 - [An export that meets a blob which can be made again](read-of-a-mendable-blob.md) breaks off once.
+- [A bucket that answers 404 for sound blobs](hasty-repair-gave-up-sound-blobs.md) until the next repair has them given up, and rollbacks then get 410.
 - [Python may still abort at its exit](python-aborted-at-exit-in-json.md) in code that the interpreter runs unasked.
 - An `--ids` file still shifts if its heading looks like an id and its last id is missing. A right file can have the same bytes.
 
@@ -31,3 +32,5 @@ The README's known issues list them. Most have a file of their own here, whose n
 ## Tests that have become weaker
 
 Two limits on the codes that are scanned, in `crates/index/tests/search/{main,drift}.rs`, [apply to tighter clusters](../stopping-by-proof.md) than they did. They count work, which the new stop rule can't keep so low. Recall is still asserted on the old data.
+
+[Two rules of the promise checker](../promise-check-after-0-3-0.md) are wider than they need be. The simulator's workload accepts a `Conflict` that 0.3.0's didn't, while a tablet's region has no version.

@@ -42,3 +42,5 @@ A node that has not rebooted does know that there was no outage, and could say s
 The same goes for a calendar that is only seconds behind, if the tablet has rebooted since it saw the node and the store agree. It [may have missed that outage too](slow-tablet-bore-out-a-lagging-store.md).
 
 **Tests,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.
+
+**An independent reader** couldn't refute the first two cases. The third stands only if the tablet has rebooted too, since its steady clock otherwise shows that there was no outage.

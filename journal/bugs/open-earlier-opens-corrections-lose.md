@@ -17,3 +17,5 @@ Getting it wrong would break a promise, as that delete's writer knew of the corr
 Files' inodes and change times would tell a copied folder from its original, but not a disk that was put back whole. That was not built.
 
 **Test.** `an_earlier_opens_unsent_corrections_beat_the_back_offices_writes_after_a_lossy_restore` is expected to fail.
+
+**An independent reader** found that this stands for a disk that is put back whole. A boot's id, the inode and its time of change would tell a restart from a copy of the files. That is not built.

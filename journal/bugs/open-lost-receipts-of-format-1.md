@@ -20,3 +20,5 @@ A held capture is no record, and a write in format 1 has no time of its own. So 
 A tablet of 0.2.0 has no way to say that its captures are in doubt, and can't be changed.
 
 **Test,** expected to fail: `a_tablet_whose_receipts_are_gone_from_the_log_too_goes_on_getting_deletes`.
+
+**An independent reader** found that this stands only for held captures. Where nothing was ever held, the receipts could be made again from the streams' marks. That is not built.

@@ -16,3 +16,5 @@ and with the same arguments and environment. Each time the first request is an u
 A node that keeps its cache does refuse, and any other warns. The writes are not destroyed: they stay in the folder that the volume covers.
 
 **Test.** `tests/faults/office/new_node_begins_a_cloud_on_an_empty_mount_point.py` is expected to fail.
+
+**An independent reader** tried to refute this, and couldn't.

@@ -19,3 +19,5 @@ A cloud of 0.3.0 chose the other way in the last row. That undid a confirmed pat
 - Holding every resend would take a sharing region's lost captures from all other tablets, with one fault fewer.
 
 The operator avoids the first two by repeating those writes and settings after the restore, before letting tablets in.
+
+**An independent reader** refuted the first row for 0.3.0, where the witness names a slot no later than the snapshot's write. The cloud could store that bound at the survey, as it stores dates. That is not built. The rest stands.

@@ -4,7 +4,7 @@
 
 **Cause.** A read only marked the blob, and the repair waited for the node's upkeep.
 
-**Fix.** A read of the admin API that fails starts the repair, and waits up to 2 s for it. It answers 503 if a blob was made again or the repair goes on, and 500 only if nothing could be mended.
+**Fix.** A read of the admin API that fails gets 503 while the node has a blob to repair. [Starting the repair at once](hasty-repair-gave-up-sound-blobs.md) was worse.
 
 **Test.** `tests/faults/cloud/read_that_meets_a_mendable_blob_gets_500.py`.
 

@@ -97,13 +97,12 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
             return refuse(request, error).await;
         }
         let is_read = request.method().is_safe() || route.ends_with("/search");
-        let repaired = cloud.context.metrics.repaired_blobs.get();
         let response = next.run(request).await;
         let has_failed = response.status() == StatusCode::INTERNAL_SERVER_ERROR;
-        match has_failed && is_read && !is_sync && Box::pin(cloud.repairs_more_than(repaired)).await
-        {
-            true => ApiError::unavailable("the node has had to make a damaged object again")
-                .into_response(),
+        match has_failed && is_read && !is_sync && cloud.has_blobs_to_repair() {
+            true => {
+                ApiError::unavailable("the node has yet to repair a damaged object").into_response()
+            }
             false => response,
         }
     };

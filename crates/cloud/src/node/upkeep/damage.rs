@@ -1,27 +1,17 @@
 //! Mending the published blobs that this node's reads have found damaged, whoever writes their regions.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use cellsync_admin::Action;
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, Batch, KeyId, Ticket, Write};
-use tokio::time::timeout;
 
 use crate::Result;
 use crate::node::Cloud;
 
-/// How long a request that has failed waits to hear whether its damage can be repaired.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(2);
-
 impl Cloud {
-    /// Repairs what is due. It says whether that is still under way, or the node has made more than
-    /// `count` blobs again since its start.
-    pub async fn repairs_more_than(self: &Arc<Self>, count: u64) -> bool {
-        let cloud = self.clone();
-        let repair = self.context.detach(async move { cloud.repair_blobs().await });
-        timeout(REPAIR_PATIENCE, repair).await.is_err()
-            || self.context.metrics.repaired_blobs.get() > count
+    /// Whether upkeep has yet to deal with a blob that a read has failed on.
+    pub fn has_blobs_to_repair(&self) -> bool {
+        let vectors = self.control.seen().and_then(|tip| self.vectors(&tip.state).ok());
+        vectors.is_some_and(|vectors| !vectors.publisher.regions_to_repair().is_empty())
     }
 
     /// Makes each such blob again, or else has a version made that does without it.

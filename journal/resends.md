@@ -31,7 +31,7 @@ When a tablet first hears of a new floor, it notes which of its writes the cloud
 | A delete after the last confirmed write, or an add that waits behind it | no |
 | Any other | yes |
 
-An upload has the writes of one loss, or none that were sent, and says which. For a tablet of 0.3.0, all under the floor count as resent.
+An upload has the writes of one loss, or none that were sent, and says which. For a tablet of 0.3.0, all under the floor count as resent, except against a patch.
 
 The tablet also names the store's time in the lost history's last reply, if that history had confirmed a write which this store lacks. The two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
 Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.

@@ -8,9 +8,9 @@
 | --- | --- | --- |
 | Undoes what a snapshot wrote before its restore | That admin write came before the backup, and the tablet's had beaten it. | `a_resend_of_0_3_undoes_no_write_of_a_snapshot`, `a_resend_of_0_2_undoes_no_write_of_a_snapshot` |
 | Takes the region's present mode | The mode was never changed. | `a_held_capture_of_0_3_is_held_again`, `a_held_capture_of_0_2_is_held_again` |
-| Gets a patch of the old record, though it was never sent | It was sent and patched, and the operator has repeated the patch. | `a_patch_leaves_an_unsent_correction_of_0_3` |
+| Undoes a repeated patch | It was never sent, and the patch was of the old record. | `a_resend_of_0_3_undoes_no_patch` |
 
-A cloud of 0.3.0 chose the other way in the last row. That undid a confirmed patch, such as a redaction, where this choice leaves the correction's own payload in the feed.
+**What was tried.** The patch was repeated behind every add of 0.3.0 under the floor. That broke the other history, which 0.3.0 got right, so it was taken out: see `tests/faults/upgrade/patch_overwrites_an_old_tablets_unsent_correction.py`.
 
 **What was weighed,** on paper only.
 
@@ -18,6 +18,6 @@ A cloud of 0.3.0 chose the other way in the last row. That undid a confirmed pat
 - An admin write could beat an id's first add if it is younger than that. This guesses from a calendar that 0.3.0 doesn't correct, and a wrong guess deletes a confirmed capture.
 - Holding every resend would take a sharing region's lost captures from all other tablets, with one fault fewer.
 
-The operator avoids the first two by repeating those writes and settings after the restore, before letting tablets in.
+The operator avoids the first two by repeating those writes and settings after the restore, before letting tablets in. A patch must be repeated once the tablet has synced.
 
 **An independent reader** refuted the first row for 0.3.0, where the witness names a slot no later than the snapshot's write. The cloud could store that bound at the survey, as it stores dates. That is not built. The rest stands.

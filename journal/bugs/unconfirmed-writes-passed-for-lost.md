@@ -6,6 +6,6 @@
 
 **Fix.** Only writes up to the last confirmed one come before a snapshot's. No mode is guessed, which leaves [one case open](open-unanswered-held-capture.md).
 
-**Tests.** `snapshots_deletion_takes_later_captures.py` and `unsent_capture_is_held_in_a_region_that_shares.py`, in `tests/faults/office`.
+**Tests.** `snapshots_delete_takes_a_later_capture.py`, `snapshots_deletion_takes_later_captures.py` and `unsent_capture_is_held_in_a_region_that_shares.py`, in `tests/faults/office`.
 
 **Cost.** One more number in the tablet's journal.

@@ -183,8 +183,11 @@ impl Resend {
         }
         highest.retain(|id, (_, sent)| sent.time <= self.loss.time && !corrected.contains(id));
         let (mut changes, mut timestamps) = (Vec::new(), Vec::new());
+        // An add of release 0.3.0 may be a new correction, which a patch of the old record must not change.
+        let takes_patches =
+            upload.shared && (upload.is_of_format_1() || self.upload().resent.is_some());
         for (id, (resent, sent)) in highest {
-            if let Some(change) = self.later[id].undone_by(id, resent, sent.is_add && upload.shared)
+            if let Some(change) = self.later[id].undone_by(id, resent, sent.is_add && takes_patches)
             {
                 timestamps.push((id.to_owned(), Timestamp::of_cloud(resent.time)));
                 changes.push(change);

@@ -6,8 +6,12 @@ use cellsync_protocol::v2::{Frame, Resent, SeqSet, Standing, WriteId};
 use cellsync_sync::{Findings, Statuses};
 use minicbor::{Decode, Encode};
 
+use super::clock::time_of;
 use super::writes::{only, runs};
 use super::{Home, LogName, Slot, Table, Writes};
+
+/// A restore jumps to the version of its time. A second later, the time is past all that follow that.
+const VERSIONS_LAG_MS: u64 = 1000;
 
 /// A restore that may have lost writes.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -30,6 +34,9 @@ pub(super) struct Loss {
     /// The folder's time of the last write that was confirmed before it.
     #[n(5)]
     last_confirmed: Option<u64>,
+    /// The first version of the history that gave the last reply.
+    #[n(6)]
+    earlier_version: Option<u64>,
 }
 
 impl Loss {
@@ -38,6 +45,14 @@ impl Loss {
     fn made_by_ms(&self, slot: &Slot) -> Option<u64> {
         self.last_reply_ms
             .filter(|_| self.has_lost_confirmed && Some(slot.time) <= self.last_confirmed)
+    }
+
+    /// A version that follows this write. The device may have missed restores since its last reply.
+    fn version_after(&self, slot: &Slot) -> u64 {
+        let is_past_history = |ms: &u64| {
+            self.earlier_version.is_some_and(|it| it < time_of(ms.saturating_sub(VERSIONS_LAG_MS)))
+        };
+        self.made_by_ms(slot).filter(is_past_history).map_or(u64::MAX, time_of).min(self.version)
     }
 
     fn sent_in(&self, log: LogName<&str>) -> impl Iterator<Item = &SeqSet> {
@@ -82,6 +97,7 @@ impl Table {
                 has_lost_confirmed: false,
                 sent,
                 last_confirmed: self.last_confirmed(),
+                earlier_version: self.heard.history.map(|it| it.version),
             });
         }
         // A reply of the lost history may come late.
@@ -162,7 +178,8 @@ impl Table {
     /// The first restore that may have lost a write.
     pub(super) fn loss_of(&self, log: LogName<&str>, slot: &Slot) -> Option<&Loss> {
         self.heard.losses.iter().find(|loss| {
-            self.log(log).time_of(slot) <= loss.floor
+            // A restore under a slow calendar leaves confirmed writes above its floor.
+            (self.log(log).time_of(slot) <= loss.floor || loss.made_by_ms(slot).is_some())
                 && loss.sent_in(log).any(|sent| sent.contains(slot.number))
         })
     }
@@ -198,7 +215,7 @@ impl Table {
             return (is_under_floor || is_held_again).then(|| Resent { held, ..Resent::default() });
         };
         let store_ms = loss.made_by_ms(slot);
-        let (version, were_shared) = (Some(loss.version), was_held == Some(false));
+        let (version, were_shared) = (Some(loss.version_after(slot)), was_held == Some(false));
         Some(Resent { time: times.max()?, store_ms, held, version, were_shared })
     }
 }

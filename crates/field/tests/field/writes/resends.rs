@@ -354,8 +354,17 @@ async fn a_held_capture_of_0_3_is_held_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the correction has the old record's patch")]
+#[should_panic(expected = "the patch is undone")]
+async fn a_resend_of_0_3_undoes_no_patch() {
+    assert_eq!(patch_over_a_correction_of_0_3(true).await, set([300]), "the patch is undone");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_patch_leaves_an_unsent_correction_of_0_3() {
+    assert_eq!(patch_over_a_correction_of_0_3(false).await, set([200]));
+}
+
+async fn patch_over_a_correction_of_0_3(was_sent: bool) -> BTreeSet<u64> {
     let mut site = Site::new("share").await;
     let tablet = site.tablet().await;
     upload_as_0_3(&tablet);
@@ -363,10 +372,13 @@ async fn a_patch_leaves_an_unsent_correction_of_0_3() {
     tablet.sync().await;
     let backup = site.store.fork();
     correct(&tablet, 100, 200);
+    if was_sent {
+        tablet.sync().await;
+    }
     lose_store(&mut site, backup).await;
     patch(&site, "t/100", 300).await;
     tablet.sync().await;
-    assert_eq!(own(&tablet), set([200]), "the correction has the old record's patch");
+    own(&tablet)
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,8 +42,6 @@ pub struct LoggedAct {
     pub timestamps: Timestamps,
     /// Whether that write only makes records of held captures.
     pub is_promotion: bool,
-    /// Whether it was logged again behind the resend before it.
-    pub is_repeat: bool,
 }
 
 impl LoggedAct {
@@ -223,7 +221,6 @@ impl Region {
                     origin: None,
                     timestamps: Timestamps::default(),
                     is_promotion: false,
-                    is_repeat: false,
                 }];
                 return Ok(SlotActs { acts, ..found });
             }
@@ -234,7 +231,7 @@ impl Region {
             Err(error) => unreadable(error).map(|_| None)?,
         };
         let (mut version, mut origin) = (slot.entry.version, None);
-        let (mut authors, repeats) = (slot.entry.authors.iter(), slot.entry.repeats());
+        let mut authors = slot.entry.authors.iter();
         for (at, op) in slot.entry.ops.iter().enumerate() {
             let author = op.request().and_then(|_| authors.next());
             version = op.version_after(version);
@@ -254,7 +251,6 @@ impl Region {
                 origin,
                 timestamps: op.timestamps(),
                 is_promotion: author.is_some_and(|by| by.action == Action::Promote),
-                is_repeat: author.is_some() && repeats.contains(&version),
             }));
             origin = if let &Op::Carried(Carried::Origin(first)) = op { Some(first) } else { None };
         }
@@ -280,14 +276,10 @@ impl Region {
         let (mut bodies, slot) = (self.bodies(slot, &all).await?.into_iter(), slot.clone());
         let is_lost_time = self.is_lost_time(slot.number);
         let decode = move || {
-            let (repeats, mut version) = (slot.entry.repeats(), slot.entry.version);
             let acts = |(op, sources): (&Op, Option<Vec<_>>)| {
-                version = op.version_after(version);
                 let Some(sources) = sources else { return Ok(Vec::new()) };
                 let mut acts = acts_of(op, bodies.by_ref().take(sources.len()).collect())?;
-                acts.retain(|act| {
-                    !is_lost_time || act.outlasts_restore() || repeats.contains(&version)
-                });
+                acts.retain(|act| !is_lost_time || act.outlasts_restore());
                 Ok(acts)
             };
             slot.entry.ops.iter().zip(sources).map(acts).collect()

@@ -110,12 +110,7 @@ impl History for Replay {
             commits.extend(read);
         }
         for commit in commits.iter_mut().filter(|it| head.state.lost_times.has_slot(it.slot)) {
-            if commit.changes.iter().any(|logged| !logged.change.outlasts_restore()) {
-                let repeats = self.slot(commit.slot).await?.entry.repeats();
-                commit
-                    .changes
-                    .retain(|it| it.change.outlasts_restore() || repeats.contains(&it.version));
-            }
+            commit.changes.retain(|logged| logged.change.outlasts_restore());
         }
         Ok(commits)
     }

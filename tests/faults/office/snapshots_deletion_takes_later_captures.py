@@ -6,7 +6,7 @@ the restore they count as resends, so the deletion is repeated: they are confirm
 from every search, with no write counted as overruled.
 
 Right: captures that came after the deletion stay. With CONTROL=1 the photos are taken just after
-the refused sync.
+the refused syncs.
 """
 
 import os
@@ -38,7 +38,8 @@ def main(rig, _):
     node.upsert("r", ["b"], vectors(1))
     rig.cli("reassign", "t", "--region", "r")
     ids = [] if os.environ.get("CONTROL") else tablet.add(photos)
-    assert status_of(lambda: tablet.sync(5)) != 200
+    for _ in range(4):  # its poll may be refused before its upload has begun
+        assert status_of(lambda: tablet.sync(5)) != 200
     ids = ids or tablet.add(photos)
     node.kill()
     rig.cli("restore", "--store", live, "--accept-loss")

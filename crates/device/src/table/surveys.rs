@@ -159,6 +159,7 @@ impl Table {
         // Only a restore that may have lost writes moves the floor.
         let has_lost_writes = !is_first && self.heard.time_floor != standing.time_floor;
         self.take_dates(findings, reading);
+        self.note_contact(standing);
         self.take_history(standing);
         self.take_times_and_witnesses(standing, reading);
         for region in standing.regions.first().into_iter().chain(&standing.former_regions) {

@@ -158,7 +158,7 @@ impl OwnWrites {
         let mut slots = log.acts(self.through + 1..=last);
         while let Some(slot) = slots.try_next().await? {
             let mut captures = 0;
-            for LoggedAct { act, origin, version, timestamps, is_promotion, .. } in slot.acts {
+            for LoggedAct { act, origin, version, timestamps, is_promotion } in slot.acts {
                 let office = |kind| Some(OfficeWrite { kind, slot: slot.number, version });
                 let unstamped = |kind| OwnWrite { office: office(kind), ..OwnWrite::default() };
                 let by_office = |kind, id: &str| {
@@ -315,10 +315,6 @@ impl OwnWrites {
             None => write.is_new_to(lost),
         };
         is_new && !write.is_patch() && !is_rolled_back
-    }
-
-    pub fn has_patched(&self, id: &str) -> bool {
-        self.writes_to(id).iter().any(OwnWrite::is_patch)
     }
 
     /// Whether the back office has deleted `id`, and has not rolled that back.

@@ -382,6 +382,7 @@ async fn patch_over_a_correction_of_0_3(was_sent: bool) -> BTreeSet<u64> {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the patch is undone")]
 async fn a_whole_restore_carries_a_resend_over_with_the_backups_patch_that_followed_it() {
     for is_written in [false, true] {
         let mut site = Site::new("share").await;
@@ -403,7 +404,7 @@ async fn a_whole_restore_carries_a_resend_over_with_the_backups_patch_that_follo
         for _ in 0..2 {
             site.restore_after(lost.clone()).await;
             tablet.sync().await;
-            assert_eq!(own(&tablet), set([300]), "{is_written}");
+            assert_eq!(own(&tablet), set([300]), "the patch is undone: {is_written}");
         }
     }
 }

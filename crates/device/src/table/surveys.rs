@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::clock::time_of;
 use super::resends::Loss;
 use super::writes::runs;
-use super::{Home, Reading, Reread, Slot, Table, WriteState, Writes};
+use super::{Home, Reading, Reread, Slot, Table, Writes};
 use crate::upgrade;
 
 /// What the device has heard from the cloud, apart from any one write or region.
@@ -98,18 +98,6 @@ impl Writes {
     }
 }
 
-impl Home {
-    /// Release 0.3.0, whose folders have no spans, ignored the receipts that give a capture back.
-    fn reread_what_0_3_ended(&mut self) {
-        let may_be_live = |slot: &Slot| {
-            slot.state == WriteState::EndedByCloud && !slot.is_expired && !self.is_converted(slot)
-        };
-        if self.adds.slots.iter().any(may_be_live) {
-            self.reread(Reread::Due);
-        }
-    }
-}
-
 impl Table {
     /// Notes which writes are of earlier opens. If the table `is_rebuilt` from the logs, any of them
     /// may have been announced.
@@ -119,9 +107,6 @@ impl Table {
         }
         self.logs_mut().for_each(|writes| writes.last_at_open = writes.last);
         if !self.is_plain {
-            if self.spans.iter().next().is_none() {
-                self.homes.values_mut().for_each(Home::reread_what_0_3_ended);
-            }
             self.begin_undated_span(open, reading);
         }
     }

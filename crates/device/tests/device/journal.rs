@@ -198,6 +198,16 @@ fn a_journal_whose_only_records_lie_in_bad_sectors_is_not_taken_for_unwritten() 
 }
 
 #[test]
+#[should_panic(expected = "its deletes are given up")]
+fn a_journal_that_is_cut_to_a_bad_page_and_a_blank_one_is_not_taken_for_unwritten() {
+    let (disk, [a, b]) = (with_deletes().copy(1), halves());
+    disk.remove_file(&b).unwrap();
+    disk.open(&a).unwrap().set_size(8192).unwrap();
+    disk.break_sector(&a, 0).unwrap();
+    assert!(open(&disk, &enrolled(Tuning::default())).is_err(), "its deletes are given up");
+}
+
+#[test]
 fn a_lost_journal_is_reported_and_built_again_from_the_log() {
     let disk = with_deletes();
     halves().iter().for_each(|half| disk.remove_file(half).unwrap());

@@ -303,7 +303,7 @@ impl Tablet {
                 let after = self.disk.counters();
                 self.is_dead()
                     || after.faults > before.faults
-                    || after.medium_errors > before.medium_errors
+                    || (self.outage.is_some() && after.medium_errors > before.medium_errors)
             }
             ErrorKind::DiskFull => {
                 self.world.sim.record(Fault::TabletDiskFull);

@@ -624,7 +624,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [The record under a wrongly shared capture was lost after 8 days](record-under-a-shared-capture.md)
 - [Two copies of a refused patch got 404 and 409](refused-copies-got-different-answers.md)
 - [A resend undid a snapshot's deletion of its region](resend-undid-a-regions-deletion.md)
-- [An upgraded tablet lacked the held captures that a rollback had given back](rollback-before-a-tablets-upgrade.md)
 - [A running node just behind a lost slot gave stale reads](running-node-behind-a-gap.md)
 - [A salvaged region took a cursor past undone promotions](salvage-took-a-cursor-past-promotions.md)
 - [Searches took two things with one 64-bit hash for the same](searches-took-equal-hashes-for-one.md)
@@ -656,4 +655,15 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A deleted region's name was used again, and held new captures](reused-region-held-new-captures.md)
 - [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
 - [`match` took a quantity for a list](verb-passed-for-a-plural.md)
-- [A whole restore undid a patch that both stores had](whole-restore-dropped-a-repeat.md)
+- [A hasty repair gave sound blobs up as lost](hasty-repair-gave-up-sound-blobs.md)
+- [A journal with three faults passes for one that was never written](open-harmed-journal-passes-for-unwritten.md)
+- [Open: shared captures are held again if the backup's region had no write](open-resends-to-a-new-region-are-held.md)
+- [An upgraded tablet lacks the held captures that a rollback had given back](open-rollback-before-a-tablets-upgrade.md)
+- [Open: a whole restore undoes a patch that both stores have](open-whole-restore-drops-a-repeat.md)
+- [A restore read each lost slot again, one at a time](restore-read-lost-slots-one-by-one.md)
+- [A restored folder sent all its writes again, and counted false losers](restored-folder-counted-false-losers.md)
+- [A restore logged an old patch once more, at its end](salvaged-repeat-was-logged-again.md)
+- [A restore under a slow calendar let resends win](slow-restore-let-resends-win.md)
+- [A tablet that had missed an outage bore out the store that had missed it too](slow-tablet-bore-out-a-lagging-store.md)
+- [One bad sector in an unwritten journal kept a tablet from opening](unwritten-journal-failed-an-open.md)
+- [An upgrade held deletes up behind all of a tablet's receipts](upgrade-held-deletes-behind-all-receipts.md)

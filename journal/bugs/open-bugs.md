@@ -19,11 +19,15 @@ The README's known issues list them. Most have a file of their own here, whose n
 - After a wipe on a read-only disk, a restart showed everything again until the next sync.
 - A tablet lost a region after a move away and back, and a kill, among nodes of two releases.
 - Two restores within a second put versions 70 minutes ahead. After a following `--accept-loss`, tablets' syncs failed with "lost history".
-- After `--accept-loss`, an unsent correction lost to a region's deletion.
+- After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held, and one with a fast calendar undid a later delete.
+- After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
+- Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
 - A damaged slot of the lost store's audit changed the audit, though `restore` exited 0. A damaged note under `requests/` wasn't mended, so the restored store failed `verify`.
 
 ## Leads
 
+- A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
+- A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
 - Recall falls at the edges of float32: under l2 near 1e-24, for a saturated softmax, and for huge dimensions under dot.
 - `BREAKER-7613` gets no bonus as a rare code for `BREAKER 7613`.
@@ -34,3 +38,4 @@ The README's known issues list them. Most have a file of their own here, whose n
 Two limits on the codes that are scanned, in `crates/index/tests/search/{main,drift}.rs`, [apply to tighter clusters](../stopping-by-proof.md) than they did. They count work, which the new stop rule can't keep so low. Recall is still asserted on the old data.
 
 [Two rules of the promise checker](../promise-check-after-0-3-0.md) are wider than they need be. The simulator's workload accepts a `Conflict` that 0.3.0's didn't, while a tablet's region has no version.
+Its races excuse a `Conflict` by an add that is known to be deleted, and nothing fails if its store never switches format. [The simulator's note](../simulator.md) lists its other allowances.

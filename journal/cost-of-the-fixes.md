@@ -18,3 +18,20 @@ Both commits have [the new stop rule](stopping-by-proof.md). The later has [two 
 
 A tablet no longer keeps up with 150 searches a second. The later runs also waited more for the processor.
 A first estimate, from one small run on an overloaded machine, had said that the checks double a search. They don't.
+
+## Against release 0.3.0
+
+The same command ran in the same way, once [every search checked what it reads](bugs/checks-never-lapsed.md). The checker found no broken promise, but the p99 is now over the brief's 15 ms.
+
+| | 72b5460f | ade2746e |
+| --- | --- | --- |
+| Search p50, ms | 0.93, 0.88, 0.93 | 7.93, 7.83, 10.6 |
+| Search p99, ms | 1.93, 1.90, 1.90 | 16.3, 16.3, 22.2 |
+| p99 with queueing at 150 a second, ms | 4.35, 4.04, 4.21 | 9,580, 9,020, 16,200 |
+| Recall of the worst kind of query | 0.967, 0.964, 0.965 | 0.990, 0.991, 0.990 |
+| Disk, GB | 1.30 | 1.48 |
+| Download to catch up, MB | 2.14 | 2.45 |
+| Time to catch up, s | 7.6, 6.0, 6.2 | 12.2, 12.0, 12.6 |
+
+The heap stayed at 46 to 52 MB, and the upload at 20.9 MB. The last run waited 60 s for its host's processors.
+With the new stop rule alone, the p50, p99 and queued p99 had been 5.1, 11.3 and 246 ms. At 50 searches a second they had been 6.7, 11.7 and 28, and that rate was not run again.

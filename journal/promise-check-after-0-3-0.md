@@ -6,6 +6,21 @@ That took 681 power cuts of tablets and 25 of the store, 261 restores in 190 run
 
 `local.py` has a race of its own: `unpark` fails if its tablet was killed before it made its folder. That ended one run of three.
 
+## What the other testers found then
+
+Each find has its own file among [the bugs](bugs/README.md).
+
+| Tester of | Finds | Caused by a new fix |
+| --- | ---: | ---: |
+| Clients | 7 | 0 |
+| The operator's tools | 5 | 0 |
+| The fixes of searches and clients | 5 | 5 |
+| The fixes of the order of writes | 4 | 4 |
+| The fixes of resends and wipes | 6 | 3 |
+| The fixes of the store | 7 | 6 |
+
+Two fixes were undone for what they caused: [carrying repeats over a restore](bugs/open-whole-restore-drops-a-repeat.md), and [reading receipts again after an upgrade](bugs/open-rollback-before-a-tablets-upgrade.md).
+
 ## Rules that had asserted 0.3.0's behaviour
 
 After each change, `doctor.py` and `order.py` still notice every falsified record (100 and 19 cases).

@@ -667,3 +667,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A tablet that had missed an outage bore out the store that had missed it too](slow-tablet-bore-out-a-lagging-store.md)
 - [One bad sector in an unwritten journal kept a tablet from opening](unwritten-journal-failed-an-open.md)
 - [An upgrade held deletes up behind all of a tablet's receipts](upgrade-held-deletes-behind-all-receipts.md)
+- [An abbreviation's stop passes for a decimal point](open-abbreviations-stop-passes-for-a-decimal-point.md)
+- [An import starts again while buffers hold its body](open-buffers-hide-a-moving-body.md)
+- [After a second lossy restore, an old delete takes a later capture](open-second-loss-repeats-an-old-delete.md)
+- [An outage that the store didn't count dates a correction back](open-uncounted-outage-dates-back.md)

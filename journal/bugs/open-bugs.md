@@ -21,11 +21,14 @@ The README's known issues list them. Most have a file of their own here, whose n
 - Two restores within a second put versions 70 minutes ahead. After a following `--accept-loss`, tablets' syncs failed with "lost history".
 - After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held, and one with a fast calendar undid a later delete.
 - After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
+- In one run of lives each, a folder that was put back refused an add for a record that it didn't show, and a put-back folder's old unsent add was gone after a later delete. Neither is traced, and the checker may be at fault.
 - Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
 - A damaged slot of the lost store's audit changed the audit, though `restore` exited 0. A damaged note under `requests/` wasn't mended, so the restored store failed `verify`.
 
 ## Leads
 
+- `500` passes `a 12,500 rating`, and `.7z` misses `a.7z`.
+- In 155 random histories of restores, 174 of 13,950 keys differed from a tester's model, in 0.3.0 too. Four histories with wrong calendars differed where 0.3.0 didn't.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use cellsync::SyncOptions;
 use cellsync_frozen::story::lent::*;
 use cellsync_frozen::story::{DIM, id};
@@ -17,7 +17,6 @@ use serde_json::json;
 use crate::steps::*;
 
 const REASSIGN: &str = "PUT /v1/devices/tablet";
-const MINUTE: Duration = Duration::from_secs(60);
 
 pub async fn play(out: &Path) -> Result<()> {
     fs::create_dir(out)?;
@@ -57,7 +56,7 @@ pub async fn play(out: &Path) -> Result<()> {
     fs::write(out.join("tablet.token"), &token)?;
     write_files(&out.join("tablet"), &folder)?;
     write_files(&out.join("store"), &store)?;
-    write_files(&out.join("closed"), &close(snapshot, &folder, &token).await?)?;
+    write_files(&out.join("closed"), &close(snapshot, &folder, &token).await?.stop().await?)?;
 
     let cloud = Cloud::start(store, tuning(), 33).await?;
     let (tablet, link, _dir) = reopen(&folder, &token, &cloud)?;
@@ -80,12 +79,4 @@ async fn interrupt_update(cloud: &Cloud, backup: Arc<InMemory>) -> Result<Files>
         }
     }
     bail!("the update was not interrupted")
-}
-
-/// What a `snapshot` holds once a tablet that knows of later writes has tried to sync with it.
-async fn close(snapshot: Files, folder: &Files, token: &str) -> Result<Files> {
-    let cloud = Cloud::start(snapshot, tuning(), 34).await?;
-    let (tablet, _, _dir) = reopen(folder, token, &cloud)?;
-    ensure!(tablet.sync(SyncOptions::within(MINUTE)).await.is_err(), "the cloud stayed open");
-    cloud.stop().await
 }

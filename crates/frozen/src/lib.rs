@@ -26,8 +26,18 @@ pub fn open_tablet(
     link: Arc<dyn Transport>,
     seed: u64,
 ) -> cellsync::Result<Engine> {
+    open_tablet_on(Host::simulated(Arc::new(RealDisk), seed), dir, token, link)
+}
+
+/// [`open_tablet`] on a machine of the caller's.
+pub fn open_tablet_on(
+    host: Host,
+    dir: &Path,
+    token: &str,
+    link: Arc<dyn Transport>,
+) -> cellsync::Result<Engine> {
     let mut options = Options::synced("https://cloud.example", token);
     // Small segments, so that a few captures close some.
     options.tuning.segment_bytes = 2 << 10;
-    Engine::open(Host::simulated(Arc::new(RealDisk), seed), link, dir, &options)
+    Engine::open(host, link, dir, &options)
 }

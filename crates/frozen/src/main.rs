@@ -1,6 +1,7 @@
 //! Plays the stories with this build, and writes what they leave to a new folder:
 //! `cargo run -p cellsync-frozen -- DIR`.
 
+mod dated;
 mod lent;
 mod owed;
 mod recovery;
@@ -56,6 +57,7 @@ async fn main() -> Result<()> {
         )?;
         fs::write(out.join(format!("{metric}.bundle")), bundle(&cloud).await?)?;
     }
+    dated::play(&out.join("dated")).await?;
     lent::play(&out.join("lent")).await?;
     owed::play_outage(&out.join("outage")).await?;
     owed::play_move(&out.join("moved")).await?;

@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use cellsync::{Capture, Engine};
+use anyhow::{Context, Result, ensure};
+use cellsync::{Capture, Engine, SyncOptions};
 use cellsync_cloud::ImportPart;
 use cellsync_frozen::story::*;
 use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, read_files, write_files};
@@ -30,6 +31,15 @@ pub fn reopen(
     let (link, dir) = (Arc::new(Recorder::to(cloud.clone())), tempfile::tempdir()?);
     write_files(dir.path(), folder)?;
     Ok((open_tablet(dir.path(), token, link.clone(), 100)?, link, dir))
+}
+
+/// A cloud on a `snapshot`, once a tablet that knows of later writes has tried to sync with it.
+pub async fn close(snapshot: Files, folder: &Files, token: &str) -> Result<Cloud> {
+    let cloud = Cloud::start(snapshot, lent::tuning(), 34).await?;
+    let (tablet, _, _dir) = reopen(folder, token, &cloud)?;
+    let outcome = tablet.sync(SyncOptions::within(Duration::from_secs(60))).await;
+    ensure!(outcome.is_err(), "the cloud stayed open");
+    Ok(cloud)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

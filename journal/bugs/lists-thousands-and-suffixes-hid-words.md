@@ -6,7 +6,7 @@
 
 **Cause.** Any word after a number passed for a unit, unless it was a stop word. Only a comma that may be decimal was also read as grouping thousands. And a spaced code had a term only if its label ended a longer word.
 
-**Fix.** `98,101` is also a list before a participle. [Other verbs](open-list-before-a-verb.md) are still open. A number with several groups, or with groups and decimals, has a reading without its commas.
+**Fix.** `98,101` is also a list before a participle. [Other verbs](list-before-a-verb.md) were mended later. A number with several groups, or with groups and decimals, has a reading without its commas.
 A label and a number of three digits or more have a term though a suffix follows, unless that makes a date or a rating such as `132/33kV`.
 
 The first rule is a guess at English. No rule can be exact, since `13,800 affected` has both meanings.

@@ -8,4 +8,4 @@
 
 **Test.** `two_numbers_may_be_a_list_before_a_word_that_is_no_unit`, and `tests/faults/queries/match_takes_a_quantity_for_a_list.py`.
 
-**Cost.** [One kind of list](open-list-before-a-verb.md) is missed again.
+**Cost.** [One kind of list](list-before-a-verb.md) was missed again, for a while.

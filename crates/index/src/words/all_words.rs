@@ -14,7 +14,7 @@ struct Spellings {
     /// Each is some terms. A string that has all of them has the word.
     sure: Vec<Vec<Term>>,
     /// The index has no term for most runs of pieces, so only the string can tell if it has one.
-    run: Option<Run>,
+    runs: Vec<Run>,
 }
 
 /// A word's pieces, which a string must have side by side.
@@ -23,6 +23,7 @@ struct Run {
     pieces: Vec<Term>,
     /// The terms that any such string has.
     signs: Vec<Term>,
+    needs_point: bool,
 }
 
 impl Spellings {
@@ -30,23 +31,29 @@ impl Spellings {
         let pieces = Vec::from_iter(word.parts().map(Span::term));
         let Some(whole) = word.whole() else {
             return match Vec::from_iter(word.pairs().map(Span::term)) {
-                pair if pair.len() == 1 => Spellings { sure: vec![pair], run: None },
-                signs => Spellings { sure: Vec::new(), run: Some(Run { pieces, signs }) },
+                pair if pair.len() == 1 => Spellings { sure: vec![pair], runs: Vec::new() },
+                signs => Spellings {
+                    sure: Vec::new(),
+                    runs: vec![Run { pieces, signs, needs_point: false }],
+                },
             };
         };
-        let (mut sure, mut run) = (Vec::from_iter(whole.forms().map(|term| vec![term])), None);
+        let mut sure = Vec::from_iter(whole.forms().map(|term| vec![term]));
+        let run =
+            |pieces: Vec<Term>, needs_point| Run { signs: pieces.clone(), pieces, needs_point };
+        let mut runs = Vec::from_iter(word.parts_after_stop().map(|pieces| run(pieces, true)));
         // `oil-filled` is also two words, but a code's pieces may be those of other codes.
         match pieces {
             pieces if pieces.is_empty() => {}
-            pieces if word.has_digit() => run = Some(Run { signs: pieces.clone(), pieces }),
+            pieces if word.has_digit() => runs.push(run(pieces, false)),
             pieces => sure.push(pieces),
         }
-        Spellings { sure, run }
+        Spellings { sure, runs }
     }
 
     /// Each is some terms. A string that has the word has all the terms of one.
     fn possible(&self) -> impl Iterator<Item = &Vec<Term>> {
-        self.sure.iter().chain(self.run.as_ref().map(|run| &run.signs))
+        self.sure.iter().chain(self.runs.iter().map(|run| &run.signs))
     }
 }
 
@@ -81,8 +88,9 @@ impl AllWords {
         let mut has = vec![false; self.terms.len()];
         for_each_term(string, |term| _ = self.terms.binary_search(&term).map(|at| has[at] = true));
         let is_spelled = |terms: &Vec<Term>| terms.iter().all(|term| has[self.position(term)]);
-        let is_there = |run: &Run| is_spelled(&run.signs) && has_run(string, &run.pieces);
-        self.words.iter().all(|it| it.sure.iter().any(is_spelled) || it.run.iter().any(is_there))
+        let is_there =
+            |run: &Run| is_spelled(&run.signs) && has_run(string, &run.pieces, run.needs_point);
+        self.words.iter().all(|it| it.sure.iter().any(is_spelled) || it.runs.iter().any(is_there))
     }
 
     /// Marks the rows of a shard that pass, given its postings of [`AllWords::terms`].
@@ -103,7 +111,7 @@ impl AllWords {
         let (mut sure, mut possible) = (Vec::new(), Vec::new());
         for word in &self.words {
             let spelled = combine(word.sure.iter().map(with_all), u64::bitor);
-            let with_pieces = word.run.iter().map(|run| with_all(&run.signs));
+            let with_pieces = word.runs.iter().map(|run| with_all(&run.signs));
             possible.push(combine(with_pieces.chain([spelled.clone()]), u64::bitor));
             sure.push(spelled);
         }

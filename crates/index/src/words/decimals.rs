@@ -1,13 +1,18 @@
 //! Points and commas between digits.
 
 use icu_properties::CodePointMapData;
-use icu_properties::props::GeneralCategory;
+use icu_properties::props::{GeneralCategory, LineBreak};
 
 use super::fold::{Class, Gap};
 use super::split::STOP_WORDS;
 
 /// The last is Arabic's.
 const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
+/// The units of over three letters, and what their names may start with.
+const UNITS: &str = "amp ampere bar celsius cent degree dollar euro fahrenheit farad feet foot gallon \
+    gram hertz hour inch joule kcmil kelvin kilo kvar kvarh liter litre mbar meter metre mile minute mohm \
+    mvar newton ohm pascal percent pound psig second ton tonne var volt watt yard";
+const PREFIXES: &str = "micro milli centi kilo mega giga";
 
 fn is_digit(character: char) -> bool {
     Class::of(character) == Class::Digit
@@ -32,31 +37,50 @@ pub(super) fn is_decimal_point(text: &str, at: usize) -> bool {
         && !later().is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether the character at byte `at` starts a fraction that lacks its zero, as in `.5 mm` but not in `No.5`.
-pub(super) fn is_leading_point(text: &str, at: usize) -> bool {
+/// Whether the character at byte `at` may start a fraction that lacks its zero, as in `PF:.95` but not in `No.5`.
+fn may_be_leading_point(text: &str, at: usize) -> bool {
     let Some(after) = text.get(at..).and_then(|rest| rest.strip_prefix('.')) else { return false };
     let later = after.trim_start_matches(is_digit).strip_prefix('.');
-    let may_lead = |it: char| !is_letter(it) && !is_digit(it) && it != '.';
-    text[..at].chars().next_back().is_none_or(may_lead)
+    // Thai and its kin have no spaces, but they abbreviate with a stop as other alphabets do.
+    let is_in_alphabet = |it| {
+        is_letter(it) || CodePointMapData::<LineBreak>::new().get(it) == LineBreak::ComplexContext
+    };
+    !text[..at].ends_with(|it| is_in_alphabet(it) || is_digit(it) || it == '.')
         && after.starts_with(is_digit)
         && !later.is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether `word` says something of the numbers before it, as in `poles 98,101 replaced`. No unit ends so.
-fn is_participle(word: &str) -> bool {
-    let word = word.to_ascii_lowercase();
-    word.is_ascii() && word.len() >= 4 && (word.ends_with("ed") || word.ends_with("ing"))
+/// Whether it surely does, as in `.5 mm`, since no word or sentence can end there.
+pub(super) fn is_leading_point(text: &str, at: usize) -> bool {
+    let opens_number = |it: char| it.is_whitespace() || "([=/<>≤≥~±+-−–$€£".contains(it);
+    may_be_leading_point(text, at) && text[..at].chars().next_back().is_none_or(opens_number)
 }
 
-/// Whether a number between `lead` and `rest` has no unit and no currency.
-fn is_bare(lead: &str, rest: &str) -> bool {
+/// Whether the word after a number may be its unit. Any short one may be a unit's symbol.
+fn may_be_unit(word: &str) -> bool {
+    let word = word.to_lowercase();
+    let name = PREFIXES.split(' ').find_map(|it| word.strip_prefix(it)).unwrap_or(&word);
+    let is_named = |unit| {
+        [name, &word].iter().any(|it| matches!(it.strip_prefix(unit), Some("" | "s" | "es")))
+    };
+    word.chars().count() <= 3 || UNITS.split(' ').any(is_named)
+}
+
+/// Whether the numbers `first` and `second`, between `lead` and `rest`, may be a list and not one quantity.
+fn may_be_list(lead: &str, [first, second]: [&str; 2], rest: &str) -> bool {
     let is_currency =
         |it| CodePointMapData::<GeneralCategory>::new().get(it) == GeneralCategory::CurrencySymbol;
-    let rest = rest.trim_start_matches(' ');
-    let word = &rest[..rest.len() - rest.trim_start_matches(is_letter).len()];
+    let next = rest.trim_start_matches(' ');
+    let word = &next[..next.len() - next.trim_start_matches(is_letter).len()];
     let is_prose = STOP_WORDS.iter().any(|&it| it != "in" && it.eq_ignore_ascii_case(word));
-    let is_last = rest.is_empty() || rest.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
-    (is_prose || is_last || is_participle(word))
+    let is_last = next.is_empty() || next.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
+    // As in `14,200 people`, but not in `98,100 need paint`.
+    let is_round = || match [first, second].map(str::parse::<u32>) {
+        [Ok(first), Ok(second)] => second % 50 == 0 && !(first..=first + 10).contains(&second),
+        _ => false,
+    };
+    (is_prose || is_last || rest.starts_with(' ') && !may_be_unit(word) && !is_round())
+        && !second.starts_with('0')
         && !lead.ends_with(is_letter)
         && !lead.trim_end().ends_with(is_currency)
 }
@@ -80,8 +104,8 @@ fn commas_of_long_numbers(text: &str) -> Vec<usize> {
     commas
 }
 
-/// `text` without the commas that may group thousands, and `text` with spaces for the decimal points
-/// that may part two numbers. Either is left out if it has none.
+/// `text` without the commas that may group thousands, with spaces for the decimal points that may
+/// part two numbers, and with zeros before the stops that may be decimal. Each is left out if it has none.
 pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
     let (mut grouping, mut parting) = (commas_of_long_numbers(text), Vec::new());
     let points = text.match_indices(['.', ',']).filter(|&(at, _)| is_decimal_point(text, at));
@@ -89,8 +113,8 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         let lead = text[..at].trim_end_matches(is_digit);
         let whole = &text[lead.len()..at];
         let rest = text[at + 1..].trim_start_matches(is_digit);
-        let [digits, decimals] =
-            [whole, &text[at + 1..text.len() - rest.len()]].map(|it| it.chars().count());
+        let numbers = [whole, &text[at + 1..text.len() - rest.len()]];
+        let [digits, decimals] = numbers.map(|it| it.chars().count());
         let label = lead.trim_end_matches(|it| Class::of(it) == Class::Gap(Gap::Hyphen));
         // As in `ARR7613.2`, `17424-580.2` and `TX-12.1`, but not in `3x2.5` or `1-1.5`.
         let ends_code = match digits {
@@ -103,13 +127,12 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         // As in `TX12,11kV`, but not in `3x25,4mm`.
         let follows_code =
             letters > 0 && letters + digits >= 3 && !before_letters.ends_with(is_digit);
-        let may_be_list = is_bare(lead, rest) && !text[at + 1..].starts_with('0');
         let may_part = match (point, digits, decimals) {
             _ if whole == "0" => continue,
             // As in `230,400V` and `7613,8`.
             (",", 3, 3) | (",", 4.., _) | (",", _, 4..) => true,
             // As in `98,101`.
-            (",", 2 | 3, 2 | 3) if may_be_list => true,
+            (",", 2 | 3, 2 | 3) if may_be_list(lead, numbers, rest) => true,
             // As in `TX12,110kV`, but not in `USD1,500`.
             (",", _, 3) => (follows_code || ends_code) && rest.starts_with(is_letter),
             (",", ..) if follows_code => true,
@@ -118,18 +141,18 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         parting.extend(may_part.then_some(at));
         grouping.extend(matches!((point, digits, decimals), (",", ..=3, 3)).then_some(at));
     }
-    // As in `pole .7613` and `(done).5 left`, where it may be a full stop.
-    let opens_number = |it: char| it.is_whitespace() || "([=:/<>≤≥~±+-−–$€£".contains(it);
-    let may_end = |at: usize| !text[..at].chars().next_back().is_none_or(opens_number);
-    let starts_code =
-        |at: usize| text[at + 1..].chars().take_while(|&it| is_digit(it)).count() >= 4;
     let stops = text.match_indices('.').map(|(at, _)| at);
-    parting
-        .extend(stops.filter(|&at| is_leading_point(text, at) && (starts_code(at) || may_end(at))));
+    let (leading, doubtful): (Vec<_>, _) = stops
+        .filter(|&at| may_be_leading_point(text, at))
+        .partition(|&at| is_leading_point(text, at));
+    // As in `pole .7613`.
+    let starts_code =
+        |&at: &usize| text[at + 1..].chars().take_while(|&it| is_digit(it)).count() >= 4;
+    parting.extend(leading.into_iter().filter(starts_code));
     parting.sort_unstable();
     grouping.sort_unstable();
-    let edits =
-        [(grouping, ""), (parting, " ")].into_iter().filter(|(points, _)| !points.is_empty());
+    let edits = [(grouping, ""), (parting, " "), (doubtful, "0.")];
+    let edits = edits.into_iter().filter(|(points, _)| !points.is_empty());
     edits.map(|(points, instead)| {
         let starts = [0].into_iter().chain(points.iter().map(|at| at + 1));
         let ends = points.iter().copied().chain([text.len()]);

@@ -44,7 +44,7 @@ impl PayloadTerms<'_> {
     /// Whether any string has a word's `pieces` side by side.
     pub(super) fn has_run(self, pieces: &[Term]) -> bool {
         let mut is_found = false;
-        self.for_each_string(|string| is_found = is_found || has_run(string, pieces));
+        self.for_each_string(|string| is_found = is_found || has_run(string, pieces, false));
         is_found
     }
 

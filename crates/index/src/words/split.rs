@@ -28,6 +28,8 @@ struct Piece {
     end: usize,
     class: Class,
     gap_before: Gap,
+    /// Whether it is a number that is written with a point first, be that decimal or a stop.
+    follows_point: bool,
 }
 
 /// A string's pieces.
@@ -83,12 +85,14 @@ impl Split {
                     }
                     let before =
                         (text.len() - rest.len()).checked_sub(1).filter(|_| class == Class::Digit);
-                    if let Some(point) = before.filter(|&at| is_leading_point(text, at)) {
-                        self.take_piece("0", class, std::mem::replace(&mut gap, Gap::None));
+                    let point = before.filter(|&at| text.as_bytes()[at] == b'.');
+                    let gap = std::mem::replace(&mut gap, Gap::None);
+                    if let Some(point) = point.filter(|&at| is_leading_point(text, at)) {
+                        self.take_piece("0", class, gap, true);
                         rest = self.take_decimals(&text[point..]);
                         continue;
                     }
-                    rest = self.take_piece(rest, class, std::mem::replace(&mut gap, Gap::None));
+                    rest = self.take_piece(rest, class, gap, point.is_some());
                     if class == Class::Digit && is_decimal_point(text, text.len() - rest.len()) {
                         rest = self.take_decimals(rest);
                     }
@@ -101,7 +105,13 @@ impl Split {
 
     /// Adds the piece that `text` starts with, and returns what follows it.
     #[inline]
-    fn take_piece<'t>(&mut self, text: &'t str, class: Class, gap_before: Gap) -> &'t str {
+    fn take_piece<'t>(
+        &mut self,
+        text: &'t str,
+        class: Class,
+        gap_before: Gap,
+        follows_point: bool,
+    ) -> &'t str {
         let (start, mut len) = (self.folded.len(), 0);
         for character in text.chars().take_while(|&character| Class::of(character) == class) {
             len += character.len_utf8();
@@ -117,7 +127,7 @@ impl Split {
                 break;
             }
         }
-        self.pieces.push(Piece { start, end: self.folded.len(), class, gap_before });
+        self.pieces.push(Piece { start, end: self.folded.len(), class, gap_before, follows_point });
         &text[len..]
     }
 
@@ -125,7 +135,7 @@ impl Split {
     fn take_decimals<'t>(&mut self, text: &'t str) -> &'t str {
         self.folded.push(b'.');
         let digits = text.trim_start_matches(|it| Class::of(it) != Class::Digit);
-        let rest = self.take_piece(digits, Class::Digit, Gap::None);
+        let rest = self.take_piece(digits, Class::Digit, Gap::None, true);
         self.pieces.pop();
         self.pieces.last_mut().expect("digits came before").end = self.folded.len();
         rest
@@ -145,10 +155,11 @@ impl Split {
     }
 
     /// Whether it has a word's pieces side by side. Spaces and punctuation may part those of a code.
-    fn has_run(&self, pieces: &[Term]) -> bool {
+    fn has_run(&self, pieces: &[Term], needs_point: bool) -> bool {
         self.pieces.windows(pieces.len()).any(|run| {
             let word = Word { folded: &self.folded, pieces: run };
             word.parts().map(Span::term).eq(pieces.iter().copied())
+                && (run[0].follows_point || !needs_point)
                 && (!word.is_unspaced() || run.chunk_by(is_one_word).count() == 1)
         })
     }
@@ -222,6 +233,13 @@ impl<'a> Word<'a> {
     pub fn parts(self) -> impl Iterator<Item = Span<'a>> {
         let pieces = if self.pieces.len() > 1 { self.pieces } else { &[] };
         pieces.iter().map(move |piece| self.span(piece, piece))
+    }
+
+    /// The pieces that a word such as `.7z` has if its point is a stop, as it is in `a.7z`.
+    pub fn parts_after_stop(self) -> Option<Vec<Term>> {
+        let first = self.parts().next().filter(|_| self.pieces[0].follows_point)?;
+        let digits = Term::of(first.text().strip_prefix("0.")?.as_bytes());
+        Some([digits].into_iter().chain(self.parts().skip(1).map(Span::term)).collect())
     }
 
     /// Each two neighbouring characters, in text with no spaces.
@@ -333,10 +351,10 @@ pub(crate) fn for_each_term(text: &str, mut visit: impl FnMut(Term)) {
     });
 }
 
-/// Whether a payload's string has a word's `pieces` side by side.
-pub(super) fn has_run(text: &str, pieces: &[Term]) -> bool {
+/// Whether a payload's string has a word's `pieces` side by side, and a point before them if it needs one.
+pub(super) fn has_run(text: &str, pieces: &[Term], needs_point: bool) -> bool {
     let mut is_found = false;
-    Split::for_each_reading(text, |split| is_found |= split.has_run(pieces));
+    Split::for_each_reading(text, |split| is_found |= split.has_run(pieces, needs_point));
     is_found
 }
 

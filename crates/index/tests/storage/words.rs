@@ -399,11 +399,28 @@ fn a_fraction_is_the_same_without_its_zero() {
     for note in ["gap 5 mm", "No.5", "wait...5"] {
         assert_matches(note, &["5"], &[".5"]);
     }
-    assert_matches("PF:.95 and shims .5/.75 mm", &[".95", ".75 mm"], &["95", "75 mm"]);
-    for note in ["marked \".25 in", "间隙.25", "(done).25 left"] {
-        assert_matches(note, &[".25", "25"], &[]);
+    assert_matches("PF:.95 and shims .5/.75 mm", &[".95", ".75 mm"], &["75 mm"]);
+    for note in ["marked \".25 in", "间隙.25", "(done).25 left", "PF:.25", "No:.25"] {
+        assert_matches(note, &[".25", "0.25", "25", note], &["2.5", "5"]);
     }
     assert_matches("see pole .7613", &["7613", "0.7613"], &[]);
+}
+
+#[test]
+fn a_number_after_an_abbreviations_stop_is_whole() {
+    assert_matches("pole N° 5", &["N°.5"], &["N°.50"]);
+    assert_matches("Pole No: 45", &["No:.45"], &[]);
+    for note in ["เสา กม.12", "เสา กม. 12"] {
+        assert_matches(note, &["กม.12", "12"], &["0.12"]);
+    }
+}
+
+#[test]
+fn an_extension_that_starts_with_a_digit_is_found_with_its_point() {
+    assert_matches("photos/a.7z", &[".7z", "7z", "a.7z"], &["0.7z", ".7", ".7x"]);
+    for note in ["5mm", "gap 5 mm", "2.5mm"] {
+        assert_matches(note, &[], &[".5mm"]);
+    }
 }
 
 #[test]
@@ -494,9 +511,20 @@ fn thousands_are_found_before_a_unit_however_many_groups_they_have() {
 }
 
 #[test]
-#[should_panic(expected = "require paint")]
 fn two_numbers_may_be_a_list_before_any_verb() {
     assert_matches("poles 98,101 require paint", &["98", "101", "98101"], &[]);
+    assert_matches("poles 98,100 need paint", &["98", "100"], &[]);
+    for note in ["poles 12,87 lean", "Masten 12,87 ersetzt", "опоры 12,87 заменены"] {
+        assert_matches(note, &["12", "87", "12.87"], &[]);
+    }
+}
+
+#[test]
+fn a_round_number_or_one_before_a_units_name_is_no_list() {
+    assert_matches("a 12,500 rating", &["12500"], &["12", "500"]);
+    for unit in ["kilovolts", "metres", "inches", "kilos", "amps", "кВ"] {
+        assert_matches(&format!("12,47 {unit}"), &["12.47"], &["12", "47"]);
+    }
 }
 
 #[test]

@@ -9,8 +9,8 @@ mod regions;
 mod sending;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
@@ -136,7 +136,7 @@ impl Client {
                 "an id of one or two dots can't be put in a URL".into(),
             ));
         }
-        let attempts = AtomicUsize::new(0);
+        let (attempts, silences) = (AtomicUsize::new(0), &AtomicU32::new(0));
         let (turn, body) = (AtomicUsize::new(0), &body);
         let send = |attempt: usize| {
             turn.store(self.turn.load(Relaxed), Relaxed);
@@ -148,7 +148,12 @@ impl Client {
             let request = request.header(CHECKED_END_HEADER, "1");
             async move {
                 if !patience::is_long(path) {
-                    return sending::send_while_moving(request, body.clone()).await;
+                    return sending::send_while_moving(
+                        request,
+                        body.clone(),
+                        silences.load(Relaxed),
+                    )
+                    .await;
                 }
                 tokio::select! {
                     response = request.send() => Ok(response?),
@@ -172,7 +177,10 @@ impl Client {
             .retry(backoff.with_jitter().with_max_times(RETRIES))
             .when(ClientError::is_transient)
             // Requests that fail at one node together move the turn on only once.
-            .notify(|_, _| _ = self.turn.fetch_max(turn.load(Relaxed) + 1, Relaxed))
+            .notify(|error, _| {
+                self.turn.fetch_max(turn.load(Relaxed) + 1, Relaxed);
+                silences.fetch_add(matches!(error, ClientError::Silent).into(), Relaxed);
+            })
             .await
     }
 }

@@ -13,14 +13,22 @@ use tokio::time::timeout;
 use super::{ClientError, Result, TIMEOUT};
 
 const PIECE_BYTES: usize = 64 << 10;
+/// More would keep a command waiting for hours on a node that is frozen.
+const MOST_DOUBLINGS: u32 = 3;
 
-/// Sends a `request` that has `body`.
-pub(super) async fn send_while_moving(request: RequestBuilder, body: Bytes) -> Result<Response> {
+/// Sends a `request` that has `body`. Buffers on the way may take megabytes at once, and the rest of
+/// the crossing then looks like silence. So the limit doubles for each of its earlier `silences`.
+pub(super) async fn send_while_moving(
+    request: RequestBuilder,
+    body: Bytes,
+    silences: u32,
+) -> Result<Response> {
     if body.len() <= PIECE_BYTES {
         return Ok(request.timeout(TIMEOUT).send().await?);
     }
     let moved = Arc::new(Notify::new());
-    let stands_still = async { while timeout(TIMEOUT, moved.notified()).await.is_ok() {} };
+    let limit = TIMEOUT * (1 << silences.min(MOST_DOUBLINGS));
+    let stands_still = async { while timeout(limit, moved.notified()).await.is_ok() {} };
     let pieces = Vec::from_iter(body.chunks(PIECE_BYTES).map(|piece| body.slice_ref(piece)));
     let moved = moved.clone();
     let pieces = stream::iter(pieces).inspect(move |_| moved.notify_one()).map(Ok::<_, Infallible>);
@@ -94,5 +102,24 @@ mod tests {
         let client = client_of([Router::new().route("/v1/parts", post(take))]).await;
         client.send(Method::POST, "parts", vec![0; 128 << 20].into()).await.unwrap();
         assert_eq!(sendings.load(Relaxed), 1);
+    }
+
+    #[tokio::test]
+    async fn a_body_that_spends_minutes_in_buffers_arrives_in_the_end() {
+        let take = async |_whole_body: Bytes| {
+            // A task of its own resumes the clock though the client hangs up.
+            let crossing = tokio::spawn(async {
+                for _ in 0..3 {
+                    pause();
+                    advance(TIMEOUT * 2 / 5).await;
+                    resume();
+                    tokio::task::yield_now().await;
+                }
+            });
+            crossing.await.unwrap();
+            "{}"
+        };
+        let client = client_of([Router::new().route("/v1/parts", post(take))]).await;
+        client.send(Method::POST, "parts", vec![0; 1 << 20].into()).await.unwrap();
     }
 }

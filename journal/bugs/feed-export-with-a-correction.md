@@ -1,9 +1,13 @@
-# An export of a feed with a corrected capture can't be imported
+# An export of a feed with a corrected capture couldn't be imported
 
-**How it showed.** An independent test of the clients. A tablet deletes a capture and adds its key again, so the feed has that id twice, and `import` refuses the file.
+**Found by** an independent test of clients. Release 0.3.0 does the same.
 
-**Cause.** No id may come twice in an import.
+**How it showed.** `import` refused the file, since an id came twice.
 
-**Still open.** No fix has been tried. Taking the last row would be a guess, since the feed is in the order of arrival, and writes may arrive in any order. Nothing is lost, and the refusal names the row.
+**Cause.** The feed lists every add, and a correction adds its id again.
 
-**Test.** `clients/feed_export_with_a_correction_cannot_be_imported.py` is expected to fail.
+**Fix.** Among rows from the feed, an id's last one is imported, and a note counts the others. If their times run backwards, the file has been reordered, and it is refused. Any other id that comes twice is refused as before.
+
+**Test.** `an_export_of_the_feed_imports_with_each_captures_last_correction`, and `tests/faults/clients/feed_export_with_a_correction_cannot_be_imported.py`.
+
+**Cost.** Up to 200 bytes of memory for each id of such a file. The feed says only when each capture arrived, so one that a replaced tablet delivered late counts as the last, though it lost in its region.

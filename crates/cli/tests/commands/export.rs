@@ -207,6 +207,31 @@ fn an_export_of_the_feed_prints_the_cursor_that_the_next_starts_after() {
 }
 
 #[test]
+fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
+    let (site, device) = site_with_tablet();
+    for (key, value) in [("a", 1.0), ("b", 2.0), ("a", 3.0), ("a", 4.0)] {
+        let mut vector = [1.0; DIM];
+        vector[0] = value;
+        device.delete(&[format!("t/{key}")]).unwrap();
+        device.add(&[Capture { key: Some(key), ..Capture::new(&vector) }]).unwrap();
+        device.sync(Duration::from_secs(60)).unwrap();
+    }
+    site.run("export --region north north.jsonl");
+    for format in ["jsonl", "parquet"] {
+        site.run(&format!("export --region north --captures feed.{format}"));
+        site.run(&format!("import --region {format} feed.{format}"));
+        let compared =
+            site.run(&format!("import --region {format} north.jsonl --overwrite --dry-run"));
+        assert!(compared.contains("add 0 records, change 0 and leave 2"), "{compared}");
+    }
+
+    let entry = |time| json!({"id": "t/a", "vector": vec![1; DIM], "payload": null, "time": time});
+    let [early, late] = ["2025-03-15T08:00:00Z", "2025-03-15T08:00:00.250Z"].map(entry);
+    site.write("sorted.jsonl", format!("{late}\n{early}\n"));
+    site.refuses("import --region other sorted.jsonl", &["row 1", "row 0", "later"]);
+}
+
+#[test]
 fn a_parquet_export_of_several_row_groups_imports_unchanged() {
     let site = Site::with_cloud();
     let row =

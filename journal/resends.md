@@ -17,7 +17,7 @@ These were weighed on paper.
 | Give 0.2.0's resends a time under the floor | It mends one case, and a held capture's receipts would come in the wrong order. |
 | **Log the admin write again, in the resend's own slot** | We do this. It uses the entries that there are, and no version has the resend without the repeat. |
 
-The node finds the admin writes by the index of ids. The commit checks the slots that came meanwhile, as a promotion's does.
+The node finds the admin writes by the index of ids, and [passes over earlier repeats](bugs/second-loss-repeats-an-old-delete.md). The commit checks the slots that came meanwhile, as a promotion's does.
 The first version left imports out, and so put an earlier patch over an import's row. An import's ids are now read wherever its timestamps don't settle the matter.
 
 ## Which writes are resent

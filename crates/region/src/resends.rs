@@ -198,10 +198,15 @@ impl Resend {
             return None;
         }
         let Batch { bytes, has_upserts: upserts, .. } = Batch::of_changes(changes);
-        let request = Digest::of_value(&(&upload.device, state.version));
+        let request = request_of_repeat(&upload.device, state.version);
         let timestamps = Timestamps::kept(timestamps.into_iter());
         Some(Op::Change { request, body: body.push([bytes]), upserts, timestamps })
     }
+}
+
+/// Names the repeat behind the resend that made `version`.
+fn request_of_repeat(device: &str, version: u64) -> Digest {
+    Digest::of_value(&(device, version))
 }
 
 /// No later slot has a write of the back office's.
@@ -418,7 +423,7 @@ impl Replay {
     }
 
     /// Whether a slot is a promotion, and those of its acts that may concern the `wanted` ids. Each has
-    /// its version and its timestamps.
+    /// its version and its timestamps. A repeat is left out, as it is only as late as what it repeats.
     async fn acts_on(
         &self,
         wanted: &Wanted,
@@ -426,9 +431,13 @@ impl Replay {
     ) -> Result<(bool, Vec<(u64, Timestamps, Act)>)> {
         let by_op = self.region.acts_by_op(&slot, |_, op| wanted.may_be_in(op)).await?;
         let (mut version, mut all) = (slot.entry.version, Vec::new());
+        let mut repeat = None;
         for (op, acts) in slot.entry.ops.iter().zip(by_op) {
             version = op.version_after(version);
-            all.extend(acts.into_iter().map(|act| (version, op.timestamps(), act)));
+            if repeat.is_none() || op.request() != repeat {
+                all.extend(acts.into_iter().map(|act| (version, op.timestamps(), act)));
+            }
+            repeat = op.upload().map(|upload| request_of_repeat(&upload.device, version));
         }
         Ok((slot.entry.authors.iter().any(|by| by.action == Action::Promote), all))
     }

@@ -259,6 +259,40 @@ async fn a_write_that_two_restores_lose_gets_only_the_patches_that_followed_its_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_loss_repeats_a_snapshots_write_over_no_later_write() {
+    for snapshot_deletes in [true, false] {
+        let mut site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        let snapshot = site.store.fork();
+        correct(&tablet, 100, 200);
+        tablet.sync().await;
+        site.go_back_to(snapshot).await;
+        tokio::time::advance(5 * MINUTE).await;
+        if snapshot_deletes {
+            site.delete(&["t/100"]).await;
+        } else {
+            site.upsert("r", [("t/100".into(), 300)]).await;
+        }
+        accept_loss(&site).await;
+        let backup = site.store.fork();
+        tokio::time::advance(MINUTE).await;
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set((!snapshot_deletes).then_some(300)));
+        tablet.engine.delete(&["t/100"]).unwrap();
+        if snapshot_deletes {
+            tablet.try_add("100", 400).unwrap();
+        }
+        tablet.sync().await;
+
+        lose_store(&mut site, backup).await;
+        tablet.sync().await;
+        assert_eq!(own(&tablet), set(snapshot_deletes.then_some(400)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_resend_brings_back_no_capture_of_a_region_that_a_snapshot_has_deleted() {
     for mode in ["share", "hold"] {
         let mut site = Site::new(mode).await;

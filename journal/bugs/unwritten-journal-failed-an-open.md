@@ -7,10 +7,9 @@ A sector of that file went bad. Every open then failed with "the disk refuses to
 
 **Cause.** An open refused whenever the disk had refused any part of a file and neither file gave a record, since the records might lie in that part.
 
-**Fix.** The two copies of a record never share a page. So a file of two pages or more that reads as blank but for one page has never held a flushed record,
-and the open goes on as it does without a journal. With two bad pages, or a shorter file, it can't tell and still refuses.
+**Fix.** A save that finds no room for both files cuts those that were empty back to nothing. The first fix had the open take a file for unwritten if it was blank but for one page, which [could lose deletes](harmed-journal-passed-for-unwritten.md).
 
 **Tests.** `a_bad_sector_in_a_journal_that_a_full_disk_left_unwritten_fails_no_open` failed before the fix.
 `a_journal_whose_only_records_lie_in_bad_sectors_is_not_taken_for_unwritten` holds the refusal.
 
-**Cost.** Such an open reads that file once more.
+**Cost.** Another app may take the room that the one file had got.

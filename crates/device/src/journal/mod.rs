@@ -156,16 +156,7 @@ impl Journal {
             // The zeros erase the old batches.
             bytes.resize(capacity as usize, 0);
             // Neither file is written unless both have room, so a refused delete has no effect.
-            let allocate = |path: &PathBuf| open_or_create(&*disk, path)?.allocate(2 * capacity);
-            let is_small = |path: &&PathBuf| self.size(path) < 2 * capacity;
-            if self
-                .paths
-                .iter()
-                .filter(is_small)
-                .any(|it| allocate(it).is_err_and(|it| is_full(&it)))
-            {
-                return Err(Error::DiskFull);
-            }
+            self.allocate(2 * capacity)?;
         }
         let mut write_next = || {
             let path = &self.paths[0];
@@ -179,6 +170,25 @@ impl Journal {
             io::Result::Ok(file)
         };
         (self.files, self.end) = (Some([write_next()?, write_next()?]), end);
+        Ok(())
+    }
+
+    /// Grows both files to `size`, or fails if the disk is full.
+    fn allocate(&self, size: u64) -> Result<()> {
+        let mut were_empty = Vec::new();
+        for path in self.paths.iter().filter(|path| self.size(path) < size) {
+            let grown = open_or_create(&*self.host.disk, path).and_then(|file| {
+                were_empty.extend(file.size().is_ok_and(|it| it == 0).then(|| file.clone()));
+                file.allocate(size)
+            });
+            if grown.is_err_and(|it| is_full(&it)) {
+                // An open can't tell a blank file with a bad sector from one whose records lie there.
+                for file in were_empty {
+                    _ = file.set_size(0).and_then(|()| file.sync());
+                }
+                return Err(Error::DiskFull);
+            }
+        }
         Ok(())
     }
 

@@ -56,20 +56,6 @@ impl Half {
         self.wont_open || self.file.as_ref().is_some_and(|file| file.has_bad_sectors())
     }
 
-    /// Whether the disk may be keeping records back. A full disk can leave a file that has none.
-    fn may_hide_records(&self) -> bool {
-        self.is_refused() && !self.is_unwritten()
-    }
-
-    /// Whether it is blank, but for one page at most. No page holds both copies of a record.
-    fn is_unwritten(&self) -> bool {
-        let (pages, mut page) = (self.bytes().len() as u64 / PAGE_BYTES, [0; PAGE_BYTES as usize]);
-        let Some(file) = self.file.as_ref().filter(|_| pages >= 2) else { return false };
-        let mut is_blank =
-            |at| file.read_at(at * PAGE_BYTES, &mut page).is_ok() && trim_zeros(&page).is_empty();
-        (0..pages).filter(|&at| !is_blank(at)).nth(1).is_none()
-    }
-
     /// Its two copies, unless its size has changed.
     fn presumed_copies(&self) -> [&[u8]; 2] {
         self.bytes().split_at(self.bytes().len() / 2).into()
@@ -254,7 +240,7 @@ impl Journal {
             !is_whole || !merged.current.iter().any(|&at| halves[at].shows(end as u64, generation));
         let is_of_no_help = |at: usize| halves[at].is_refused() || generations[at].is_none();
         // The entries may well be intact, and a new journal would lose the deletes among them.
-        if is_in_doubt && (0..2).all(is_of_no_help) && halves.iter().any(Half::may_hide_records) {
+        if is_in_doubt && halves.iter().any(Half::is_refused) && (0..2).all(is_of_no_help) {
             let [a, b] = paths.each_ref().map(|path| path.display());
             return Err(Error::Damaged(format!(
                 "the disk refuses to read {a} and {b}: try again, or remove them"

@@ -160,11 +160,10 @@ fn a_bad_sector_in_a_journal_that_a_full_disk_left_unwritten_fails_no_open() {
         let original = MemoryDisk::new(1);
         original.set_capacity(Some(capacity));
         let Ok(engine) = open(&original, &enrolled(Tuning::default())) else { continue };
-        _ = delete(&engine, [0]);
+        unwritten += usize::from(delete(&engine, [0]).is_err());
         for half in halves() {
             let bytes = read(&*original, &half).unwrap().unwrap_or_default();
             for offset in (0..bytes.len() as u64).step_by(4096) {
-                unwritten += usize::from(bytes.iter().all(|&byte| byte == 0));
                 let disk = original.copy(1);
                 disk.break_sector(&half, offset).unwrap();
                 let engine = reopen(&disk);
@@ -198,7 +197,6 @@ fn a_journal_whose_only_records_lie_in_bad_sectors_is_not_taken_for_unwritten() 
 }
 
 #[test]
-#[should_panic(expected = "its deletes are given up")]
 fn a_journal_that_is_cut_to_a_bad_page_and_a_blank_one_is_not_taken_for_unwritten() {
     let (disk, [a, b]) = (with_deletes().copy(1), halves());
     disk.remove_file(&b).unwrap();

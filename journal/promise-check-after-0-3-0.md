@@ -4,7 +4,7 @@ An independent tester of the core ran [the checker](../tests/faultcheck/README.m
 Of 220 promises, 125 held, 34 held as far as they were checked, 15 were broken and 46 were not checked. Two of the breaks were new. Those not checked need a whole fleet or other platforms, or concern rates, retries and upgrades.
 That took 681 power cuts of tablets and 25 of the store, 261 restores in 190 runs against an exact model, and 594 cases of damage.
 
-On cae91a03, `lives.py` held on seven of the seeds 7101 to 7110. One failure was [a new bug](bugs/open-uncounted-outage-dates-back.md), and those of 7103 and 7106 are [untraced](bugs/open-bugs.md#seen-once-or-twice).
+On cae91a03, `lives.py` held on seven of the seeds 7101 to 7110. One failure was [a new bug](bugs/uncounted-outage-dated-back.md), and those of 7103 and 7106 are [untraced](bugs/open-bugs.md#seen-once-or-twice).
 
 `local.py` has a race of its own: `unpark` fails if its tablet was killed before it made its folder. That ended one run of three.
 

@@ -44,3 +44,15 @@ The same goes for a calendar that is only seconds behind, if the tablet has rebo
 **Tests,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.
 
 **An independent reader** couldn't refute the first two cases. The third stands only if the tablet has rebooted too, since its steady clock otherwise shows that there was no outage.
+
+## A store that no calendar bears out
+
+The store's time is a day ahead, and dates the name's writes. Folder B wrote ten minutes ago by its steady clock, and A's write is eight minutes old by the store's time. The node has restarted since.
+
+1. The restart took no time. B is a lost tablet, and A's write must win.
+2. It took five minutes that the store's time has missed. B corrected A's write, and must win.
+
+The rule [gets the second right](uncounted-outage-dated-back.md), as 0.3.0 does. After a reboot that also set its calendar, the node can't tell them apart.
+After other restarts it could, but the store would have to keep a record of every gap, which nodes of 0.3.0 don't add to. That was not built.
+
+**Test,** expected to fail: `a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart`.

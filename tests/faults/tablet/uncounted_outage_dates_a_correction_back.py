@@ -1,6 +1,6 @@
 """A cloud was begun under a fast calendar, so only the store's time orders writes. A tablet is
 replaced, and its replacement corrects a capture offline. The cloud is then down for a while, which
-the store's time doesn't count. The correction is dated back by that outage, and loses.
+the store's time doesn't count. Dated back by that outage, the correction would lose.
 
 Right: the later write wins. With CONTROL=1 the cloud stays up. Needs faketime and unshare.
 """

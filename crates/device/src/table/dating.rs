@@ -141,6 +141,22 @@ impl Dater<'_> {
         self.measure(evidence).or(estimate.map(|time| time.min(latest)))
     }
 
+    /// Whether an open that seems to have begun at `date` may follow the name's highest time all the same.
+    /// That is so if neither calendar bears the store's time out, and that may have missed an outage.
+    fn may_be_dated_back(&self, date: u64) -> bool {
+        let Findings { standing, clues, .. } = self.findings;
+        let calendar = time_of(self.reading.calendar_ms);
+        let is_by_store_alone = calendar.abs_diff(self.now) > TOLERANCE
+            && standing.node_ms.is_some_and(|ms| time_of(ms) + SLACK < time_of(standing.store_ms));
+        let steady_since = clues.steady_for_ms.map(|ms| {
+            let since_reply = self.reading.steady.ms.saturating_sub(self.findings.exchange_ms.end);
+            self.now.saturating_sub(time_of(ms.saturating_add(since_reply)))
+        });
+        // A later calendar may be right, and show what the store's time has missed in all.
+        let by_calendar = date.saturating_add(calendar.saturating_sub(self.now));
+        is_by_store_alone && (Some(date) < steady_since || by_calendar > standing.highest_time)
+    }
+
     /// The cloud's time of the moment at which an open began, whose last write came `wrote_for` later.
     fn date(&self, evidence: &Evidence, wrote_for: u64, earliest: u64, bounds: Bounds) -> u64 {
         let guess = if self.may_have_lost_dates { earliest } else { bounds.likely };
@@ -148,7 +164,9 @@ impl Dater<'_> {
         // An earlier release has logged a fast calendar's times, which don't say when it wrote.
         let highest = self.findings.standing.highest_time;
         let ahead = highest.saturating_sub(self.now);
-        let must_pass = ahead > SLACK || (ahead >= TIME_UNITS_PER_MS && date + SLACK > highest);
+        let must_pass = ahead > SLACK
+            || (ahead >= TIME_UNITS_PER_MS && date + SLACK > highest)
+            || self.may_be_dated_back(date);
         let mut earliest = if must_pass { earliest.max(highest + 1) } else { earliest };
         // Even once such a time has come, it must lose to all that was written after it was logged.
         if let Some(Lead { time, logged_ms }) = self.findings.clues.lead {

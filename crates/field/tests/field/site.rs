@@ -81,10 +81,20 @@ impl Site {
     }
 
     pub async fn with_collection(captures: &str, settings: Value) -> Site {
+        Site::begun_under(|right| right, captures, settings).await
+    }
+
+    /// Its first node's `calendar` is made from the right one.
+    pub async fn begun_under(
+        calendar: impl FnOnce(Arc<dyn Clock>) -> Arc<dyn Clock>,
+        captures: &str,
+        settings: Value,
+    ) -> Site {
         let dim = settings["dim"].as_u64().unwrap() as usize;
         let store = Arc::new(InMemory::new());
         let host = host(0);
-        let (clock, node) = (host.clock.clone(), start_node(store.clone(), host).await);
+        let clock = host.clock.clone();
+        let node = start_node(store.clone(), Host { clock: calendar(clock.clone()), ..host }).await;
         let router = Arc::new(Mutex::new(node.router()));
         let site = Site { dim, store, router, node, starts: 0, clock };
         site.call("PUT", "collection", settings).await;
@@ -101,9 +111,14 @@ impl Site {
 
     /// Replaces the node by one with an empty cache, on the same store and calendar.
     pub async fn restart_node(&mut self) {
+        self.restart_node_under(self.clock.clone()).await;
+    }
+
+    /// The same with another calendar.
+    pub async fn restart_node_under(&mut self, clock: Arc<dyn Clock>) {
         self.node.kill();
         self.starts += 1;
-        let host = Host { clock: self.clock.clone(), ..host(self.starts) };
+        let host = Host { clock, ..host(self.starts) };
         self.node = start_node(self.store.clone(), host).await;
         *self.router.lock() = self.node.router();
     }

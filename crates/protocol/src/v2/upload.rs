@@ -225,6 +225,9 @@ pub struct Clues {
     /// The highest that the name has had.
     #[n(1)]
     pub lead: Option<Lead>,
+    /// For how long the store's time has surely missed no outage. It comes with [`Standing::node_ms`].
+    #[n(2)]
+    pub steady_for_ms: Option<u64>,
 }
 
 /// A write's time that had yet to come when the cloud logged it.

@@ -16,6 +16,9 @@ use tokio::time::Instant;
 use super::Tuning;
 use crate::log::Written;
 
+/// Nodes' copies drift apart, so a jump of no more than this shows no outage.
+const DRIFT_MS: u64 = 100;
+
 impl Tuning {
     /// A mark is one interval old at most when the last node stops. The rest covers a restart.
     pub fn longest_restart(&self) -> Duration {
@@ -88,6 +91,8 @@ pub struct StoreClock {
 struct Reading {
     at: Instant,
     store_ms: u64,
+    /// When it was set, or last jumped.
+    steady_since: Instant,
     /// As in a [`Mark`].
     unproven_ms: u64,
     /// When the first node started that found slots without the store's time.
@@ -107,6 +112,7 @@ impl StoreClock {
         let reading = Reading {
             at: Instant::now(),
             store_ms: unix_ms,
+            steady_since: Instant::now(),
             unproven_ms: 0,
             upgraded_ms: None,
             is_set: false,
@@ -121,11 +127,17 @@ impl StoreClock {
         self.reading.lock().now_ms()
     }
 
+    /// For how long this copy has counted just the time that has passed.
+    pub fn steady_for_ms(&self) -> u64 {
+        self.reading.lock().steady_since.elapsed().as_millis() as u64
+    }
+
     /// Goes on from `mark`, which was left `outage_ms` ago as far as is known.
     pub fn set(&self, mark: Mark, outage_ms: u64) {
         let mut reading = self.reading.lock();
         (reading.at, reading.store_ms) = (Instant::now(), mark.store_ms + outage_ms);
         (reading.unproven_ms, reading.is_set) = (mark.unproven_ms, true);
+        reading.steady_since = reading.at;
     }
 
     pub fn set_upgraded(&self, store_ms: Option<u64>) {
@@ -163,6 +175,9 @@ impl StoreClock {
         if reading.is_set && gain_ms > 0 {
             reading.unproven_ms = self.most_unproven_ms.min(reading.unproven_ms + gain_ms);
             (reading.at, reading.store_ms) = (Instant::now(), store_ms);
+            if gain_ms > DRIFT_MS {
+                reading.steady_since = reading.at;
+            }
         }
     }
 }

@@ -157,6 +157,7 @@ async fn log_in_regions(
     let ends =
         reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
     let standing = standing::standing(chunk.cloud, access, ends)?;
+    let steady_for_ms = standing.node_ms.map(|_| chunk.cloud.context.clock.steady_for_ms());
     let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor.max(1);
     let is_floor_used = head.survey && reports.values().any(is_at_floor);
     let uncontested = head.uncontested_time.filter(|_| has_writes && refused.is_none());
@@ -187,6 +188,7 @@ async fn log_in_regions(
         clues: head.dates.is_some().then(|| Clues {
             enrolled_ms: access.control().enrolled_ms(&access.device),
             lead: reports.values().filter_map(|report| report.lead).max(),
+            steady_for_ms,
         }),
     })
 }

@@ -271,6 +271,86 @@ async fn correct_under_a_slow_calendar(since_enrolment: Duration) {
     assert_eq!(own(&tablet), set([200]), "the correction has lost");
 }
 
+/// A cloud whose store's time is a day ahead and whose node has been set right, and its tablet.
+async fn begun_ahead() -> (Site, Tablet) {
+    let calendar = |right| Arc::new(Shifted(right, 86_400_000)) as _;
+    let mut site = Site::begun_under(calendar, "share", json!({"dim": 8})).await;
+    let first = site.tablet().await;
+    first.add([99]);
+    first.sync().await;
+    site.restart_node().await;
+    first.sync().await;
+    advance(MINUTE).await;
+    (site, with_calendar(first, 0))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_though_a_store_that_is_ahead_has_missed_an_outage_since() {
+    for (has_synced, hours) in [(false, 0), (true, 0), (true, -5), (false, 100)] {
+        let (mut site, first) = begun_ahead().await;
+        let spare = with_calendar(new_image(&first), hours);
+        if has_synced {
+            spare.sync().await;
+        }
+        first.add([100]);
+        first.sync().await;
+        advance(MINUTE).await;
+        let spare = with_calendar(spare, hours);
+        correct(&spare, "100", 200);
+        advance(MINUTE).await;
+        site.insert("r", [50]).await;
+        advance(10 * MINUTE).await;
+        site.restart_node().await;
+        advance(MINUTE).await;
+        assert_eq!(spare.sync().await.overruled_writes, 0, "{has_synced}, {hours}");
+        assert_eq!(own(&spare), set([99, 200]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_though_a_slow_node_bears_out_a_store_that_lags() {
+    let mut site = Site::new("share").await;
+    advance(10 * MINUTE).await;
+    site.restart_node().await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    site.restart_node_under(Arc::new(Shifted(site.clock.clone(), -86_400_000))).await;
+    advance(MINUTE).await;
+    let spare = new_image(&first);
+    correct(&spare, "100", 200);
+    advance(20 * MINUTE).await;
+    assert_eq!(spare.sync().await.overruled_writes, 0);
+    assert_eq!(own(&spare), set([200]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead() {
+    lose_a_tablet_in_a_store_that_is_ahead(false).await;
+}
+
+/// An open bug: the node can't tell that the store's time has missed no outage before its start.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost tablet has won")]
+async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart() {
+    lose_a_tablet_in_a_store_that_is_ahead(true).await;
+}
+
+async fn lose_a_tablet_in_a_store_that_is_ahead(node_restarts: bool) {
+    let (mut site, lost) = begun_ahead().await;
+    lost.add([100]);
+    advance(MINUTE).await;
+    let spare = new_image(&lost);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    if node_restarts {
+        site.restart_node().await;
+    }
+    advance(MINUTE).await;
+    lost.sync().await;
+    assert_eq!(own(&lost), set([99, 200]), "the lost tablet has won");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_correction_wins_under_a_clock_that_starts_each_boot_at_the_same_date() {
     let site = Site::new("share").await;

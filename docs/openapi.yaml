@@ -778,7 +778,10 @@ components:
             required: [part]
             properties: {part: {type: string}}
     Error:
-      description: A failure, with its cause.
+      description: |
+        A failure, with its cause. The code of a 503 is `unavailable` if something that the node needs is away,
+        `contended` if a write has lost its races with other nodes, or `restore_needed` if the cloud awaits a restore.
+        Send the request again after the first two.
       content:
         application/json:
           schema:

@@ -20,6 +20,9 @@ use super::snapshot::Snapshot;
 use super::storage::{BlobId, Extent, Unreadable, unless_damaged};
 use super::{Publication, Publisher};
 
+/// How many rounds of upkeep a read that has begun its answer waits for a repair.
+const AWAITED_ROUNDS: u32 = 4;
+
 impl Publisher {
     /// The regions in which this node has met damage that it hasn't dealt with yet.
     pub fn regions_to_repair(&self) -> Vec<String> {
@@ -123,10 +126,39 @@ impl Publication {
         }
     }
 
+    /// Repeats a `read` that has met a suspect blob, until upkeep has dealt with that or is overdue.
+    pub(super) async fn outlasting_repairs<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let round = self.shared.context.tuning.publish_interval;
+        for _ in 0..AWAITED_ROUNDS {
+            match read().await {
+                Err(Error::Damaged(_) | Error::Gone(_))
+                    if !self.blobs.damage.suspects().is_empty() =>
+                {
+                    tokio::time::sleep(round).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        read().await
+    }
+
     /// Reading a snapshot that has been superseded may fail with nothing wrong.
     async fn is_sound_or_collected(&self, extent: Extent) -> Result<bool> {
-        if unless_damaged(self.blobs.uncached().read_one(extent).await)?.is_some() {
-            return Ok(true);
+        match self.blobs.uncached().read_one(extent).await {
+            Ok(_) => return Ok(true),
+            // Doing without a blob can't be undone, so a 404 alone is not believed.
+            Err(Error::Gone(_)) if self.blobs.list().await?.contains(&extent.blob) => {
+                return Err(Error::Unavailable(format!(
+                    "the store lists {} but doesn't find it: if that lasts, put the object back or \
+                     delete it",
+                    self.blobs.path(extent.blob)
+                )));
+            }
+            Err(Error::Gone(_) | Error::Damaged(_)) => {}
+            Err(error) => return Err(error),
         }
         let is_recent = match extent.blob {
             BlobId::Snapshot { number, .. } => self.chain.floor().await? <= (number - 1).max(1),

@@ -309,7 +309,7 @@ impl Publication {
     /// Every record of the newest version as it was given, oldest first, a few megabytes at a time.
     pub fn export(self: Arc<Self>) -> BoxStream<'static, Result<Vec<RawRecord>>> {
         let next = |(this, begun): (Arc<Self>, Option<(Latest, Scan)>)| async move {
-            let (snapshot, mut scan) = match begun {
+            let (snapshot, scan) = match begun {
                 Some(begun) => begun,
                 None => {
                     // As text they take three times as much.
@@ -318,8 +318,14 @@ impl Publication {
                     (snapshot.clone(), snapshot.trees.originals.scan(0, bytes))
                 }
             };
-            let Some(originals) = scan.next(&this.blobs).await? else { return Ok(None) };
-            let originals = snapshot.with_pending_payloads(&this.blobs, originals).await?;
+            let read = || async {
+                let mut scan = scan.clone();
+                let Some(originals) = scan.next(&this.blobs).await? else { return Ok(None) };
+                Ok(Some((snapshot.with_pending_payloads(&this.blobs, originals).await?, scan)))
+            };
+            let Some((originals, scan)) = this.outlasting_repairs(read).await? else {
+                return Ok(None);
+            };
             let given =
                 originals.iter().map(|(_, original)| Ok(decode::<Original>(original)?.into()));
             Ok(Some((given.collect::<Result<_>>()?, (this, Some((snapshot, scan))))))

@@ -18,7 +18,6 @@ use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
 
 use super::auth::{Access, Need};
-use super::hold::asked_hold;
 use super::leaving::{has_overstayed, resume_move};
 use super::relay::MAX_SYNC_BYTES;
 use super::{Answer, RegionName, Shared, release_0_2, standing};
@@ -160,12 +159,11 @@ pub(super) async fn advise(
         });
     }
     let served = cloud.served(access.control(), region)?;
-    // An idle fleet's held polls would cost too much that way.
-    if asked_hold(headers).is_none() {
-        served.log().log().ask_for_gap_check();
-    }
     let head = match freshness {
-        Freshness::Now => served.log().head_in_turn().await?,
+        Freshness::Now => {
+            served.log().log().ask_for_gap_check();
+            served.log().head_in_turn().await?
+        }
         Freshness::Seen => served.log().seen().await?,
     };
     let (version, keep_captures) = (head.state.version, head.state.keep_captures);

@@ -88,11 +88,12 @@ impl Cloud {
 
     /// Lists the writes that a `lost` store's audit has or would have, and that this one would not.
     /// Those are the writes with no slot, and those whose slots a restore couldn't graft.
-    pub(super) async fn adopt_audit(&self, lost: &Cloud) -> Result<()> {
+    /// It returns a fault if a slot of that audit can't be read, as no other log has the former.
+    pub(super) async fn adopt_audit(&self, lost: &Cloud) -> Result<Option<String>> {
         let parting = self.audit.log.compare(&lost.audit.log).await;
-        let Some(parting) = skipping_damage(parting)? else { return Ok(()) };
+        let Some(parting) = skipping_damage(parting)? else { return Ok(None) };
         let common = parting.common.unwrap_or(0);
-        let mut missing = lost.events_after(common, &parting.tip).await?;
+        let (mut missing, fault) = lost.events_after(common, &parting.tip).await?;
         let name = |it: &Event| {
             Digest::of_value(&(
                 it.at.unix_ms,
@@ -103,7 +104,7 @@ impl Cloud {
             ))
         };
         let mut own = BTreeMap::<Digest, isize>::new();
-        for event in self.events_after(common, &*self.audit.log.refresh().await?).await? {
+        for event in self.events_after(common, &*self.audit.log.refresh().await?).await?.0 {
             *own.entry(name(&event)).or_default() += 1;
         }
         missing.retain(|event| {
@@ -111,7 +112,10 @@ impl Cloud {
             *left -= 1;
             *left < 0
         });
-        self.update_audit_for_restore(missing).await
+        self.update_audit_for_restore(missing).await?;
+        let fault = parting.fault.or(fault);
+        Ok(fault
+            .map(|fault| format!("its audit may lack entries, since in the lost store {fault}")))
     }
 
     /// Copies every write, together with `more`, though the cloud may be closed.
@@ -120,12 +124,19 @@ impl Cloud {
     }
 
     /// What can be read of the audit after the slot `after`, and of all that its `tip` has yet to copy.
-    /// It writes nothing.
-    async fn events_after(&self, after: u64, tip: &Tip<Copied>) -> Result<Vec<Event>> {
+    /// It writes nothing, and also returns the first damage among those slots.
+    async fn events_after(
+        &self,
+        after: u64,
+        tip: &Tip<Copied>,
+    ) -> Result<(Vec<Event>, Option<Error>)> {
+        let mut fault = None;
         let (log, mut copied, mut events) = (&self.audit.log, tip.state.clone(), Vec::new());
         for number in (after + 1).max(log.floor().await?)..=tip.slot {
-            let slots = skipping_damage(log.read(number, number).await)?;
-            events.extend(slots.iter().flatten().flat_map(|slot| slot.entry.whole_events()));
+            match log.read(number, number).await {
+                Err(error @ Error::Damaged(_)) => _ = fault.get_or_insert(error),
+                slots => events.extend(slots?.iter().flat_map(|slot| slot.entry.whole_events())),
+            }
         }
         let notes = self.audit.new_notes(&self.audit.note_names().await?, &copied).await?;
         events.extend(notes.into_iter().map(|(_, event)| event));
@@ -138,7 +149,7 @@ impl Cloud {
             events.extend(round.events);
             is_over = is_whole;
         }
-        Ok(events)
+        Ok((events, fault))
     }
 
     async fn copy_to_audit(&self, audit: &AuditLog, mut more: Vec<Event>) -> Result<()> {

@@ -47,8 +47,8 @@ impl Cloud {
     }
 
     /// Takes in the requests of a `lost` history, so that none of them runs again in this one.
-    pub async fn adopt_requests(&self, lost: &Cloud) -> Result<()> {
-        claims::adopt(&self.context, &lost.context.store).await
+    pub async fn adopt_requests(&self, lost: &Cloud, damage: &[String]) -> Result<()> {
+        claims::adopt(&self.context, &lost.context.store, damage).await
     }
 
     /// What is wrong with the stored claims.

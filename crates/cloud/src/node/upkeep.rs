@@ -113,7 +113,12 @@ impl Cloud {
         let number = newest.as_ref().map_or(0, |epoch| epoch.number);
         let outgrown = self.for_own_regions(published(control), "publish", |region| async move {
             let served = self.served(control, &region)?;
-            let head = served.log().head().await?;
+            // No answer rests on it, so a read that a poll has made since the last round will do.
+            let round = self.context.tuning.publish_interval * ROUNDS_TO_FULL_PUBLISH;
+            let head = match served.log().log().read_within(round) {
+                Some(head) => head,
+                None => served.log().head().await?,
+            };
             if number > head.state.epoch {
                 self.publish_here(control, &region, number).await?;
             }

@@ -181,7 +181,8 @@ pub(crate) async fn collect(context: &Context) -> Result<()> {
 }
 
 /// Brings in the claims of a `lost` store. They count as new, as a backup's time is behind theirs.
-pub(crate) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
+/// Each also takes the place of an older period's that is named in this store's `damage`.
+pub(crate) async fn adopt(context: &Context, lost: &Store, damage: &[String]) -> Result<()> {
     let adopt = |path: Path| async move {
         let claim: Claim = match with_retries(|| lost.get_value(&path)).await {
             Ok(Some(claim)) => claim,
@@ -192,7 +193,12 @@ pub(crate) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
         let name = path.filename().unwrap_or_default().into();
         let claims = Claims { context, name, period: period(context) };
         let claim = Claim { is_from_lost: true, ..claim };
-        with_retries(|| claims.replace(&claim)).await
+        with_retries(|| claims.replace(&claim)).await?;
+        if path != claims.path(claims.period) && damage.iter().any(|it| it.contains(path.as_ref()))
+        {
+            with_retries(|| context.store.delete(&path)).await?;
+        }
+        Ok(())
     };
     for period in with_retries(|| folders(lost, |_| true)).await? {
         claims_in(lost, period).try_for_each_concurrent(PARALLEL_CLAIMS, adopt).await?;

@@ -116,3 +116,13 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
         }
     }
 }
+
+#[test]
+fn the_openapi_document_names_each_code_of_a_503() {
+    use cellsync_protocol::v2::codes::RESTORE_NEEDED;
+
+    let described = document()["components"]["responses"]["Error"].to_string();
+    for code in ["unavailable", cellsync_store::CONTENDED, RESTORE_NEEDED] {
+        assert!(described.contains(&format!("`{code}`")), "{code}");
+    }
+}

@@ -11,6 +11,7 @@ use super::tree::{indexes, live, select};
 use super::{Blobs, Entry, SortedRun, Tree};
 
 /// Reads a tree in order, in bounded memory.
+#[derive(Clone)]
 pub struct Scan {
     runs: Vec<SortedRun>,
     /// None at the end.

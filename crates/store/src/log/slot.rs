@@ -165,12 +165,14 @@ pub(super) struct Slots<E> {
     unsettled: Mutex<BTreeSet<u64>>,
     /// When a caller last asked for a read that looks for a [gap](super::gap) among them.
     pub gap_check_asked: Mutex<Option<Instant>>,
+    /// When a read last listed them for that, unless a gap has been found since.
+    pub listed: Mutex<Option<Instant>>,
 }
 
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known, unsettled, gap_check_asked) = Default::default();
+        let (newest, known, unsettled, gap_check_asked, listed) = Default::default();
         Slots {
             store: context.store.clone(),
             context,
@@ -180,6 +182,7 @@ impl<E: Layout> Slots<E> {
             known,
             unsettled,
             gap_check_asked,
+            listed,
         }
     }
 

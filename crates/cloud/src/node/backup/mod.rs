@@ -9,7 +9,7 @@
 
 mod log_ends;
 mod logs;
-mod lost_editions;
+mod lost_tails;
 mod objects;
 mod run;
 mod settle;
@@ -89,7 +89,7 @@ pub(crate) async fn back_up(
         };
         match outcome {
             Err(Error::Conflict(_))
-                if !is_first && Box::pin(lost_editions::remove(&from.store, &copy())).await? =>
+                if !is_first && Box::pin(lost_tails::remove(&from.store, &copy())).await? =>
             {
                 run().await
             }

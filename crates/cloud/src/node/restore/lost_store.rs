@@ -138,7 +138,7 @@ impl Cloud {
 
     /// Reads and checks all of the lost logs before it writes anything. The `damage` that is left in
     /// this store counts as a loss. It also returns the
-    /// version at which the lost history began, or 0 if all of that could be grafted.
+    /// version at which the lost history began, or 0 if all of that could be grafted, and what the audit lacks.
     pub(super) async fn carry_over(
         &self,
         lost: &Cloud,
@@ -146,7 +146,7 @@ impl Cloud {
         Restore { accept_loss: accepts_loss, drill, .. }: Restore,
         author: Author,
         issued: &mut Issued,
-    ) -> Result<(Carried, u64)> {
+    ) -> Result<(Carried, u64, Option<String>)> {
         // The examination lists every loss, and only then stops.
         let mut report = Report::new(true);
         // A damaged authority is replaced further down, and notes of requests hold no write.
@@ -196,14 +196,14 @@ impl Cloud {
         issued.version = issued.version.max(theirs.restored_version());
         issued.floors.inherit(theirs.history());
         let control = &Box::pin(self.carry_control(lost, &versions, author, &mut report)).await?;
-        self.adopt_requests(lost.cloud).await?;
+        self.adopt_requests(lost.cloud, damage).await?;
         if let Some(newer) = authority.flatten() {
             authority::set_aside(&self.context.store).await?;
             authority::replace(&self.context.store, newer).await?;
         }
         authority::copy_marks(&lost.cloud.context.store, &self.context.store).await?;
         self.carry_notes(lost).await?;
-        Box::pin(self.adopt_audit(lost.cloud)).await?;
+        let audit_fault = Box::pin(self.adopt_audit(lost.cloud)).await?;
         let mut jobs = Vec::new();
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
             jobs.push((name.clone(), async move {
@@ -215,7 +215,7 @@ impl Cloud {
             }));
         }
         report.absorb(self.side_by_side(control, jobs).await?);
-        Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }))
+        Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }, audit_fault))
     }
 
     /// A note that both stores have is newer in the lost one, unless this one has served.

@@ -109,7 +109,10 @@ impl Cloud {
                 ),
                 None => None,
             };
-            let (carried, merged_version) = outcome.unzip();
+            let (carried, merged_version, audit_fault) = match outcome {
+                Some((carried, version, fault)) => (Some(carried), version, fault),
+                None => (None, 0, None),
+            };
             // The audit may have read slots that are lost, and would skip the next of their numbers.
             if accept_loss {
                 self.update_audit_for_restore(Vec::new()).await?;
@@ -150,13 +153,14 @@ impl Cloud {
                 command.author,
                 version,
                 &issued.floors,
-                merged_version.unwrap_or(0),
+                merged_version,
                 drill,
                 last_edits,
             )
             .await?;
             store.mark_restored().await?;
-            Ok(Restored { versions, carried, faults: [lost_ends, faults].concat() })
+            let faults = [lost_ends, faults, Vec::from_iter(audit_fault)].concat();
+            Ok(Restored { versions, carried, faults })
         };
         self.begin_audit().await?;
         self.audited(command, None, Box::pin(restore)).await

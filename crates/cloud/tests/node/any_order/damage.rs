@@ -188,3 +188,66 @@ async fn the_records_under_a_lost_index_of_originals_are_erased_once_none_is_liv
 async fn a_record_under_a_lost_index_of_originals_is_erased() {
     check_erasure_after_each_loss(&[vec!["early-00".into()]]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_of_404s_for_sound_blobs_costs_no_version_and_no_rollback() {
+    for is_written_meanwhile in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let node = cluster.start().await;
+        // No node can make a part of an import again.
+        let mut part = cellsync_cloud::ImportPart::new();
+        part.push("a", "", &vector("a"));
+        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        node.ok("POST /v1/regions/north/import", json!({"parts": [part]})).await;
+        let mut versions = vec![node.region("north").await.0];
+        for id in ["b", "c"] {
+            versions.push(node.upsert("north", &[id]).await);
+            node.region("north").await;
+        }
+        cluster.kill(&node);
+        let link = cluster.link();
+        *link.false_404s.lock() = Some((usize::MAX, "/blobs/", "NoSuchKey"));
+        let node = cluster.start_on(link).await.unwrap();
+        tokio::spawn(node.node.background());
+        let roll_back = async || {
+            node.ask("POST /v1/regions/north/rollback", json!({"version": versions[0]})).await
+        };
+        if is_written_meanwhile {
+            node.upsert("north", &["d"]).await;
+        }
+        let query = json!({"vector": vector("a")});
+        node.ask("POST /v1/regions/north/search", query).await;
+        wait(60).await;
+        *node.link.false_404s.lock() = None;
+        wait(10).await;
+        let written = u64::from(is_written_meanwhile);
+        let (before, (status, answer)) = (node.region("north").await, roll_back().await);
+        assert_eq!(status, 200, "{answer}");
+        assert_eq!(before, (versions[2] + written, 3 + written));
+        assert_eq!(node.region("north").await.1, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_is_whole_whichever_blob_has_to_be_made_again() {
+    let sound = Cluster::new(Tuning::tiny());
+    let node = sound.start().await;
+    let record =
+        |id| json!({"id": id, "vector": vector("a"), "payload": {"text": "x".repeat(500)}});
+    for ids in early_ids().chunks(20) {
+        node.ok(CHANGE, json!({"upsert": Vec::from_iter(ids.iter().map(record))})).await;
+        node.region("north").await;
+    }
+    let export = async |node: &Member| node.send_bytes("GET /v1/regions/north/export", ()).await;
+    let (whole, mut repairs) = (export(&node).await.into_body(), 0.0);
+    sound.kill(&node);
+    for blob in sound.stored(BLOBS).await.keys() {
+        let cluster = without(&sound, [blob]).await;
+        let node = cluster.start().await;
+        assert!(export(&node).await.body() == &whole, "{blob}");
+        repairs += node.metric("cellsync_repaired_blobs_total").await;
+        cluster.kill(&node);
+    }
+    assert!(repairs > 1.0);
+}

@@ -1,7 +1,7 @@
 //! One damaged or lost object in a log, where the rest of the store says what it held.
 
 use cellsync_protocol::v2::Poll;
-use cellsync_protocol::{Next, Route};
+use cellsync_protocol::{Next, Route, routes, v2};
 use object_store::ObjectStoreExt;
 
 use super::*;
@@ -220,4 +220,61 @@ async fn a_tablet_of_0_2_goes_on_though_the_edition_of_its_version_is_lost() {
     let poll = cellsync_protocol::v1::Poll { holds, receipts_through, ..Default::default() };
     let next = device.old.poll(&node, &poll).await.unwrap().next;
     assert!(matches!(next, Next::Step(_)), "the tablet is told {next:?}");
+}
+
+/// A running node whose tablet is in step. Another then logs a delete of `b` and more, and the store
+/// loses so many slots from that delete on.
+async fn behind_lost_slots(lost: usize) -> (Member, Device, Poll) {
+    let cluster = Cluster::new(Tuning::default());
+    let (behind, ahead) = (cluster.start_idle().await, cluster.start_idle().await);
+    cluster.set_reachable(&behind, false);
+    cluster.set_reachable(&ahead, false);
+    behind.upsert("north", &["a", "b"]).await;
+    let device = Device::enroll(&behind, "north").await;
+    let poll = device.poll_after_step(&behind).await;
+    assert_eq!(held_poll_status(&behind, &device, &poll).await, 200);
+    for _ in 0..=lost {
+        ahead.ok(CHANGE, json!({"delete": ["b"]})).await;
+    }
+    cluster.kill(&ahead);
+    for name in cluster.stored("regions/north/slots").await.keys().rev().skip(1).take(lost) {
+        harm(&cluster, name, Harm::Loss).await;
+    }
+    (behind, device, poll)
+}
+
+async fn held_poll_status(node: &Member, device: &Device, poll: &Poll) -> u16 {
+    let node = node.with_key(&device.old.token);
+    let request = node.request(&format!("POST {}", routes::poll("north")));
+    let request = request.header(routes::HOLD_HEADER, 2).body(v2::seal(poll).into());
+    node.send(request.unwrap()).await.status().as_u16()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_poll_just_behind_a_lost_slot_does_not_end_in_step() {
+    let (behind, device, poll) = behind_lost_slots(1).await;
+    assert_eq!(held_poll_status(&behind, &device, &poll).await, 500);
+}
+
+async fn check_read_behind_lost_slots(lost: usize, pause_s: u64) {
+    let (behind, ..) = behind_lost_slots(lost).await;
+    wait(pause_s).await;
+    for _ in 0..2 {
+        let (status, _) = behind.ask("GET /v1/regions/north/records/b", Value::Null).await;
+        assert_eq!(status, 500, "a deleted record was read");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_notices_any_number_of_lost_slots_within_a_quarter_of_an_hour() {
+    for lost in [2, 3, 40] {
+        check_read_behind_lost_slots(lost, 15 * 60).await;
+    }
+}
+
+/// A known bug: only a listing shows such a gap, and one for each read would cost too much.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a deleted record was read")]
+async fn a_running_node_that_is_just_behind_two_lost_slots_gives_no_stale_read() {
+    check_read_behind_lost_slots(2, 0).await;
 }

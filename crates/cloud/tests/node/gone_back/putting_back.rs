@@ -287,3 +287,63 @@ async fn a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node() 
     assert_eq!(node.captured("north").await, ["t/1", "t/2", "t/3"]);
     assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
 }
+
+/// A store that has gone back, what has a node notice that, and the admin key `leaked`.
+async fn gone_back_with_a_leaked_key() -> (Cluster, impl AsyncFn(&Member), String) {
+    let (lost, node, tablet, _) = cloud().await;
+    let key = node.ok("POST /v1/keys", json!({"role": "admin", "name": "leaked"})).await;
+    let snapshot = lost.backup();
+    Tablet::enroll(&node, "later", "north").await;
+    let seen = witnesses(&tablet, &node).await;
+    lost.kill(&node);
+    let close = async move |node: &Member| assert_eq!(poll(&tablet, node, &seen).await, closed());
+    (snapshot, close, key["key"].as_str().unwrap().into())
+}
+
+/// A known bug: a node that is gone can't say which slots it had sent.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the delete has landed after the revocation")]
+async fn a_closed_clouds_revocation_stops_a_write_that_a_killed_node_had_sent() {
+    let (store, close, key) = gone_back_with_a_leaked_key().await;
+    let (killed, other) = (store.start_idle().await, store.start_idle().await);
+    let (leaked, until) = (killed.with_key(&key), tokio::time::Instant::now() + seconds(10));
+    let has_record = async || other.ask("GET /v1/regions/north/records/a", Value::Null).await.0;
+    store.set_reachable(&other, false);
+    *killed.link.mishap.lock() = Some(("north/slots", Mishap::Frozen(until)));
+    let (_, status) = tokio::join!(leaked.ask(CHANGE, json!({"delete": ["a"]})), async {
+        wait(1).await;
+        // The others see no more of a kill than this, and the write stays on its way.
+        store.set_reachable(&killed, false);
+        close(&other).await;
+        let (status, _) = other.ask("DELETE /v1/keys/leaked", Value::Null).await;
+        assert_eq!(has_record().await, 200);
+        status
+    });
+    wait(20).await;
+    assert!(
+        status != 200 || has_record().await == 200,
+        "the delete has landed after the revocation"
+    );
+}
+
+/// A known bug: once its heartbeat is removed, nothing shows that such a node may yet go on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a node that heeds only the logs lets the key in")]
+async fn a_closed_clouds_revocation_holds_at_an_old_node_that_was_paused_for_long() {
+    let (store, close, key) = gone_back_with_a_leaked_key().await;
+    let old = start_old_node(&store, 4, seconds(1)).await;
+    let node = store.start().await;
+    old.abort();
+    wait(15 * 60).await;
+    close(&node).await;
+    let (status, _) = node.ask("DELETE /v1/keys/leaked", Value::Null).await;
+
+    // What a running node of 0.3.0 reads of the store.
+    let view = store.backup();
+    for name in store.stored("revocations").await.into_keys().chain(["unfinished-update".into()]) {
+        view.objects.delete(&name.into()).await.unwrap();
+    }
+    let (read, _) =
+        view.start_idle().await.with_key(&key).ask("GET /v1/collection", Value::Null).await;
+    assert!(status != 200 || read == 401, "a node that heeds only the logs lets the key in");
+}

@@ -75,3 +75,30 @@ async fn verify_reports_an_audit_that_is_gone() {
     }
     assert!(node.get("/v1/verify").await["faults"].to_string().contains("audit/"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_names_a_damaged_slot_of_the_lost_audit_and_lists_all_that_it_can_read() {
+    let sound = Cluster::new(Tuning::default());
+    let node = sound.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    entries(&node).await;
+    let backup = sound.backup_by_command(&node).await;
+    for id in ["b", "c", "d"] {
+        node.upsert("north", &[id]).await;
+        // No log but the audit's has an acknowledgement.
+        node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": "0-0-0"})).await;
+        entries(&node).await;
+    }
+    let (expected, copied) = (entries(&node).await, backup.stored("audit").await);
+    for (name, bytes) in sound.stored("audit/slots").await {
+        let (lost, restored) = (sound.backup(), backup.backup().start_idle().await);
+        let mut bytes = bytes.to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        lost.objects.put(&name.as_str().into(), bytes.into()).await.unwrap();
+        let outcome = restored.node.restore_after(lost.objects.clone(), Restore::default()).await;
+        let (faults, listed) = (outcome.unwrap().faults, entries(&restored).await);
+        let is_lost = !copied.contains_key(&name);
+        assert_eq!(faults.concat().contains(&name), is_lost, "{name}: {faults:?}");
+        assert_eq!(listed.len(), expected.len() - usize::from(is_lost), "{name}");
+    }
+}

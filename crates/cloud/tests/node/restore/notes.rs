@@ -86,3 +86,33 @@ async fn a_stray_object_among_notes_is_not_copied() {
     restore(&copy.start_idle().await, &lost, false).await.unwrap();
     assert!(!copy.has_stored("an operator's").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_mends_the_damaged_note_of_a_request_and_its_repeat_changes_nothing() {
+    // After nine days the notes are of another period.
+    for (days, is_damaged_in_both) in [(0, false), (0, true), (9, false), (9, true)] {
+        let (lost, node) = cloud_with_authority().await;
+        let send = async |node: &Member| {
+            let request = node.request(CHANGE).header("idempotency-key", "k");
+            node.send(request.body(upserts(&["b"]).to_string().into()).unwrap()).await.status()
+        };
+        assert_eq!(send(&node).await, 200);
+        let backup = lost.backup_by_command(&node).await;
+        wait(days * 86_400).await;
+        node.ok(CHANGE, json!({"delete": ["b"]})).await;
+        for store in [&backup].into_iter().chain(is_damaged_in_both.then_some(&lost)) {
+            for (name, bytes) in store.stored("requests").await {
+                store
+                    .objects
+                    .put(&name.into(), bytes.slice(..bytes.len() - 1).into())
+                    .await
+                    .unwrap();
+            }
+        }
+        let restored = backup.start_idle().await;
+        restore(&restored, &lost, false).await.unwrap();
+        assert_eq!(restored.get("/v1/verify").await["faults"], json!([]), "{days} days");
+        assert_eq!(send(&restored).await, 200);
+        assert_eq!(present(&restored, "a b").await, "a");
+    }
+}

@@ -227,3 +227,50 @@ async fn a_store_that_has_gone_back_by_one_version_takes_no_edition_from_a_backu
     snapshot.start_idle().await.node.back_up(backup.objects.clone()).await.unwrap_err();
     assert!(backup.stored("published").await == before);
 }
+
+/// Loses the newest slots of a `log` that a backup has, and updates that before and after `next`.
+async fn check_update_after_loss_of_newest(log: &str, lost: usize, next: impl AsyncFn(&Member)) {
+    for is_updated_at_once in [false, true] {
+        let (live, _) = stopped_cloud(0).await;
+        let backup = live.backup_by_command(&live.backup().start_idle().await).await;
+        for _ in 0..lost {
+            harm(&live, &from_end(&live, &format!("{log}/slots"), 0).await, Harm::Loss).await;
+        }
+        let node = live.start_idle().await;
+        if is_updated_at_once {
+            node.node.back_up(backup.objects.clone()).await.unwrap();
+        }
+        next(&node).await;
+        publish(&node, "later").await;
+        node.node.back_up(backup.objects.clone()).await.unwrap();
+        assert_eq!(faults(&backup).await, json!([]));
+        check_restores(&backup, &live, false, log).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_updated_from_a_store_that_has_lost_several_of_its_newest_editions() {
+    for lost in [2, 3] {
+        let read = async |node: &Member| _ = node.region("north").await;
+        check_update_after_loss_of_newest(EDITIONS, lost, read).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_updated_from_a_store_that_has_lost_its_newest_epoch() {
+    check_update_after_loss_of_newest("epochs", 1, async |_| ()).await;
+    let retrain = async |node: &Member| _ = node.ok("POST /v1/retrain", Value::Null).await;
+    check_update_after_loss_of_newest("epochs", 1, retrain).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_gone_back_by_one_retrain_takes_no_epoch_from_a_backup() {
+    let (live, _) = stopped_cloud(0).await;
+    let (snapshot, node) = (live.backup(), live.start_idle().await);
+    node.ok("POST /v1/retrain", Value::Null).await;
+    let backup = live.backup_by_command(&node).await;
+    let derived = async || (backup.stored("epochs").await, backup.stored("published").await);
+    let before = derived().await;
+    snapshot.start_idle().await.node.back_up(backup.objects.clone()).await.unwrap_err();
+    assert!(derived().await == before);
+}

@@ -4,8 +4,8 @@
 
 **Cause.** [The first fix for reads that got 500](read-of-a-mendable-blob.md) started the repair at once. So its second look met the same passing fault.
 
-**Fix.** That is undone, and upkeep repairs in its own time, as in 0.3.0. A fault that lasts until then still passes for a loss.
+**Fix.** That is undone, and upkeep repairs in its own time, as in 0.3.0. A fault that lasts until then is [told from a loss by a listing](sound-blobs-given-up-after-404s.md).
 
-**Test.** `tests/faults/cloud/moment_of_bad_reads_counts_sound_blobs_as_lost.py`. Upkeep may fall within its moment, so it is run by hand.
+**Test.** `tests/faults/cloud/moment_of_bad_reads_counts_sound_blobs_as_lost.py`.
 
 **Cost.** None.

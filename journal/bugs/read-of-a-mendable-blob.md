@@ -8,4 +8,4 @@
 
 **Test.** `tests/faults/cloud/read_that_meets_a_mendable_blob_gets_500.py`.
 
-**Cost.** None for a sound store. An export that has begun its answer still breaks off, and works when it is run again.
+**Cost.** None for a sound store. An export that has begun its answer [waits for the repair](export-broke-off-at-a-mendable-blob.md).

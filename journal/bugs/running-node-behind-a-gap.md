@@ -11,4 +11,4 @@ With held polls too, an idle fleet cost $106 a month against a limit of $100.
 
 **Cost.** Such a read takes four requests in place of three, and no more round trips.
 
-**What is left.** An idle tablet that only holds polls hears of the damage up to 15 minutes late. If the two slots after a node's last one are both lost, it doesn't see the gap until it opens the log again. Only a listing would show that, at the price of twelve reads.
+**What is left.** [Held polls](held-poll-behind-a-gap.md) have since been fixed. [A gap of several slots](open-stale-reads-behind-two-lost-slots.md) shows only at the next listing.

@@ -11,4 +11,4 @@ since filling every log for its sake would keep the lost objects from being put 
 
 **Cost.** If a machine vanishes without refusing connections, a closed cloud's revocations answer 503 until its heartbeat is removed, which takes ten minutes.
 
-**What is left.** A node that was killed can't be asked, nor is one whose heartbeat was over two minutes old when the asking node started. A write that such a node had sent may still land in a closed cloud.
+**What is left.** A node that was killed can't be asked, nor is one whose heartbeat was over two minutes old when the asking node started. A write that such a node had sent [may still land](open-closed-clouds-revocation-misses-absent-nodes.md) in a closed cloud.

@@ -9,7 +9,7 @@ An independent test of operations also saw a store that had lost its newest edit
 If the store has lost the backup's newest edition, it gives that number to another. The backup then drops its own, but only if the store has all of its control log and of that region's log, and the region proves sound without the edition.
 
 **What stays.** A newly damaged slot of any other log holds confirmed writes. The update still refuses that, and names the ways on, since it would trade a backup that restores for one that doesn't.
-A store that has lost the backup's newest epoch, or two of its newest editions, needs a backup to an empty prefix too.
+[A later fix](update-refused-lost-epochs-and-editions.md) covers the loss of the newest epoch, and of several editions.
 
 **Tests.** `a_backup_is_updated_past_an_edition_or_an_epoch_that_is_newly_harmed`, `a_backup_is_updated_from_a_store_that_has_lost_the_backups_newest_edition`, and for the other side `a_store_that_has_gone_back_by_one_version_takes_no_edition_from_a_backup`.
 

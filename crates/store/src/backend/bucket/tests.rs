@@ -328,3 +328,18 @@ async fn a_delete_fails_by_its_outcome_and_not_by_an_errors_name_in_its_key() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_gateways_page_with_a_tag_does_not_pass_for_a_stored_object() {
+    let mock = Mock::start().await;
+    let store = open(&mock, &[]).await.unwrap();
+    for (name, page) in [("html", "<html>Please log in</html>"), ("json", r#"{"login": true}"#)] {
+        let mut page = Some(page);
+        mock.intercept(move |request| {
+            let page = page.take_if(|_| request.method() == Method::PUT)?;
+            Some(([("etag", "W/\"1a\"")], page).into_response())
+        });
+        let is_confirmed = matches!(store.create(&name.into(), "bytes").await, Ok(true));
+        assert_eq!(is_confirmed, store.get(&name.into()).await.unwrap().is_some(), "{name}");
+    }
+}

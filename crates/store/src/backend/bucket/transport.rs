@@ -83,6 +83,7 @@ impl HttpService for Transport {
                 return match response.status().is_success() {
                     true if has_parameter(&request, "list-type") => whole_listing(response).await,
                     true if has_parameter(&request, "delete") => unnamed_deletions(response).await,
+                    true if writes_an_object(&request) => stores_own_answer(response).await,
                     _ => Ok(response),
                 };
             };
@@ -152,6 +153,23 @@ async fn unnamed_deletions(response: HttpResponse) -> Result<HttpResponse, HttpE
         b"<Deleted><Key/></Deleted>"
     });
     Ok(Response::from_parts(head, body.map_err(broken_transfer)?.into()))
+}
+
+/// The only other PUT asks a machine's metadata service for a token.
+fn writes_an_object(request: &HttpRequest) -> bool {
+    request.method() == Method::PUT
+        && !request.headers().contains_key("x-aws-ec2-metadata-token-ttl-seconds")
+}
+
+/// The library takes any success with an `ETag` for a stored object, also a gateway's login page. S3's
+/// answer has no body, and that of a few other stores is XML that names the call. Their types vary.
+async fn stores_own_answer(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    match body.trim_ascii().is_empty() || String::from_utf8_lossy(&body).contains("<PutObject") {
+        true => Ok(Response::from_parts(head, body.into())),
+        false => Err(broken_transfer(std::io::Error::other("a page came in answer to a write"))),
+    }
 }
 
 fn broken_transfer(fault: impl std::error::Error + Send + Sync + 'static) -> HttpError {

@@ -1,4 +1,4 @@
-"""A node takes a gateway's page for the bucket's answer to a write, and confirms what nobody stored.
+"""A node takes a gateway's page for the bucket's answer, and confirms a write that nobody stored.
 
 One PUT gets 200 with a page of HTML and an ETag, as Express and other web frameworks send a page.
 The upsert is confirmed with a version, no read finds it, and the next write closes the cloud.

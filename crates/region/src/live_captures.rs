@@ -49,6 +49,8 @@ pub(super) struct Found {
     pub imports: Vec<u64>,
     /// The version of the newest rollback.
     pub last_rollback: Option<u64>,
+    /// For each id, the timestamp of its last add within reach, in the feed's order.
+    last_read: BTreeMap<String, Timestamp>,
 }
 
 #[derive(Clone)]
@@ -71,6 +73,13 @@ impl Found {
     /// The captures that are live, as far as is known, each with its timestamp.
     pub fn live(&self) -> impl Iterator<Item = (&Held, Timestamp)> {
         self.highest.values().filter_map(|it| Some((it.held.as_ref()?, it.timestamp)))
+    }
+
+    /// Takes out the captures that an older one follows within reach, as a lost tablet's may follow its
+    /// replacement's. A reader means the last that it has read, and may have rejected the live one.
+    pub fn drop_followed(&mut self) {
+        self.highest
+            .retain(|id, it| self.last_read.get(id).is_none_or(|&last| last == it.timestamp));
     }
 
     /// Takes in a write that was logged before all those so far.
@@ -151,6 +160,9 @@ impl Replay {
                         {
                             let held = held.filter(|_| place < reach.captures);
                             write.held = held.map(|record| Held { record, version, place });
+                        }
+                        if add.is_some_and(|(_, place)| place < reach.captures) {
+                            found.last_read.entry(id.clone()).or_insert(write.timestamp);
                         }
                         bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
                         found.add_earlier(id, write);

@@ -91,7 +91,7 @@ impl PendingPromotion {
 
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
-    /// been read only up to a `cursor`, it leaves out the captures after that. Otherwise it leaves
+    /// been read only up to a `cursor`, each id means its last capture before that. Otherwise it leaves
     /// out the ids that [have had several](super::replaced).
     ///
     /// The region's head must have been read since the request arrived.
@@ -190,8 +190,9 @@ impl Replay {
     ) -> Result<(Head, Found)> {
         let (reach, slots) = (Reach::of(&head, cursor), head.state.deleted_slot..=head.slot);
         let mut found = self.find_captures(ids, reach, slots).await?;
-        if cursor.is_none() {
-            self.drop_replacements(&head, &mut found).await?;
+        match cursor {
+            Some(_) => found.drop_followed(),
+            None => self.drop_replacements(&head, &mut found).await?,
         }
         Ok((head, found))
     }

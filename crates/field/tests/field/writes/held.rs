@@ -53,6 +53,23 @@ async fn a_held_capture_is_live_whenever_rollbacks_have_undone_all_that_ended_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_promotion_of_a_lost_tablets_late_capture_does_not_share_its_replacements() {
+    let site = Site::new("hold").await;
+    let lost = site.tablet().await;
+    lost.add([100]);
+    tokio::time::advance(MINUTE).await;
+    let spare = new_image(&lost);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    let page = site.call("GET", "regions/r/captures", Value::Null).await;
+    assert_eq!(lost.sync().await.overruled_writes, 1);
+    assert_eq!(promote(&site, &["t/100"]).await, 0);
+
+    let asked = json!({"ids": ["t/100"], "cursor": page["next"]});
+    assert_eq!(site.call("POST", "regions/r/promote", asked).await["promoted"], json!(["t/100"]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_rollback_brings_back_a_held_capture_that_its_tablet_has_deleted_too() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

@@ -14,8 +14,10 @@ done
 # UniFFI frees an object only after its calls have returned, and has no hook for closing one. So
 # `close` and `use` would leave a sync running, and the folder in use. And a call after that would throw
 # an exception that is not cellsync's, as would a string with half of an emoji.
+# Nor does it check that an argument is still open, so only the collector may free a `Cancellation`.
 kotlin=$(find "$target/bindings/kotlin" -name '*.kt')
-awk '/^open class / { is_device = /^open class Device:/ }
+awk '/^open class / { is_device = /^open class Device:/; is_cancellation = /^open class Cancellation:/ }
+    is_cancellation && sub(/this.wasDestroyed.compareAndSet\(false, true\)/, "false") { patched++ }
     is_device && sub(/IllegalStateException.*already been destroyed"\)/, "CellsyncException.Closed(\"the device is closed\")") {
         patched++
     }
@@ -29,6 +31,6 @@ awk '/^open class / { is_device = /^open class Device:/ }
         print "            if (this.handle != 0L) this.shutDown()"
         patched++
     }
-    END { if (patched != 3) { print "the generated Kotlin has changed" > "/dev/stderr"; exit 1 } }
+    END { if (patched != 4) { print "the generated Kotlin has changed" > "/dev/stderr"; exit 1 } }
 ' "$kotlin" > "$target/bindings/patched"
 mv "$target/bindings/patched" "$kotlin"

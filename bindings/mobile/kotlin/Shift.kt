@@ -50,6 +50,9 @@ fun main(args: Array<String>) {
         refused<CellsyncException.Invalid> { device.search(text = halfAnEmoji) }
         val cancelled = Cancellation().apply { cancel() }
         refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = cancelled) }
+        val closed = Cancellation().apply { close() }
+        closed.cancel()
+        refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = closed) }
     }
 
     // Closing ends a sync that is under way, here with a cloud that never answers, and frees the folder.

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::io;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{CountRequest, Filter, Like, SearchRequest};
@@ -46,7 +47,7 @@ pub struct Search {
     /// Give only the best hit for each value of this field
     #[arg(long, value_name = "FIELD")]
     group_by: Option<String>,
-    /// The `next` of the page before
+    /// The `next` of the page before, or - to read it from standard input, as a long one must be
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
     after: Option<String>,
     /// Search only the tablet's own captures
@@ -59,6 +60,10 @@ pub struct Search {
 impl Search {
     pub async fn run(self) -> Result<()> {
         let like_region = self.like_region.map(Cow::from);
+        let after = match self.after.as_deref() {
+            Some("-") => Some(io::read_to_string(io::stdin()).context("--after")?.trim().into()),
+            _ => self.after,
+        };
         let request = SearchRequest {
             vector: self.vector,
             like: self.like.map(|id| Like { id: id.into(), region: like_region }),
@@ -66,7 +71,7 @@ impl Search {
             k: self.k,
             filter: self.filter.map(Cow::Owned),
             group_by: self.group_by.map(Cow::from),
-            after: self.after.map(Cow::from),
+            after: after.map(Cow::from),
             region: None,
             own_captures: self.own_captures,
         };

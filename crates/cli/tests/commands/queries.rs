@@ -1,8 +1,10 @@
 //! `cellsync search` and `cellsync count`, and what the two APIs refuse of such requests.
 
+use std::fs::File;
+
 use serde_json::{Value, json};
 
-use crate::harness::{Server, Site};
+use crate::harness::{Server, Site, succeeds};
 
 /// A cloud and a tablet with six records on a line, two for each asset.
 fn site_with_assets() -> (Site, Server) {
@@ -34,6 +36,10 @@ fn the_search_and_count_commands_print_the_answers() {
         let first = run(similar.clone());
         let second = run(format!("{similar} --after {}", first["next"].as_str().unwrap()));
         assert_eq!([ids(&first), ids(&second)].concat(), ["1", "2", "4"]);
+        site.write("cursor", format!("{}\n", first["next"].as_str().unwrap()));
+        let cursor = File::open(site.path("cursor")).unwrap();
+        let piped = succeeds(site.command(&format!("{similar} --after -")).stdin(cursor));
+        assert_eq!(ids(&serde_json::from_str(&piped).unwrap()), ids(&second));
         site.refuses(&format!("search {place} --like 9"), &["no record \"9\""]);
         site.refuses(&format!("search {place}"), &["needs vector"]);
     }

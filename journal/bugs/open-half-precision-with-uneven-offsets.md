@@ -9,4 +9,7 @@
 **What was tried.** Sending a blurred vector whole mends what one vector can show. This one looks like any vector of signs, and only its neighbours show how many bits it needs.
 Comparing it with the others in its frame would miss captures that are sent one at a time, and a resend could give other bits than the first upload. Sending every vector whole is `dtype: f32`, which is the default.
 
+**Why no other rule can mend it.** Under l2, any vector may be the centre of captures that differ by less than half precision's steps. So a rule that sees one vector, and rounds any, loses the captures around that one.
+A test for values on a few levels would mend ±300 alone, and not offsets that are spread as an embedding's values are. Neither was built.
+
 **Test.** `shared_captures_with_an_offset_for_each_dimension_are_found_in_half_precision` is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** [An earlier fix](python-aborted-at-exit.md) guarded only the app's callbacks. The binding also runs Python code to convert vectors and JSON.
 
-**Fix.** Every function that the binding calls goes through that guard, and the package imports its conversions before native code can. Python code that the interpreter runs unasked, such as a finalizer or a path's `__fspath__`, is still outside it.
+**Fix.** Every function that the binding calls goes through that guard, and the package imports its conversions before native code can. [A path's `__fspath__`](python-aborted-at-exit-in-a-path.md) followed later, and [finalizers](open-python-aborts-at-exit-in-a-finalizer.md) are still outside it.
 
 **Test.** `tests/faults/apps/python_crashes_at_exit_during_an_add_or_list.py`.
 

@@ -1,6 +1,7 @@
 """Turns what callers pass into float32 arrays and JSON text."""
 
 import json
+from collections import deque
 from collections.abc import Iterable, Mapping
 from itertools import islice
 from typing import Any
@@ -13,14 +14,20 @@ from .errors import InvalidError
 
 def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
     """Contiguous rows of float32. A single vector counts as one row."""
-    if isinstance(vectors, np.ma.MaskedArray) and vectors.mask.any():
-        raise InvalidError("a vector has masked values: fill them in first")
+    rows: object = vectors
     try:
         array = np.asarray(vectors)
         if array.dtype == object:  # such as a pandas column of arrays
-            array = np.asarray(array.tolist())
+            array = np.asarray(rows := array.tolist())
     except ValueError as error:
         raise InvalidError(f"the vectors must all have one length: {error}") from None
+    arrays = (
+        [vectors, *rows]
+        if array.ndim == 2 and isinstance(rows, list | tuple | deque)
+        else [vectors]
+    )
+    if any(isinstance(it, np.ma.MaskedArray) and it.mask.any() for it in arrays):
+        raise InvalidError("a vector has masked values: fill them in first")
     if array.dtype.kind not in "fiu":
         raise InvalidError(f"a vector must hold real numbers, not {array.dtype}")
     if array.ndim == 1:

@@ -1,5 +1,7 @@
 //! Python values as a device takes them. The rare cases are left to `cellsync._convert`.
 
+use std::path::PathBuf;
+
 use numpy::{PyArray1, PyArray2, PyArrayMethods, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -67,6 +69,19 @@ pub fn column(
 pub fn from_json<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
     static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     call(LOADS.import(py, "json", "loads")?, &(text,).into_pyobject(py)?)
+}
+
+/// A path. Its `__fspath__` is Python code, so PyO3 must not be the one to call it.
+pub fn path(given: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
+    static FSPATH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = given.py();
+    call(FSPATH.import(py, "os", "fspath")?, &(given,).into_pyobject(py)?)?.extract()
+}
+
+/// One path, or a sequence of them.
+pub fn paths(given: &Bound<'_, PyAny>) -> PyResult<Vec<PathBuf>> {
+    let each = |_| given.extract::<Vec<Bound<'_, PyAny>>>()?.iter().map(path).collect();
+    path(given).map(|one| vec![one]).or_else(each)
 }
 
 /// One string, or any iterable of them.

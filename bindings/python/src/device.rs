@@ -16,7 +16,7 @@ use pyo3::types::PyTuple;
 
 use crate::answers::{Counted, Exported, Found, Page, Record, Status};
 use crate::callback::report;
-use crate::convert::{self, Matrix, column, strings, to_json};
+use crate::convert::{self, Matrix, column, path, paths, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
 /// A tablet's index, in one folder. Threads may share it.
@@ -55,11 +55,6 @@ impl Drop for Device {
     }
 }
 
-/// One path, or a sequence of them.
-fn paths(given: &Bound<'_, PyAny>) -> PyResult<Vec<PathBuf>> {
-    given.extract().map(|path: PathBuf| vec![path]).or_else(|_| given.extract())
-}
-
 #[pymethods]
 impl Device {
     /// Opens a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
@@ -71,7 +66,7 @@ impl Device {
     #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn open(
         py: Python<'_>,
-        folder: PathBuf,
+        #[pyo3(from_py_with = path)] folder: PathBuf,
         cloud: Option<Bound<'_, PyAny>>,
         token: Option<String>,
         auto_sync: bool,
@@ -80,7 +75,7 @@ impl Device {
         model: Option<String>,
         seed: Option<Bound<'_, PyAny>>,
         seed_progress: Option<Py<PyAny>>,
-        ca: Option<PathBuf>,
+        ca: Option<Bound<'_, PyAny>>,
         // Off by default, as the network would see the keys and the data. It saves the handshakes
         // and certificates; that gain was not measured, though plain HTTP was the control in
         // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
@@ -101,7 +96,7 @@ impl Device {
             dim,
             metric: metric.map_err(|error| invalid(format!("metric: {error}")))?,
             model,
-            ca_certificate: ca.map(read_ca).transpose()?,
+            ca_certificate: ca.map(|ca| read_ca(path(&ca)?)).transpose()?,
             allow_http: plain_http,
             more_seeds: seed.as_ref().map(paths).transpose()?.unwrap_or_default(),
             seed_watcher: seed_progress.map(|callback| watcher(callback, interrupt.clone())),
@@ -196,7 +191,11 @@ impl Device {
 
     /// Writes a closed folder's captures to a file of JSON Lines.
     #[staticmethod]
-    fn export(py: Python<'_>, folder: PathBuf, out: PathBuf) -> PyResult<Exported> {
+    fn export(
+        py: Python<'_>,
+        #[pyo3(from_py_with = path)] folder: PathBuf,
+        #[pyo3(from_py_with = path)] out: PathBuf,
+    ) -> PyResult<Exported> {
         let cellsync::Exported { captures, damage } =
             py.detach(|| cellsync::Device::export(folder, out)).map_err(raise)?;
         Ok(Exported { captures, damage })

@@ -151,6 +151,8 @@ def test_numpy_values_keep_their_meaning_or_are_refused(
 def test_a_masked_value_is_refused_and_not_read_from_under_its_mask(tmp_path: Path) -> None:
     with cellsync.Device.open(tmp_path, dim=2) as device:
         for call in (device.add, device.search):
-            with pytest.raises(cellsync.InvalidError, match="masked"):
-                call(np.ma.masked_equal(np.array([1, -9999], np.float32), -9999))
+            masked = np.ma.masked_equal(np.array([1, -9999], np.float32), -9999)
+            for given in (masked, [masked], (masked,), pd.Series([masked])):
+                with pytest.raises(cellsync.InvalidError, match="masked"):
+                    call(given)
         assert len(device.add(np.ma.masked_equal([1, 2], -9999))) == 1

@@ -124,7 +124,8 @@ def test_a_partitioned_frames_default_index_gives_no_other_row_its_id(tmp_path: 
 
 @pytest.mark.parametrize(
     ("name", "bays"),
-    [("12E3", ["0", "12E3"]), ("NA", ["0", "NA"]), ("nan", [0, None]), ("null", [0, None])],
+    [(code, ["0", code]) for code in ("12E3", "3E-2", "NA", "None", "1 ", "A ")]
+    + [("nan", [0, None]), ("null", [0, None]), ("1.0E-4", [0, 1e-4]), ("1e-07", [0, 1e-7])],
 )
 def test_a_folders_code_stays_text_beside_a_number(
     tmp_path: Path, name: str, bays: list[object]

@@ -22,6 +22,8 @@ const MOST_LEVELS: usize = 16;
 /// Those of a 64-bit number.
 const MOST_DIGITS: usize = 20;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+/// What else writers call a value that JSON has no number for.
+const WRITERS_NULLS: [&str; 6] = ["", "null", "nan", "inf", "-inf", "\\N"];
 
 pub struct FolderPart {
     pub path: PathBuf,
@@ -87,16 +89,24 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
             None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
-    // Arrow reads `NA` and `12E3` as codes, and names no null or number so unless it is told to.
-    let is_number = |cell: &str| CellType::Missing.widened(cell) == CellType::Number;
-    let is_code = |cell: &str| cell == "NA" || (is_number(cell) && is_lettered(cell));
+    // Arrow reads `N/A`, `12E3` and `3E-2` as codes. No writer names a null or a number so, or adds a space.
+    let is_code = |cell: &str| match CellType::Missing.widened(cell) {
+        _ if cell.trim() != cell => true,
+        CellType::Missing => !WRITERS_NULLS.iter().any(|it| it.eq_ignore_ascii_case(cell)),
+        CellType::Number => is_lettered(cell) || cell.contains('E') && !cell.contains('.'),
+        _ => false,
+    };
     let kind =
         if kind == CellType::Missing || cells().any(is_code) { CellType::Text } else { kind };
     // One number would have one folder, so `1.1` beside `1.10` is text too.
     let mut spellings = Spellings::default();
     let has_twins = kind == CellType::Number && cells().any(|cell| spellings.add(cell).is_err());
     let kind = if has_twins { CellType::Text } else { kind };
-    cells().map(|cell| kind.json(cell)).collect()
+    let json = |cell: &str| match kind {
+        CellType::Text if !cell.is_empty() => Ok(RawJson::of(cell)?),
+        _ => kind.json(cell),
+    };
+    cells().map(json).collect()
 }
 
 fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {

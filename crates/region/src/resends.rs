@@ -36,6 +36,8 @@ const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
 pub struct Loss {
     /// None of them has a higher time.
     pub time: u64,
+    /// The least version since the last such restore. No device has a say in it.
+    pub restored_version: u64,
     /// Every version above this came after them.
     pub version: u64,
     /// So did every slot from after this time of the store, if the device has named one.
@@ -47,7 +49,7 @@ pub struct Loss {
 impl Loss {
     /// Whether its restore was under 30 days before this time of the store.
     pub fn is_recent(&self, now_ms: u64) -> bool {
-        Duration::from_millis(now_ms.saturating_sub(self.version / TIME_UNITS_PER_MS))
+        Duration::from_millis(now_ms.saturating_sub(self.restored_version / TIME_UNITS_PER_MS))
             < LONGEST_WAIT
     }
 }
@@ -132,7 +134,7 @@ impl DeviceWrite for Resend {
     fn decide(&self, state: &RegionState, streams: Streams, body: &mut Body) -> Result<Option<Op>> {
         // A device's word alone would let any token share in a region that holds.
         let is_shared_again = self.upload().resent.as_ref().is_some_and(|told| told.were_shared)
-            && state.shared_until >= self.loss.version
+            && state.shared_until >= self.loss.restored_version
             && self.loss.is_recent(self.replay.region.context.steady_unix_ms());
         if is_shared_again {
             let as_at_first = RegionState { mode: CaptureMode::Share, ..state.clone() };

@@ -342,12 +342,58 @@ async fn a_shared_capture_is_shared_again_only_if_the_restored_region_has_lately
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_token_shares_in_a_region_that_held_at_the_last_lossy_restore() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let (backup, lost) = (site.store.fork(), site.store.clone());
+    site.go_back_to(backup).await;
+    site.restore_after(lost).await;
+    let version = patch(&site, "t/100", 300).await;
+    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+    let backup = site.store.fork();
+    lose_store(&mut site, backup).await;
+    assert!(is_held_though_said_to_be_shared(&site, &tablet, Some(version)).await);
+}
+
+/// A known issue: see journal/bugs/open-false-resend-is-shared.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is shared unreviewed")]
+async fn no_token_shares_in_a_region_that_was_set_to_hold_after_a_lossy_restore() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    let backup = site.store.fork();
+    lose_store(&mut site, backup).await;
+    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+    let is_held = is_held_though_said_to_be_shared(&site, &tablet, None).await;
+    assert!(is_held, "it is shared unreviewed");
+}
+
+/// Uploads a new capture as one that was shared before `version`.
+async fn is_held_though_said_to_be_shared(
+    site: &Site,
+    tablet: &Tablet,
+    version: Option<u64>,
+) -> bool {
+    let claim = v2::Resent { time: u64::MAX, version, were_shared: true, ..Default::default() };
+    tell_of_resends(tablet, Some(claim));
+    tablet.add([101]);
+    tablet.sync().await;
+    promote(site, &["t/101"]).await == 1
+}
+
 /// Has the tablet say no more of its resends than one of 0.3.0 does.
 fn upload_as_0_3(tablet: &Tablet) {
-    tablet.link.intercept(|request| {
+    tell_of_resends(tablet, None);
+}
+
+fn tell_of_resends(tablet: &Tablet, resent: Option<v2::Resent>) {
+    tablet.link.intercept(move |request| {
         if request.uri().path().ends_with("/upload") {
             let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
-            let head = v2::UploadHead { resent: None, ..v2::open(head).unwrap() };
+            let head = v2::UploadHead { resent: resent.clone(), ..v2::open(head).unwrap() };
             *request.body_mut() = [&v2::seal(&head), frames].concat().into();
         }
         Delivery::Passes

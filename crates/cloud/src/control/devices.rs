@@ -23,7 +23,8 @@ pub(crate) struct Device {
     pub regions: Vec<String>,
     /// Every region that was ever its first. Captures made for one may still be waiting.
     write_regions: Vec<String>,
-    /// The request that issued its token, which may be sent again if its answer is lost.
+    /// The request that issued its token, which may be sent again if its answer is lost. It is
+    /// [`disguised`] if the secret counts wipes.
     issued_by: Digest,
 }
 
@@ -39,6 +40,12 @@ pub(crate) struct RetiredToken {
 fn wiped_before(secret: &[u8]) -> Option<u8> {
     let (&count, rest) = secret.strip_suffix(REMEMBERED)?.split_last()?;
     rest.ends_with(COUNTED).then_some(count)
+}
+
+/// Release 0.3.0 would answer a repeat of a request that it knows with a secret that has no count,
+/// and so doesn't work. It refuses the repeat of one that it doesn't know.
+fn disguised(request: Digest) -> Digest {
+    Digest::of_value(&request)
 }
 
 impl Device {
@@ -147,7 +154,7 @@ impl Control {
         let name = &asked.name;
         check_name(name).map_err(Error::invalid)?;
         let mut device = self.devices.get(name).cloned().unwrap_or_default();
-        if device.issued_by == request {
+        if [request, disguised(request)].contains(&device.issued_by) {
             return Ok(None);
         }
         if self.has_retired(name, Digest::of(secret)) {
@@ -163,7 +170,8 @@ impl Control {
         if !asked.regions.is_empty() || device.regions.is_empty() {
             device.assign(&asked.regions)?;
         }
-        (device.secret, device.issued_by) = (Some(Digest::of(secret)), request);
+        device.secret = Some(Digest::of(secret));
+        device.issued_by = wiped_before(secret).map_or(request, |_| disguised(request));
         Ok(Some(Edit::Device(name.clone(), device)))
     }
 

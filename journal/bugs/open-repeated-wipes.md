@@ -6,6 +6,9 @@
 
 **Cause.** Wipes are counted by the tokens that the store knows, and the second finds none that is new.
 
-**What was tried.** Nothing was built. If every call counted, one that is repeated by mistake would wipe the replacement, which may have the only copy of confirmed captures.
+**What was tried.** The cloud now says when a wipe changes nothing after a lossy restore, and that enrolling the name first helps. The answer has that `warning`, the command prints it, and Python warns of it.
 
-**Test.** `tests/faults/access/repeated_wipes_miss_the_second_lost_tablet.py` is expected to fail.
+It can't do the wipe itself. The same store and the same two calls also arise if one wipe is repeated by mistake. Counting both would then wipe the replacement, which may have the only copy of confirmed captures.
+Nor is the call refused, since a revocation that got 503 must be asked again until it succeeds.
+
+**Tests.** `tests/faults/access/repeated_wipes_miss_the_second_lost_tablet.py` is expected to fail. `a_wipe_that_changes_nothing_after_a_lossy_restore_says_so` covers the warning.

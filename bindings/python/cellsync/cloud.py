@@ -8,6 +8,7 @@ import stat
 import tempfile
 import threading
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
@@ -404,7 +405,9 @@ class Cloud:
     # or stolen. See journal/bugs/wipe-misses-old-tokens.md.
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
-        self._http.write("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        answer = self._http.write("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        if "warning" in answer:
+            warnings.warn(answer["warning"], RuntimeWarning, stacklevel=2)
 
     def device(self, name: str) -> dict[str, Any]:
         """One device's line of the status."""

@@ -125,9 +125,12 @@ pub struct Assignment {
 }
 
 /// The answer to a revocation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revoked {
     /// Whether the tablet will be ordered to erase its records.
     #[serde(default)]
     pub wipe: bool,
+    /// Why a wipe may not reach the tablet that it was meant for, and what to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }

@@ -57,9 +57,10 @@ impl Revoke {
     pub async fn run(self) -> Result<()> {
         let cloud = self.cloud.client()?;
         match self.wipe {
-            true => Ok(ask(cloud.wipe(&self.name)).await?),
-            false => Ok(ask(cloud.revoke(&self.name)).await?),
+            true => ask(cloud.wipe(&self.name)).await?.iter().for_each(note),
+            false => ask(cloud.revoke(&self.name)).await?,
         }
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqwest::Method;
 
-use super::{Result, decode, done, escape};
+use super::{Result, decode, done, escape, own_answer};
 use crate::*;
 
 impl Client {
@@ -33,10 +33,11 @@ impl Client {
     }
 
     /// Revokes a device's token, and has the tablet erase all but its unconfirmed captures at its
-    /// next contact.
-    pub async fn wipe(&self, device: &str) -> Result<()> {
+    /// next contact. It returns any [warning](Revoked::warning).
+    pub async fn wipe(&self, device: &str) -> Result<Option<String>> {
         let path = format!("devices/{}?wipe=true", escape(device));
-        done(self.send(Method::DELETE, &path, Bytes::new()).await?).await
+        let answer = own_answer(self.send(Method::DELETE, &path, Bytes::new()).await?).await?;
+        Ok(serde_json::from_value::<Revoked>(answer.into())?.warning)
     }
 
     /// One device's line of the status.

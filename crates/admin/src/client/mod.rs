@@ -230,13 +230,18 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
 
 /// Reads an answer that is of no further use, as a proxy's login page may have status 200 too.
 async fn done(response: Response) -> Result<()> {
+    own_answer(response).await.map(drop)
+}
+
+/// The answer to a write, if a node has given it.
+async fn own_answer(response: Response) -> Result<Map<String, serde_json::Value>> {
     let status = response.status();
     let answer: Map<_, _> = decode(response).await?;
     let is_own = match status {
         StatusCode::ACCEPTED => answer.get("state").is_some_and(|state| state == "running"),
         _ => answer.is_empty() || ECHOED.iter().any(|&field| answer.contains_key(field)),
     };
-    is_own.then_some(()).ok_or_else(|| not_a_node(status))
+    is_own.then_some(answer).ok_or_else(|| not_a_node(status))
 }
 
 fn not_a_node(status: StatusCode) -> ClientError {

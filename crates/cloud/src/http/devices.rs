@@ -1,6 +1,7 @@
 //! Enrolling, reassigning and revoking devices, and noting who shows their tokens.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
@@ -226,9 +227,21 @@ pub(super) async fn revoke(
 ) -> Answer<Json<Revoked>> {
     let revoke = async |attempt| {
         let revokee = Revokee::Device { name: device.clone(), wipe };
-        let control =
-            cloud.revoke(attempt, revokee, |control| control.revoke(&device, wipe)).await?;
-        Ok(Revoked { wipe: wipe || control.is_to_be_wiped(&device) })
+        let may_miss = AtomicBool::new(false);
+        let edits = |control: &Control| {
+            let edits = control.revoke(&device, wipe)?;
+            let is_after_loss = control.loss_of(&device).is_some();
+            may_miss.store(wipe && edits.is_empty() && is_after_loss, Ordering::Relaxed);
+            Ok(edits)
+        };
+        let control = cloud.revoke(attempt, revokee, edits).await?;
+        let warning = may_miss.into_inner().then(|| {
+            format!(
+                "{device} was wiped already, so this wipe reaches no further tablet. If a restore \
+                 has lost a later token of that name, enrol the name and wipe it again"
+            )
+        });
+        Ok(Revoked { wipe: wipe || control.is_to_be_wiped(&device), warning })
     };
     let action = if wipe { Action::Wipe } else { Action::Revoke };
     let revoked = cloud.once(repeats.of(action, Scope::Control, &[]), revoke).await?;

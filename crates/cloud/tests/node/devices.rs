@@ -237,6 +237,25 @@ async fn a_wipe_after_a_lossy_restore_reaches_the_lost_tokens_that_no_wipe_had_p
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wipe_that_changes_nothing_after_a_lossy_restore_says_so() {
+    let (lost, wipe) = (Cluster::new(Tuning::default()), "DELETE /v1/devices/t?wipe=true");
+    let node = lost.start().await;
+    let first = Tablet::enroll(&node, "t", "north").await;
+    for _ in 0..2 {
+        assert_eq!(node.ok(wipe, Value::Null).await, json!({"wipe": true}));
+    }
+    let restored = lost.backup().start_idle().await;
+    let stolen = replace(&node, &first).await;
+
+    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    let answer = restored.ok(wipe, Value::Null).await;
+    assert!(answer["warning"].as_str().is_some_and(|it| it.contains("enrol")), "{answer}");
+    replace(&restored, &first).await;
+    assert_eq!(restored.ok(wipe, Value::Null).await, json!({"wipe": true}));
+    assert!(is_ordered_to_wipe(&stolen, &restored).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wipe_reaches_more_tokens_of_one_name_than_the_status_remembers() {
     let node = Cluster::lone().await;
     let mut tablets = vec![Tablet::enroll(&node, "t", "north").await];

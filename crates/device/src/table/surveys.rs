@@ -122,6 +122,10 @@ impl Table {
         self.observe(highest_time.max(time_floor));
         self.keep_pace_with(time_of(store_ms.min(node_ms.unwrap_or(store_ms))), reading);
         self.clock.edit_lazily().now.store_ms = store_ms;
+        // A restore may set that time back, and no region has been in step later than now.
+        for home in self.homes.values_mut().filter(|it| it.facts.in_step_ms > Some(store_ms)) {
+            home.facts.edit_lazily().in_step_ms = Some(store_ms);
+        }
         self.note_contact(standing);
         let history = self.heard.history;
         for new in standing.witnesses.iter().filter(|it| Some(it.history) == history) {

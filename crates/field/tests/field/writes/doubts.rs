@@ -90,3 +90,29 @@ async fn no_step_from_an_old_bundle_shows_a_capture_whose_delete_a_wipe_has_eras
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_holds_until_its_version_comes_though_a_restore_has_set_the_stores_time_back() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    let backup = site.store.fork();
+    tokio::time::advance(10 * DAY).await;
+    tablet.sync().await;
+    site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/upload") { Delivery::Passes } else { Delivery::Ignored }
+    });
+    tablet.engine.delete(&["t/100"]).unwrap();
+    for number in [101, 102] {
+        tablet.add([number]);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert_eq!(tablet.engine.status().pending, 0);
+        tablet.finish_upkeep();
+        tokio::time::advance(10 * DAY).await;
+    }
+    assert_eq!(own(&tablet.restart(|_, _| {})), set([101, 102]));
+}

@@ -55,3 +55,24 @@ One false alarm came from the narrower exception, which at first didn't see repl
 
 I also tried to require every unsent capture while the index of captures is damaged. Four of the first 23 seeds failed, each on an answer that said `complete: false`.
 Promise 2 allows that during a repair, so the exception stays.
+
+**A fourth reading** took up what the third had left.
+
+| It allowed or lacked | Now | What that found |
+| --- | --- | --- |
+| A store in an old format never had to switch | The control log must have format 4 once the delay has passed. | nothing |
+| A `Conflict` in a region with no version, for any record of the back office's that might stand | only if a reply to that tablet has carried the record's receipt | nothing |
+| In the races, a `Conflict` by any add that the folder knew of | only if the region had the id when the folder last heard of that region, and the folder hasn't deleted it since | nothing |
+| A rollback could be lost once the run or the backup was old | only once its own version is | nothing |
+| An id that a restore left in doubt could change between any two answers | All answers at one version agree, and no record comes back. | nothing |
+| Retention counted from when a tablet first sent an add | from when a node first set out to store it | nothing |
+| Damage to the log excused the nearest add on either side | only those in whose entries it lies | nothing |
+
+The workload of 0.3.0 accepted no `Conflict` at all for the back office's record in a region with no version. To demand that again, a tablet would have to take an add over a record that its receipts name.
+A retry would then be fed twice and undo the back office's correction, which is [a bug that was fixed](key-of-an-unreadable-record.md). `the_back_offices_record_keeps_its_key_on_a_tablet_that_has_lost_its_index` holds the tablet to the refusal, and to a free key once the record is deleted.
+With no excuse at all in the races, seed 402786 failed: another copy had deleted the capture, and this one had yet to download that region again.
+
+Two checks were wrong.
+
+- Seed 401417: a list failed on a record in a bad sector, which is excused. But the tablet had also opened with an unreadable log, and that rule was tried first.
+- Seed 403879: a rollback didn't give a held capture back to a full tablet, which had dropped the original a retention after its delete. It can't wait for news there, as the news may need that very space.

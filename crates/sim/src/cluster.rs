@@ -25,6 +25,8 @@ use crate::world::{ADMIN_KEY, REGIONS, World};
 
 /// Longer than a node goes without considering a switch of format.
 const LOOK_AT_FORMAT: Duration = Duration::from_secs(40);
+/// How an object of store format 4 begins.
+const NEWEST_FORMAT: &[u8] = b"CSOB\x04";
 
 pub(crate) struct Cluster {
     world: Arc<World>,
@@ -162,12 +164,20 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until healthy nodes have given the store the current format, if it started without.
-    pub async fn finish_upgrade(&self) {
+    /// Healthy nodes must give the store the current format in time, if it started without.
+    pub async fn finish_upgrade(&self) -> Result<()> {
         if self.world.sim.has_injected(Fault::StoreInOldFormat) {
             tokio::time::sleep(self.tuning.format_switch_delay + LOOK_AT_FORMAT).await;
             self.world.has_switched.store(true, Relaxed);
+            let slots = self.objects.list(Some(&"control".into())).try_collect::<Vec<_>>().await?;
+            let mut has_switched = false;
+            for slot in slots {
+                let bytes = self.objects.get(&slot.location).await?.bytes().await?;
+                has_switched |= bytes.starts_with(NEWEST_FORMAT);
+            }
+            ensure!(has_switched, "the store has never switched to the current format");
         }
+        Ok(())
     }
 
     /// Lets every retention pass, and checks that no replaced record is left in the store.
@@ -240,6 +250,7 @@ impl Cluster {
                 sim,
                 process: process.clone(),
                 outage: machine.store_outage.clone(),
+                first_stored: world.first_stored.clone(),
             }),
             host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use cellsync::Hit;
@@ -12,8 +11,6 @@ use serde_json::{Deserializer, Value, json};
 use crate::model::Tag;
 use crate::sim::Sim;
 
-/// No payload is longer.
-pub(crate) const MAX_PAYLOAD_BYTES: u64 = 80;
 const GROUPS: u64 = 3;
 
 /// The field of a payload that names its write.
@@ -39,22 +36,9 @@ impl Payload {
 
     /// The tags of the whole payloads that lie anywhere in `bytes`.
     pub fn tags_in(bytes: &[u8]) -> BTreeSet<Tag> {
-        Payload::find_all(bytes).map(|(_, tag)| tag).collect()
-    }
-
-    /// The tags of the payloads that start within `range`, and of the nearest on either side.
-    pub fn tags_around(bytes: &[u8], range: Range<usize>) -> BTreeSet<Tag> {
-        let all = Vec::from_iter(Payload::find_all(bytes));
-        let [first, end] =
-            [range.start, range.end].map(|bound| all.partition_point(|it| it.0 < bound));
-        all.iter().take(end + 1).skip(first.saturating_sub(1)).map(|&(_, tag)| tag).collect()
-    }
-
-    /// The offset and the tag of each payload.
-    fn find_all(bytes: &[u8]) -> impl Iterator<Item = (usize, Tag)> {
         let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"{\""));
         let parse = |at| Payload::deserialize(&mut Deserializer::from_slice(&bytes[at..])).ok();
-        starts.filter_map(move |at| Some((at, parse(at)?.tag)))
+        starts.filter_map(|at| Some(parse(at)?.tag)).collect()
     }
 }
 

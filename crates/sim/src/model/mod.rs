@@ -82,6 +82,8 @@ pub(crate) struct Model {
     /// The tablets' ids that a restore has left to whatever the tablets send again, each with the
     /// record that it had then.
     in_doubt: BTreeMap<String, Option<Tag>>,
+    /// What each version has been seen to have under those ids.
+    seen_in_doubt: BTreeMap<String, BTreeMap<u64, Option<Tag>>>,
 }
 
 impl Model {

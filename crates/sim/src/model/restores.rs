@@ -83,6 +83,31 @@ impl Model {
         Ok(doubtful)
     }
 
+    /// Whatever is sent again, a version has one record under each of those ids, and no record
+    /// returns. Only its own tablet may show something else.
+    pub(super) fn saw_version_in_doubt(
+        &mut self,
+        viewer: Option<&str>,
+        version: u64,
+        seen: &BTreeMap<String, Tag>,
+    ) -> Result<()> {
+        let is_in_version = |id: &&String| {
+            version >= self.restored_version && viewer.is_none_or(|name| !id.starts_with(name))
+        };
+        for id in self.in_doubt.keys().filter(is_in_version) {
+            let (tag, versions) =
+                (seen.get(id).copied(), self.seen_in_doubt.entry(id.clone()).or_default());
+            let first = *versions.entry(version).or_insert(tag);
+            ensure!(tag == first, "version {version} has {id} as {first:?} and as {tag:?}");
+            let mut states = Vec::from_iter(versions.values());
+            states.dedup();
+            let records = Vec::from_iter(states.into_iter().flatten());
+            let has_returned = BTreeSet::from_iter(&records).len() < records.len();
+            ensure!(!has_returned, "a record of {id} has come back: {versions:?}");
+        }
+        Ok(())
+    }
+
     /// Whether a rollback may have been logged after the store was copied at `backup`.
     pub fn has_rollbacks_after(&self, backup: &Backup) -> bool {
         self.rollbacks.iter().any(|batch| !backup.rollbacks.contains(batch))

@@ -19,6 +19,7 @@ impl Model {
         excused: &BTreeSet<String>,
     ) -> Result<()> {
         self.newest_version = self.newest_version.max(version);
+        self.saw_version_in_doubt(viewer, version, seen)?;
         let ids: BTreeSet<String> = self.writes.keys().chain(seen.keys()).cloned().collect();
         for id in ids.difference(excused) {
             let seen = seen.get(id).copied();

@@ -106,8 +106,7 @@ impl Run {
     pub async fn heal(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().try_for_each(Tablet::heal)?;
-        tokio::join!(biased; sleep(SETTLING), self.cluster.finish_upgrade());
-        Ok(())
+        tokio::join!(biased; sleep(SETTLING), self.cluster.finish_upgrade()).1
     }
 
     /// Brings every tablet in step with all the others.
@@ -137,8 +136,8 @@ impl Run {
             // Only an acknowledgement lets a held capture expire.
             let gap = feed.last_gap.filter(|_| self.world.model(region).mode != Mode::Holds);
             let may_have_expired = |tag| {
-                let mut sent = self.tablets.iter().filter_map(|tablet| tablet.first_sent(tag));
-                gap.is_some_and(|gap| sent.any(|sent| self.world.has_expired(sent, gap)))
+                let stored = self.world.first_stored_at(tag);
+                stored.zip(gap).is_some_and(|(stored, gap)| self.world.has_expired(stored, gap))
             };
             let missing = self.world.model(region).missing_from_feed();
             lost.extend(missing.into_iter().filter(|&(_, tag)| !may_have_expired(tag)));

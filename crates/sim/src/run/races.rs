@@ -32,6 +32,8 @@ struct Folder {
     writes: BTreeMap<usize, Option<&'static str>>,
     /// Those, and all that the cloud had logged at its last survey, or its regions at its last sync.
     known: WriteSet,
+    /// The ids that each region had when the folder last heard of it, less those that it has deleted since.
+    standing: BTreeMap<&'static str, BTreeSet<String>>,
     /// The write regions as of its last sync. A new one calls for a survey.
     write_regions: BTreeSet<&'static str>,
     /// Whether it has synced since it was opened, and so has made a survey.
@@ -161,17 +163,14 @@ impl Race<'_> {
             {
                 return Ok(());
             }
-            // It knows that a region which it is yet to download has the key.
+            // It knows that a region which it is yet to download had the key.
             Err(error) if error.kind() == ErrorKind::Conflict => {
-                let lacked = REGIONS.into_iter().filter(|&it| {
-                    status.regions.iter().any(|name| name == it)
-                        && !status.versions.contains_key(it)
-                });
-                let there = self.order.logged_in(&Vec::from_iter(lacked));
-                let mut known = there.intersection(&self.folders[copy].known);
-                let adds =
-                    |&write: &usize| matches!(self.order.get(write), (it, Some(_)) if it == id);
-                ensure!(known.any(adds), "an add is refused: {error}");
+                let mut lacked =
+                    status.regions.iter().filter(|&it| !status.versions.contains_key(it));
+                let standing = &self.folders[copy].standing;
+                let has_key =
+                    |region: &String| standing.get(&**region).is_some_and(|it| it.contains(&id));
+                ensure!(lacked.any(has_key), "an add is refused: {error}");
                 return Ok(());
             }
             outcome => outcome?,
@@ -186,6 +185,9 @@ impl Race<'_> {
         folder.writes.insert(write, tag.map(|_| home));
         self.times.note_write(write, world.sim.elapsed(), (!folder.has_surveyed).then_some(open));
         folder.known.insert(write);
+        if tag.is_none() {
+            folder.standing.values_mut().for_each(|ids| _ = ids.remove(&id));
+        }
         folder.unsynced.insert(write);
         Ok(())
     }
@@ -232,6 +234,7 @@ impl Race<'_> {
         let (sim, tablet) = (self.run.world.sim.clone(), &mut self.run.tablets[copy]);
         let engine = tablet.healthy_engine()?;
         let overruled_before = engine.status().overruled_writes.min(self.folders[copy].overruled);
+        let regions_before = engine.status().regions;
         tablet.set_offline(false);
         let status = engine.sync(SyncOptions::within(SYNC_TIME)).await?;
         tablet.set_offline(true);
@@ -263,7 +266,14 @@ impl Race<'_> {
         folder.overruled = status.overruled_writes;
 
         let (cloud, mut lost) = (self.check_cloud().await?, BTreeSet::new());
+        let standing = &mut self.folders[copy].standing;
+        // It may or may not have had a last step of a region that it was leaving.
+        for region in REGIONS.into_iter().filter(|&it| regions_before.iter().any(|name| name == it))
+        {
+            standing.entry(region).or_default().extend(cloud[region].keys().cloned());
+        }
         for &region in &self.run.tablets[copy].regions {
+            standing.insert(region, cloud[region].keys().cloned().collect());
             ensure!(shown[region] == cloud[region], "the tablet's {region} is {:?}", shown[region]);
         }
         for region in REGIONS {

@@ -216,20 +216,19 @@ impl Run {
             let model = world.model(region);
             let is_whole = !faults.iter().any(|it| it.contains(&format!(" to {region} can't")));
             let is_rollback = |fault: &mut String| {
-                // Versions expire before the restore, if a node runs on the snapshot, but never during it.
-                let may_lack_version =
-                    has_expired || (fork.has_served && world.sim.elapsed() > world.rollback_window);
-                // One that goes back into the collected part of the lost log undoes unknown writes.
-                let target = fault.split_once("the one to version ");
+                let target = fault.split_once("version ");
                 let target = target.and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
-                let is_in_gap = target.filter(|_| !is_whole).is_some_and(|version| {
-                    let now = world.sim.elapsed();
-                    model
-                        .age_of_version(version)
-                        .is_none_or(|age| world.has_expired(now - age, now))
-                });
-                let lacks_version =
-                    is_in_gap || (may_lack_version && fault.ends_with("is no longer kept"));
+                let Some(version) = target else { return false };
+                let now = world.sim.elapsed();
+                let age = model.age_of_version(version).unwrap_or(now);
+                let has_left_log = world.has_expired(now - age, now);
+                let lacks_version = if fault.ends_with("is no longer kept") {
+                    // Versions expire before the restore, if a node runs on the snapshot, but never during it.
+                    has_left_log || (fork.has_served && age > world.rollback_window)
+                } else {
+                    // One that goes back into the collected part of the lost log undoes unknown writes.
+                    has_left_log && !is_whole && fault.contains("the one to version ")
+                };
                 fault.starts_with(&format!("the rollbacks of {region} "))
                     && model.has_rollbacks_after(backup)
                     && lacks_version
@@ -266,8 +265,7 @@ impl Run {
     /// Whether a capture may have been logged before `time`, and have passed the retention since.
     fn may_have_left_feed(&self, tag: Tag, time: Duration) -> bool {
         let (world, now) = (&self.world, self.world.sim.elapsed());
-        let mut sent = self.tablets.iter().filter_map(|tablet| tablet.first_sent(tag));
-        sent.any(|sent| sent < time && world.has_expired(sent, now))
+        world.first_stored_at(tag).is_some_and(|at| at < time && world.has_expired(at, now))
     }
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
@@ -398,14 +396,19 @@ impl Tablet {
     /// its later writes again. That was confirmed before the fork, and had then outlived the
     /// retention, or been replaced by the tablet itself and dropped from a full disk.
     fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
-        self.first_sent(tag).zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
-            let has_expired = sent_at + self.retention() < rolled_back_at;
-            sent_at < fork.time && (has_expired || (is_replaced && self.has_been_full))
+        let stored_at = self.world.first_stored_at(tag);
+        stored_at.zip(self.rolled_back_at).is_some_and(|(stored_at, rolled_back_at)| {
+            let has_expired = stored_at + self.retention() < rolled_back_at;
+            self.uploads().contains(&tag)
+                && stored_at < fork.time
+                && (has_expired || (is_replaced && self.has_been_full))
         })
     }
 
     /// A wipe erases the confirmed captures, so an operator who does without the lost store loses them.
     fn may_have_wiped(&self, tag: Tag, fork: &Fork) -> bool {
-        self.may_be_wiped() && self.first_sent(tag).is_some_and(|sent_at| sent_at < fork.time)
+        self.may_be_wiped()
+            && self.uploads().contains(&tag)
+            && self.world.first_stored_at(tag).is_some_and(|at| at < fork.time)
     }
 }

@@ -203,7 +203,9 @@ impl Tablet {
                         && !engine.status().complete =>
                 {
                     let is_refused = self.disk.counters().medium_errors > errors
-                        || matches!(self.outage, Some(Outage::Away(..)));
+                        || matches!(self.outage, Some(Outage::Away(..)))
+                        || self.cannot_read_records(engine);
+                    self.world.sim.trace(format_args!("{}'s list fails: {error}", self.name));
                     let is_last = error.to_string().contains("the list can't end");
                     return Ok(Some(listed).filter(|_| is_last || !is_refused));
                 }
@@ -261,7 +263,7 @@ impl Tablet {
         let (missed, keeps_writes) = (self.missed_captures(), self.keeps_writes());
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
         self.was_complete = *complete && !is_in_repair;
-        let has_read_error = self.has_read_error_struck();
+        let (has_read_error, retention) = (self.has_read_error_struck(), self.retention());
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -270,6 +272,9 @@ impl Tablet {
                 version.is_none_or(|v| v >= *acknowledged),
                 "{name} went back from {acknowledged}"
             );
+            if self.has_been_full {
+                model.short_of_space(name, *acknowledged, retention);
+            }
             *acknowledged = version.unwrap_or(*acknowledged);
             let whole_version = version.filter(|_| *complete);
             let keeper = keeps_writes.then_some(&**name);

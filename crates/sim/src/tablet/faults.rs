@@ -1,6 +1,7 @@
 //! The faults of a tablet's process, disk, link and clock.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +12,7 @@ use super::outages::{Outage, is_segment};
 use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
 use crate::faults::Fault;
 use crate::model::{Batch, Tag};
-use crate::payload::{MAX_PAYLOAD_BYTES, Payload};
+use crate::payload::Payload;
 use crate::world::REGIONS;
 
 pub(super) const LOG_FOLDER: &str = "/tablet/captures";
@@ -22,8 +23,6 @@ pub(super) const JOURNAL_FILES: [&str; 2] =
 const RECORD_FILES: [&str; 5] = ["anchors", "brief", "records", "tables", "texts"];
 /// What one unreadable sector takes with it.
 pub(super) const PAGE_BYTES: u64 = 4096;
-/// More than an entry of the capture log has beside its vector and its payload.
-const LOG_FRAMING_BYTES: u64 = 75;
 
 impl Tablet {
     /// Sets up the next faults.
@@ -184,11 +183,9 @@ impl Tablet {
         let Some((path, bit)) = world.pick_bit(&self.disk, is_target) else { return Ok(()) };
         let length = if fault == Fault::LogBitFlipped { 1 } else { PAGE_BYTES };
         let (file, start) = (self.disk.open(&path)?, bit / 8 / length * length);
-        let entry_bytes = 4 * world.dim as u64 + MAX_PAYLOAD_BYTES + LOG_FRAMING_BYTES;
-        let end = file.size()?.min(start + length + entry_bytes);
-        let around = file.map(start.saturating_sub(entry_bytes)..end)?.to_vec();
-        let offset = start.min(entry_bytes) as usize;
-        let captures = Payload::tags_around(&around, offset..offset + length as usize);
+        let hit = start as usize..(start + length) as usize;
+        let entries = entries_at(&file.map(0..file.size()?)?, hit);
+        let captures = Payload::tags_in(&entries);
         match fault {
             Fault::LogBitFlipped => self.disk.flip_bit(&path, bit)?,
             _ => self.disk.break_sector(&path, start)?,
@@ -196,7 +193,7 @@ impl Tablet {
         world.sim.record(fault);
         let is_unreadable = fault == Fault::LogSectorUnreadable;
         (self.log_damage, self.backup) =
-            (Some(LogDamage { fault, path, around, captures, is_unreadable }), None);
+            (Some(LogDamage { fault, path, entries, captures, is_unreadable }), None);
         if fault == Fault::LogBitFlipped {
             self.release_damaged_captures();
         } else {
@@ -214,9 +211,9 @@ impl Tablet {
         REGIONS.iter().for_each(|region| self.world.model(region).damaged(&near));
     }
 
-    /// Whether a write to `id` lay around the damage in the capture log.
+    /// Whether a write to `id` is in an entry that the damage in the capture log has hit.
     pub fn is_near_log_damage(&self, id: &str) -> bool {
-        self.log_damage.as_ref().is_some_and(|damage| self.has_key(&damage.around, id))
+        self.log_damage.as_ref().is_some_and(|damage| self.has_key(&damage.entries, id))
     }
 
     /// Whether these bytes of its log have a write to `id`.
@@ -267,6 +264,18 @@ impl Tablet {
         }
         Ok(())
     }
+}
+
+/// The bytes of those entries of a `file` of the log that reach into `range`.
+fn entries_at(file: &[u8], range: Range<usize>) -> Vec<u8> {
+    let entry = |start: usize| {
+        let &[b'C', b'S', b'D', _, ref length @ ..] = file[start..].first_chunk::<8>()? else {
+            return None;
+        };
+        let end = file.len().min(start + u32::from_le_bytes(*length) as usize);
+        (end > range.start).then(|| &file[start..end])
+    };
+    (0..file.len().min(range.end)).step_by(8).filter_map(entry).flatten().copied().collect()
 }
 
 /// Durably gives `disk` the indexes of `source`.

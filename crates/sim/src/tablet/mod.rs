@@ -102,9 +102,9 @@ pub(crate) struct Tablet {
 struct LogDamage {
     fault: Fault,
     path: PathBuf,
-    /// What lay within an entry's length of it.
-    around: Vec<u8>,
-    /// The captures in whose entries it may lie.
+    /// The entries that it has hit, as they were.
+    entries: Vec<u8>,
+    /// Their captures.
     captures: BTreeSet<Tag>,
     /// Whether a sector of the file can't be read just now.
     is_unreadable: bool,
@@ -268,12 +268,7 @@ impl Tablet {
 
     /// The captures that it has ever sent.
     pub fn uploads(&self) -> BTreeSet<Tag> {
-        self.observer.uploads.lock().keys().copied().collect()
-    }
-
-    /// The cloud can't have confirmed a capture before this.
-    pub fn first_sent(&self, tag: Tag) -> Option<Duration> {
-        self.observer.uploads.lock().get(&tag).copied()
+        self.observer.uploads.lock().clone()
     }
 
     pub fn stop(&mut self) {

@@ -1,27 +1,31 @@
 //! What a tablet does between two checks of its view, as far as an app could see it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use cellsync::Engine;
-use cellsync_protocol::v2::{PollReply, open};
-use cellsync_protocol::{Next, Route, Step, routes};
+use cellsync_protocol::v2::{PollReply, VectorHash, open};
+use cellsync_protocol::{Dtype, Next, Route, Step, routes};
 use parking_lot::Mutex;
 
 use crate::model::Tag;
 use crate::payload::Payload;
 use crate::world::{REGIONS, World};
 
+/// What precedes a number of eight bytes in CBOR.
+const CBOR_U64: u8 = 0x1b;
+
 /// Watches one tablet's link, through all its restarts.
 pub(crate) struct LinkObserver {
     world: Arc<World>,
     name: String,
     pub engine: Mutex<Option<Engine>>,
-    /// When each capture was first sent. The cloud can't have confirmed it sooner.
-    pub uploads: Mutex<BTreeMap<Tag, Duration>>,
+    /// The captures that it has sent.
+    pub uploads: Mutex<BTreeSet<Tag>>,
+    /// The 64-bit numbers in the cloud's replies, among which are the hashes in its receipts.
+    heard: Mutex<BTreeSet<u64>>,
     /// The regions that it has left or lost to a wipe, and hasn't been seen to have again.
     pub departed: Mutex<BTreeSet<&'static str>>,
     /// An operator has ordered a wipe, which may have reached the cloud.
@@ -45,6 +49,7 @@ impl LinkObserver {
             name,
             engine,
             uploads,
+            heard: Mutex::default(),
             departed,
             may_be_wiped,
             largest_step,
@@ -55,12 +60,15 @@ impl LinkObserver {
     pub fn sends(&self, body: &[u8]) {
         self.note_departures();
         let tags = Payload::tags_in(body);
-        for &tag in &tags {
-            self.uploads.lock().entry(tag).or_insert(self.world.sim.elapsed());
-        }
+        self.uploads.lock().extend(&tags);
         for region in REGIONS.into_iter().filter(|_| !tags.is_empty()) {
             self.world.model(region).uploading(&self.name, &tags);
         }
+    }
+
+    /// Whether the cloud has sent it a receipt for a record with the vector of `tag`.
+    pub fn has_had_receipt(&self, tag: Tag) -> bool {
+        self.heard.lock().contains(&VectorHash::of(&self.world.vector(tag), Dtype::F32).0)
     }
 
     /// Tells the model which regions the tablet has left, or lost to a wipe. To come back it must
@@ -84,6 +92,8 @@ impl LinkObserver {
         let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
         let polled = polled.map(|region| (region, world.model(region).sent()));
         move |chunk| {
+            let numbers = chunk.array_windows().filter(|[head, ..]: &&[u8; 9]| *head == CBOR_U64);
+            observer.heard.lock().extend(numbers.map(|&[_, bytes @ ..]| u64::from_be_bytes(bytes)));
             let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {
                 return;
             };

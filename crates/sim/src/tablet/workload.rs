@@ -180,12 +180,14 @@ impl Tablet {
     }
 
     /// Whether receipts may keep a key for the back office's record, which the replica lacks. That
-    /// takes a region with no version, and a record whose end the tablet has never applied.
+    /// takes a region with no version, that record's receipt, and that the tablet has never applied its end.
     fn may_have_only_receipt(&self, engine: &Engine, home: &str, id: &str) -> bool {
         let model = self.world.model(home);
         let acknowledged = self.acknowledged.get(home).copied().unwrap_or_default();
         let may_stand = |tag| {
-            model.saw_some(&self.name, acknowledged, &[(id.into(), tag)].into(), &[].into()).is_ok()
+            let record = [(id.into(), tag)].into();
+            self.observer.has_had_receipt(tag)
+                && model.saw_some(&self.name, acknowledged, &record, &[].into()).is_ok()
         };
         !engine.status().versions.contains_key(home)
             && model.has_only_admin_writes(id)

@@ -223,6 +223,31 @@ async fn the_status_counts_a_write_that_loses_to_one_of_another_copy_that_it_nev
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_later_write_beats_that_of_a_copy_whose_calendar_is_fast() {
+    for (mode, deletes) in [("share", false), ("share", true), ("hold", true)] {
+        let site = Site::new(mode).await;
+        let (behind, _) = start_on(site.tablet().await, TODAY);
+        behind.add([99]);
+        behind.sync().await;
+        let (ahead, _) = start_on(behind.copy(1), TODAY + 1);
+        ahead.try_add("k", 101).unwrap();
+        ahead.sync().await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/k"]})).await;
+        tokio::time::advance(SECOND).await;
+        match deletes {
+            true => behind.engine.delete(&["t/k"]).unwrap(),
+            false => drop(behind.try_add("k", 100).unwrap()),
+        }
+        _ = tokio::time::timeout(30 * SECOND, behind.engine.upload_forever()).await;
+        assert_eq!(behind.sync().await.overruled_writes, 0, "{mode}, {deletes}");
+        ahead.sync().await;
+        for tablet in [&behind, &ahead] {
+            assert_eq!(tablet.found(), set((0..50).chain([99]).chain((!deletes).then_some(100))));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_the_tablet_or_the_back_office_replaces_later_are_not_counted_as_overruled() {
     for mode in ["share", "hold"] {
         let site = Site::new(mode).await;

@@ -24,6 +24,27 @@ async fn a_key_stays_taken_once_the_back_office_has_written_its_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_back_offices_record_keeps_its_key_on_a_tablet_that_has_lost_its_index() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.upsert("r", [100, 101, 102].map(|key| (format!("t/{key}"), key + 100))).await;
+    tablet.sync().await;
+    site.delete(&["t/102"]).await;
+    tablet.sync().await;
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+
+    // The first is a retry, which would be fed twice and would undo the correction.
+    for key in [100, 101] {
+        assert_eq!(tablet.try_add(&key.to_string(), key).unwrap_err().kind(), ErrorKind::Conflict);
+    }
+    tablet.add([102]);
+    tablet.sync().await;
+    assert_eq!((site.feed("r").await, own(&tablet)), (vec![100, 102], set([102, 200, 201])));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_folder_knows_a_later_correction_for_a_retry() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;

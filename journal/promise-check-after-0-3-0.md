@@ -4,9 +4,9 @@ An independent tester of the core ran [the checker](../tests/faultcheck/README.m
 Of 220 promises, 125 held, 34 held as far as they were checked, 15 were broken and 46 were not checked. Two of the breaks were new. Those not checked need a whole fleet or other platforms, or concern rates, retries and upgrades.
 That took 681 power cuts of tablets and 25 of the store, 261 restores in 190 runs against an exact model, and 594 cases of damage.
 
-On cae91a03, `lives.py` held on seven of the seeds 7101 to 7110. One failure was [a new bug](bugs/uncounted-outage-dated-back.md), and those of 7103 and 7106 are [untraced](bugs/open-bugs.md#seen-once-or-twice).
+On cae91a03, `lives.py` held on seven of the seeds 7101 to 7110. One failure was [a new bug](bugs/uncounted-outage-dated-back.md), and those of 7103 and 7106 were put down to [two wrong rules](bugs/checker-of-lives-had-wrong-rules.md).
 
-`local.py` has a race of its own: `unpark` fails if its tablet was killed before it made its folder. That ended one run of three.
+`local.py` had a race of its own: `unpark` failed if its tablet was killed before it made its folder. That ended one run of three. The copy of such a tablet now starts with no folder too.
 
 ## What the other testers found then
 
@@ -36,4 +36,4 @@ After each change, `doctor.py` and `order.py` still notice every falsified recor
 | `order.py`, `the clock's lead is told` | A write's least time is by the calendar at its open. Once that open has tried to sync, it is at most the true time less the nodes' 60 days of error. | The clock starts at the calendar and then only counts on, and a survey corrects it (protocol.md, `table/spans.rs`). | The lead must still cover every unsent write, within 5 s. After a survey the bound is looser, as the record doesn't say which node answered. |
 | `order.py`, `a retry changes nothing` | An incomplete tablet may refuse *other* content for an id that the cloud has. | A folder that is restored without `index/` knows of that record by its receipt. The 409 is true, and is what the complete tablet says. No document describes this case: it is the tester's judgement. | The record must still stand, and be from before that folder's last try to sync. The rule for a retry is unchanged. |
 
-An independent reader found the last two rules too wide, and they are not mended yet. The rule for a retry should accept only an add that was shared, in a region that the folder has had, after a sync that reached a node. The lead should go by the nodes' real errors, and be relaxed only after an answered survey.
+An independent reader found the last two rules too wide, and [they were narrowed](bugs/checker-of-lives-had-wrong-rules.md).

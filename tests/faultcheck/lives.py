@@ -165,9 +165,9 @@ class Cloud:
 
     def start(self, node):
         for _ in range(30):  # it may refuse to start while its store fails
-            if node.start(
-                "--store", self.live, FAKETIME=self.random.choice(("+0", "+0", "+60d", "-60d"))
-            ):
+            days = self.random.choice((0, 0, 60, -60))
+            self.history.write("node", node.name, offset=days * 86400)
+            if node.start("--store", self.live, FAKETIME=f"{days:+}d"):
                 return
             time.sleep(1)
         raise RuntimeError(f"{node.name} didn't start")

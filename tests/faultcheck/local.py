@@ -578,7 +578,8 @@ class Run:
         self.declare(
             copy := f"new{next(self.names)}", regions=["mid"], device=name, tried=tried, **settings
         )
-        shutil.copytree(self.disk / name, self.disk / copy)
+        if (self.disk / name).exists():  # it may have been killed before it made its folder
+            shutil.copytree(self.disk / name, self.disk / copy)
         return copy
 
     def damage(self, me):

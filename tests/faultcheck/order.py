@@ -13,7 +13,6 @@ from types import SimpleNamespace
 
 from model import INF, read
 
-NODES_ERROR_S = 60 * 86400
 CHECKS = {
     "an unsent write holds": (1, 2, 25, 42),
     "no beaten write returns": (7, 25, 78, 118, 119, 120, 121, 148),
@@ -48,12 +47,9 @@ class Life:
         )  # a folder is the times of the tablet's writes that it has
         self.regions, self.swapped = list(self.modes)[:1], -1
         self.firsts, self.cleared, self.overruled, self.is_alone = set(self.regions), {}, 0, True
-        self.offset, self.may_be_surveyed, self.heard, self.old_heard = (
-            0,
-            False,
-            -1,
-            -1,
-        )  # `heard` is the folder's last try to sync
+        self.offset, self.attempted = 0, None
+        # The regions and ids of the records whose receipts the folder may have.
+        self.receipts, self.old_receipts = set(), set()
         for self.at, self.step in enumerate(steps):
             if "st" in self.step and self.step["op"] not in ("sync", "add", "retry"):
                 where = [
@@ -90,13 +86,13 @@ class Life:
         self.is_alone &= fields["local"]
 
     def local(self, id_, uid, regions, **more):
-        # Its clock counts on from the calendar at the open, or after a survey from the true
-        # time, as far as the nodes know it.
-        more["date"] = (
-            self.step["date"]
-            - self.offset
-            + min(self.opened, -NODES_ERROR_S if self.may_be_surveyed else INF)
-        )
+        # Its clock counts on from the calendar at the open, or from what a survey has found.
+        error = self.opened
+        if self.attempted is not None:
+            clocks = min(self.calendars), *self.checker.slowest(self.attempted, self.step["t1"])
+            error = min(sorted(clocks)[1], INF if self.has_synced else self.opened)
+        true_date = self.step["date"] - self.offset
+        more |= {"date": true_date + error, "unsurveyed_date": true_date + self.opened}
         self.write(
             id_,
             uid,
@@ -118,13 +114,19 @@ class Life:
             w for w in self.writes if region in w.regions and w.id in (id_, None) and w.sent < INF
         ]
 
-    @staticmethod
-    def beats(x, w, region):
+    def beats(self, x, w, region):
         if x is w or region not in x.logged:
             return False
         if x.local and w.local:
             return w.at in x.knew or w.logged.get(region, INF) < x.at
-        return w.at < x.sent if x.local else w.logged.get(region, INF if w.local else w.at) < x.at
+        if x.local:
+            # The back office's write has the name's highest logged time, which may be another
+            # folder's later one.
+            return w.at < x.sent and not any(
+                o.local and x.at < o.at and o.sent < w.at and region in o.regions
+                for o in self.writes
+            )
+        return w.logged.get(region, INF if w.local else w.at) < x.at
 
     def standing(self, region, id_):
         """A held capture makes no version, so it ends no record, and no other folder hears of
@@ -138,13 +140,16 @@ class Life:
 
     def start(self, up, **_):
         self.hold("nothing valid is refused", up)
-        self.may_be_surveyed, self.opened = False, self.offset
+        self.opened, self.started, self.receipts_at_start = self.offset, self.at, set(self.receipts)
+        self.attempted, self.has_synced = None, False  # since when this open has tried to sync
 
     def calendar(self, offset, **_):
         self.offset = offset
+        if self.attempted is not None:
+            self.calendars.append(offset)
 
     def snapshot(self, **_):
-        self.old, self.old_heard = set(self.folder), self.heard
+        self.old, self.old_receipts = set(self.folder), set(self.receipts)
 
     def put_back(self, op, **_):
         self.folder, self.swapped, self.is_alone = (
@@ -152,7 +157,7 @@ class Life:
             self.at,
             False,
         )
-        self.heard = self.old_heard if op == "put_back" else -1
+        self.receipts = set(self.old_receipts) if op == "put_back" else set()
 
     erase = put_back
 
@@ -160,9 +165,8 @@ class Life:
         is_taken = any(row[1] == id for row in had) or (
             not complete and any(w.id == id and w.uid for w in self.mine())
         )
-        is_taken |= not complete and any(
-            w.uid and w.sent <= self.heard for r in self.modes for w in self.standing(r, id)
-        )  # its journal has the receipt
+        # Without its index, a folder answers by its receipts as it would by its records.
+        is_taken |= not complete and any(id_ == id for _, id_ in self.receipts)
         self.hold(
             "a retry changes nothing",
             st == 409
@@ -180,6 +184,7 @@ class Life:
 
     def delete(self, id, **_):
         self.local(id, None, list(self.modes))
+        self.receipts -= {(region, id) for region in self.modes}
 
     def reassign(self, regions, **_):
         self.regions, self.firsts = regions, self.firsts | {regions[0]}
@@ -215,11 +220,22 @@ class Life:
             w.undone, w.logged = w.undone or w.step["t0"] > backup[1], {}
 
     def attempt(self, **_):
-        self.may_be_surveyed, self.heard = True, self.at
+        if self.attempted is None:
+            self.attempted, self.calendars = self.step["t0"], [self.offset]
         for w in (w for w in self.mine() if w.sent == INF):
             w.sent, w.firsts = self.at, self.firsts
+        self.receipts |= {
+            (region, id_)
+            for region in self.regions
+            for id_ in {w.id for w in self.writes}
+            if any(w.uid and not w.held for w in self.standing(region, id_))
+        }
 
     def look(self, has, found, count, status, date, **_):
+        if not status["received_bytes"]:  # no node has answered this open
+            self.receipts &= self.receipts_at_start
+            for w in (w for w in self.mine() if w.at > self.started):
+                w.date = w.unsurveyed_date
         self.hold(
             "list, search and count agree", has == found and len(has) == count == status["count"]
         )
@@ -255,6 +271,12 @@ class Life:
         self.hold("a sync succeeds", is_done)
         if st != 200:
             return
+        self.has_synced = True
+        self.receipts = {
+            (region, id_)
+            for region, id_ in self.receipts | {(region, id_) for region, id_, _ in cloud}
+            if any(row[:2] == [region, id_] for row in has)
+        }
         new = [w for w in self.mine() if not w.logged]
         for w in new:  # a delete that went up before a move need not follow it
             w.logged = dict.fromkeys(w.regions if w.uid else w.firsts, self.at)
@@ -317,7 +339,7 @@ class Life:
                 w
                 for w in last
                 if any(w is one for one in new)
-                and w.at > self.swapped
+                and w.sent > self.swapped
                 and not w.held
                 and region in w.logged
             ):
@@ -333,6 +355,7 @@ class Life:
 class Checker:
     def __init__(self, history):
         self.checked, self.violations, self.lives = Counter(), defaultdict(list), defaultdict(list)
+        self.node_starts = [step for step in history if step["op"] == "node"]
         for step in sorted(history, key=lambda step: step["t1"]):
             step["op"] = op = "attempt" if step["op"] == "try" else step["op"]
             for name in (
@@ -364,6 +387,14 @@ class Checker:
         )
         for steps in self.lives.values():
             Life(self, steps)
+
+    def slowest(self, since, until):
+        """The lowest errors that the store's time and any node's calendar can have had then. The
+        former begins as the first node's calendar, and may have stood still ever since."""
+        starts = [step for step in self.node_starts if step["t1"] <= until]
+        running = {step["who"]: step["offset"] for step in starts if step["t1"] < since}
+        later = [step["offset"] for step in starts if step["t1"] >= since]
+        return starts[0]["offset"] - (until - starts[0]["t1"]), min([*running.values(), *later])
 
     def hold(self, check, holds, step, why=""):
         self.checked[check] += 1
@@ -402,6 +433,7 @@ def cases():
         lambda s: [uids.extend(uids[:1]) for uids in s["feeds"].values()],
     )
     yield "a retry changes nothing", "retry", lambda s: s.update(st=409)
+    yield "a retry changes nothing", "add", lambda s: s["complete"] or s.update(st=409)
     yield "list, search and count agree", "look", lambda s: s.update(count=s["count"] + 1)
     yield "promote takes no ended capture", "promote", lambda s: s.update(uid=1)
     yield "a lost write is counted", "sync", lambda s: s["status"].update(overruled_writes=1)

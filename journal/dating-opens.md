@@ -48,5 +48,5 @@ Release 0.3.0 chose the other way. [The open bug](bugs/open-calendars-that-leave
 
 ## What is left
 
-- Two live copies [may date one open differently](bugs/open-two-copies-date-one-open.md), if the first finds its calendar right and is cut off before it uploads. It adopts the other's date only at its next survey.
+- Two live copies [may date one open differently](bugs/open-two-copies-date-one-open.md), if the first finds its calendar right and is cut off before it uploads. It adopts the other's date [before its deletes are logged](bugs/two-copies-dated-one-open.md), but may download first.
 - A lift is not recorded. A backup from before one, of an earlier release's folder or across a lossy restore, still has those writes with their first times.

@@ -43,7 +43,10 @@ The same goes for a calendar that is only seconds behind, if the tablet has rebo
 
 **Tests,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.
 
-**An independent reader** couldn't refute the first two cases. The third stands only if the tablet has rebooted too, since its steady clock otherwise shows that there was no outage.
+**An independent reader** couldn't refute the first two cases. Against the third it noted that a tablet which has not rebooted can see, by its steady clock, that the store's time has missed no outage since it agreed with the node's.
+
+That was built, in the number that the folder already keeps, and `slow_tablet_believes_one_fast_node.py` passed. It was undone, since the tablet sees the same in a third history: the node and the store were both an hour slow, and the node has been set right.
+Its correction of another folder's capture was then dated an hour back and lost, which 0.3.0 gets right. Both histories have two wrong calendars. `a_slow_tablets_correction_wins_in_a_store_that_began_behind` failed with the change, and holds that case.
 
 ## A store that no calendar bears out
 

@@ -1,19 +1,12 @@
-# Two live copies of a folder date one open differently
+# A folder downloads before it hears of its copy's date
 
-**Found by** the author of [the dates](../dating-opens.md).
+**Found by** the author of [the fix for two copies](two-copies-dated-one-open.md), whose history this shares.
 
-**How it shows.** A folder is copied after an add, before its open's first sync. The original finds its calendar right, deletes the capture and makes that final, but all its uploads are cut.
-The copy syncs after a reboot, under a slow calendar, and dates the add later than the delete. The capture stays.
+**How it shows.** The original downloads the add that its copy has dated later, before its own delete gets through. It shows the deleted capture, and counts the delete as overruled. Its next upload mends the order, but not the count.
 
-**Cause.** Only a shift other than 0 is recorded, so the copy can't know that the open has its date.
+**Cause.** Only an upload or a survey asks for dates, and a poll doesn't.
 
-**Options.**
+**What was tried.** That fix ended the lasting loss, except for a date that is recorded within 5 s of the original's survey or beside its upload, past its 16 oldest opens, or where a node of 0.3.0 takes the upload.
+A poll that shows a higher time of the name could call for a survey. But so would every first upload whose reply is lost, which holds up downloads on poor links. That was not built.
 
-| Option | Outcome |
-| --- | --- |
-| Adopt the copy's date at the next survey | Built. It mends a delete that was not yet final. |
-| Record a shift of 0 too | It would end the bug. But every open that wrote offline then costs a request and an object, at the shift change. `the_cloud_keeps_a_date_only_for_writes_under_a_wrong_calendar` rules that out. |
-| Survey again before each upload until one has got through | On a link that lasts for one exchange, nothing would be uploaded. |
-| Record 0 only before a later write of that open becomes final | The best lead. It needs a flag in `Date`, as a shift of 0 only asks. It was not built. |
-
-**Test,** expected to fail: `a_copy_does_not_date_an_add_above_the_originals_final_delete`.
+**Test,** expected to fail: `an_add_that_a_copy_has_dated_later_stays_deleted_until_the_original_can_upload`.

@@ -35,6 +35,7 @@ pub struct UploadHead {
     #[n(5)]
     pub can_wait: bool,
     /// Dates to record, unless their opens have one. One with no shift only asks.
+    /// If any of these opens turns out to have a date, the frames are not logged, as it moves their times.
     #[n(6)]
     pub dates: Option<Vec<Date>>,
     /// The [`Standing::time_floor`] that the frames' times were settled under. If a restore has moved

@@ -115,7 +115,14 @@ async fn log_in_regions(
     (mut upload, refused): Checked,
 ) -> Answer<UploadReply> {
     let time_floor = access.control().history().map(|it| it.time_floor_of(&access.device));
-    if head.time_floor.is_some() && head.time_floor != time_floor {
+    let store = &chunk.cloud.context.store;
+    let mut asking =
+        head.dates.as_ref().map(|it| Box::pin(dates::exchange(store, &access.device, it)));
+    // Writes wait for the dates, and a survey doesn't.
+    let checked = OptionFuture::from(asking.take_if(|_| !upload.parts.is_empty())).await;
+    let checked = checked.transpose()?;
+    let is_redated = checked.iter().flatten().any(|&shift| shift != 0);
+    if is_redated || (head.time_floor.is_some() && head.time_floor != time_floor) {
         upload = Upload::of(&access.device);
     }
     let has_writes = !upload.parts.is_empty();
@@ -129,10 +136,8 @@ async fn log_in_regions(
         let call = WriterCall { control_slot: access.control_tip().slot, upload, asked };
         call.make(chunk.cloud, region, &chunk.request.headers).map(move |outcome| (region, outcome))
     });
-    let store = &chunk.cloud.context.store;
-    let shifts = head.dates.as_ref().map(|it| Box::pin(dates::exchange(store, &access.device, it)));
     let (outcomes, shifts) =
-        join(join_all(Vec::from_iter(calls)), OptionFuture::from(shifts)).await;
+        join(join_all(Vec::from_iter(calls)), OptionFuture::from(asking)).await;
 
     let is_spread = outcomes.len() > 1 && !chunk.frames.is_empty();
     let (mut reports, mut damaged_regions) = (BTreeMap::new(), Vec::new());
@@ -183,7 +188,7 @@ async fn log_in_regions(
         streams: head.questions.iter().enumerate().map(status).collect(),
         refused: left_out.or(refused),
         damaged_regions,
-        shifts: shifts.transpose()?,
+        shifts: shifts.transpose()?.or(checked),
         is_floor_used: is_floor_used.then_some(true),
         clues: head.dates.is_some().then(|| Clues {
             enrolled_ms: access.control().enrolled_ms(&access.device),

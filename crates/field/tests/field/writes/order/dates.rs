@@ -325,6 +325,25 @@ async fn a_correction_wins_though_a_slow_node_bears_out_a_store_that_lags() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_tablets_correction_wins_in_a_store_that_began_behind() {
+    let calendar = |right| Arc::new(Shifted(right, -3_600_000)) as _;
+    let mut site = Site::begun_under(calendar, "share", json!({"dim": 8})).await;
+    let tablet = reopen(site.tablet().await, -3900, false);
+    tablet.add([99]);
+    tablet.sync().await;
+    site.restart_node().await;
+    let other = with_calendar(new_image(&tablet), 0);
+    other.add([100]);
+    other.sync().await;
+    advance(MINUTE).await;
+    let tablet = reopen(tablet, -3900, false);
+    correct(&tablet, "100", 200);
+    advance(120 * MINUTE).await;
+    assert_eq!(tablet.sync().await.overruled_writes, 0);
+    assert_eq!(own(&tablet), set([99, 200]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead() {
     lose_a_tablet_in_a_store_that_is_ahead(false).await;
 }
@@ -500,27 +519,65 @@ async fn a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement(
     assert_eq!(own(&found), set([100]), "the lost tablet has won");
 }
 
-/// An open bug: the cloud has no record that the original left its open's times as they were.
+#[tokio::test(start_paused = true)]
+async fn a_copy_does_not_date_an_add_above_the_originals_final_delete() {
+    for (mode, corrects) in [("share", false), ("share", true), ("hold", false), ("hold", true)] {
+        for (surveys_first, restarts) in [(true, false), (false, false), (false, true)] {
+            let site = Site::new(mode).await;
+            let (mut tablet, copy) = copied_with_an_add_that_cannot_be_sent(&site).await;
+            if surveys_first {
+                tablet.try_sync(MINUTE).await.unwrap_err();
+            }
+            if restarts {
+                tablet = with_calendar(tablet, 0);
+            }
+            tablet.engine.delete(&["t/100"]).unwrap();
+            if corrects {
+                tablet.try_add("100", 200).unwrap();
+            }
+            tablet.try_sync(MINUTE).await.unwrap_err();
+            advance(20 * MINUTE).await;
+            tablet.link.heal();
+            reopen(copy, -600, true).sync().await;
+
+            let case = format!("{mode}, {corrects}, {surveys_first}, {restarts}");
+            tablet.sync().await;
+            assert_eq!(own(&tablet), set(corrects.then_some(200)), "{case}");
+            assert_eq!(site.feed("r").await.len(), 1 + usize::from(corrects), "{case}");
+        }
+    }
+}
+
+/// An open bug: the original judges a download's receipts before it has heard of the copy's date.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deleted capture is back")]
-async fn a_copy_does_not_date_an_add_above_the_originals_final_delete() {
+async fn an_add_that_a_copy_has_dated_later_stays_deleted_until_the_original_can_upload() {
     let site = Site::new("share").await;
-    let tablet = site.tablet().await;
-    tablet.add([100]);
-    let copy = tablet.copy(1);
-    tablet.link.intercept(|request| match carries_writes(request) {
-        true => Delivery::RequestCut(0),
-        false => Delivery::Passes,
-    });
-    tablet.try_sync(MINUTE).await.unwrap_err();
+    let (tablet, copy) = copied_with_an_add_that_cannot_be_sent(&site).await;
     tablet.engine.delete(&["t/100"]).unwrap();
     tablet.try_sync(MINUTE).await.unwrap_err();
     advance(20 * MINUTE).await;
     tablet.link.heal();
     reopen(copy, -600, true).sync().await;
 
-    tablet.sync().await;
+    cut_writes(&tablet);
+    tablet.try_sync(MINUTE).await.unwrap_err();
     assert!(own(&tablet).is_empty(), "the deleted capture is back");
+}
+
+async fn copied_with_an_add_that_cannot_be_sent(site: &Site) -> (Tablet, Tablet) {
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let copy = tablet.copy(1);
+    cut_writes(&tablet);
+    (tablet, copy)
+}
+
+fn cut_writes(tablet: &Tablet) {
+    tablet.link.intercept(|request| match carries_writes(request) {
+        true => Delivery::RequestCut(0),
+        false => Delivery::Passes,
+    });
 }
 
 #[tokio::test(start_paused = true)]

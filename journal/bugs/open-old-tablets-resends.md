@@ -20,4 +20,14 @@
 
 The operator avoids the first two by repeating those writes and settings after the restore, before letting tablets in. A patch must be repeated once the tablet has synced.
 
-**An independent reader** refuted the first row for 0.3.0, where the witness names a slot no later than the snapshot's write. The cloud could store that bound at the survey, as it stores dates. That is not built. The rest stands.
+**An independent reader** objected to the first row for 0.3.0, whose witness names a slot of the lost history. The cloud could note at the survey that its own slots from there on are the snapshot's.
+
+That was built, with the bound kept in the node's memory, and played with a tablet of 0.3.0. A snapshot deleted two ids: one of a lost capture, and one that the tablet corrected offline afterwards.
+
+| Slots that the lost history had past the snapshot | The lost capture | The later correction |
+| --- | --- | --- |
+| Any, without the bound | comes back | stays |
+| One | stays deleted | **is confirmed and deleted, and no loss is counted** |
+| Three | comes back, as the witness is past the delete | stays |
+
+The bound says which slots are the snapshot's, but not which of the tablet's writes came before them. It mends only some histories, and in those it loses a capture that stays today, so it was taken out.

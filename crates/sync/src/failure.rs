@@ -10,8 +10,9 @@ use http::StatusCode;
 
 use crate::{Error, LocalError};
 
-/// The kind of a transport's error if the device has refused the other side's certificate.
-pub const REFUSED_CERTIFICATE: io::ErrorKind = io::ErrorKind::InvalidData;
+/// The kind of a transport's error if the other side has answered, but TLS could not begin: its
+/// certificate is wrong, or it speaks something else, as a login page does.
+pub const REFUSED_HANDSHAKE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 /// The outcome of one attempt.
 pub type Attempt<T> = Result<T, Failure>;
@@ -54,6 +55,8 @@ impl Failure {
     /// A dead link and a fault of the device's own have none, as another try costs next to nothing.
     pub fn costly_symptom(&self) -> Option<Symptom> {
         let reply = match self {
+            // A gateway may name each request in its refusal.
+            Failure::Status { status, .. } if self.is_refusal() => Some((*status, None)),
             Failure::Status { status, message, .. } => Some((*status, message.clone())),
             Failure::Cut(_) | Failure::Stalled | Failure::Local(_) if !self.is_refusal() => {
                 return None;
@@ -91,7 +94,7 @@ impl Failure {
     /// Whether one side has turned the other down, which only an operator is likely to change.
     pub fn is_refusal(&self) -> bool {
         match self {
-            Failure::Cut(error) => error.kind() == REFUSED_CERTIFICATE,
+            Failure::Cut(error) => error.kind() == REFUSED_HANDSHAKE,
             Failure::Status { status, .. } => {
                 status.is_client_error()
                     && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS]

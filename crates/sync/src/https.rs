@@ -21,7 +21,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
-use crate::failure::REFUSED_CERTIFICATE;
+use crate::failure::REFUSED_HANDSHAKE;
 use crate::{Body, Error, Transport, UploadPieces};
 use sessions::{Chains, Sessions};
 
@@ -110,22 +110,23 @@ fn tls_config(verifier: Verifier, clock: Arc<dyn TimeProvider>) -> ClientConfig 
 
 /// An error with its causes, since the last of them is the one that says something.
 fn cut(error: reqwest::Error) -> io::Error {
+    let is_connecting = error.is_connect();
     let error: &(dyn std::error::Error + 'static) = &error.without_url();
     let chain = std::iter::successors(Some(error), |error| error.source());
     let message = chain.clone().map(ToString::to_string).collect::<Vec<_>>().join(": ");
-    let kind = if chain.clone().any(refuses_certificate) {
-        REFUSED_CERTIFICATE
+    let kind = if is_connecting && chain.clone().any(is_from_tls) {
+        REFUSED_HANDSHAKE
     } else {
         io::ErrorKind::Other
     };
     io::Error::new(kind, message)
 }
 
-fn refuses_certificate(error: &(dyn std::error::Error + 'static)) -> bool {
+fn is_from_tls(error: &(dyn std::error::Error + 'static)) -> bool {
     // The source of an `io::Error` skips the error that it wraps.
     match error.downcast_ref::<io::Error>().and_then(io::Error::get_ref) {
-        Some(wrapped) => refuses_certificate(wrapped),
-        None => matches!(error.downcast_ref(), Some(rustls::Error::InvalidCertificate(_))),
+        Some(wrapped) => is_from_tls(wrapped),
+        None => error.is::<rustls::Error>(),
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cellsync_host::Host;
 use cellsync_protocol::Token;
 use futures::FutureExt;
-use futures::future::select_all;
+use futures::future::{join, select_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -291,10 +291,10 @@ impl<T: Tablet> Syncer<T> {
                     if failure.is_after_progress(self.traffic().received - received) {
                         backoff.note_turn(false);
                     }
-                    let Some(symptom) =
-                        failure.costly_symptom().filter(|_| backoff.keeps_failing())
-                    else {
-                        self.pause(sleep(backoff.after(&self.host, &failure))).await;
+                    let symptom = failure.costly_symptom().filter(|_| backoff.keeps_failing());
+                    let own_pause = sleep(backoff.after(&self.host, &failure));
+                    let Some(symptom) = symptom else {
+                        self.pause(own_pause).await;
                         continue;
                     };
                     let shared = shared_backoff.insert(self.shared_backoffs.lock().join(symptom));
@@ -302,7 +302,8 @@ impl<T: Tablet> Syncer<T> {
                         let mut turn = shared.lock().await;
                         sleep(turn.after(&self.host, &failure)).await;
                     };
-                    self.pause(in_turn).await;
+                    // A new symptom's backoff starts afresh, so the region's own goes on growing.
+                    self.pause(join(own_pause, in_turn).map(drop)).await;
                 }
             }
         }

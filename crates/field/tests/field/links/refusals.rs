@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -20,6 +20,17 @@ async fn cost_of_a_day(tablet: &Tablet) -> u64 {
     let before = cost();
     sleep(DAY).await;
     cost() - before
+}
+
+/// Refuses with 401 and 403 by turns, and names each request in the message.
+fn refuse_in_turn(tablet: &Tablet) {
+    let mut number = 0u32;
+    tablet.link.intercept(move |_| {
+        number += 1;
+        let body = json!({"error": {"code": "denied", "message": format!("request {number}")}});
+        let status = [401, 403][number as usize % 2];
+        Delivery::Answered(reply(status, &[], body.to_string().leak()))
+    });
 }
 
 async fn with_a_backlog(site: &Site) -> Tablet {
@@ -42,7 +53,7 @@ async fn a_revoked_tablet_uses_under_ten_megabytes_a_day() {
 #[tokio::test(start_paused = true)]
 async fn a_lasting_refusal_costs_under_ten_megabytes_a_day_however_many_regions_and_urls() {
     for count in [1, 8] {
-        for refusal in ["certificate", "token", "gateway", "login page"] {
+        for refusal in ["certificate", "token", "gateway", "gateways that differ", "login page"] {
             let site = Site::with_dim("hold", 384).await;
             let names = Vec::from_iter((1..count).map(|number| format!("r{number}")));
             for name in &names {
@@ -57,6 +68,7 @@ async fn a_lasting_refusal_costs_under_ten_megabytes_a_day_however_many_regions_
                 "certificate" => tablet.link.intercept(|_| Delivery::CertificateRefused),
                 "token" => drop(site.call("DELETE", "devices/t", Value::Null).await),
                 "gateway" => tablet.link.intercept(|_| Delivery::Answered(reply(403, &[], "No"))),
+                "gateways that differ" => refuse_in_turn(&tablet),
                 _ => tablet.link.intercept(|_| Delivery::Answered(reply(200, &[], "Log in"))),
             }
             tablet.run_in_background();

@@ -213,7 +213,7 @@ paths:
                 cursor:
                   type: string
                   description: >-
-                    How far the feed has been read. A later capture with one of the ids is skipped. Without it, so is
+                    How far the feed has been read. Each id means its last capture before that. Without it, the call skips
                     any id that has more than one capture in the feed.
             example: {ids: [tablet-1/photo-17]}
       responses:

@@ -14,6 +14,7 @@ use crate::rig::vector;
 #[derive(Clone, Copy, Default)]
 struct Id {
     highest_held: u64,
+    last_held: u64,
     /// Of the device's deletes, which no rollback undoes.
     own_tombstone: u64,
     /// Of the back office's write that is in force, with its record's payload unless it is a delete.
@@ -45,7 +46,7 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
         let mut times = Vec::from_iter(1..=400);
         times.chunks_mut(40).for_each(|some| some.shuffle(&mut random));
         let (mut ids, mut highest, mut promoted) = ([Id::default(); 5], 0, 0);
-        let mut versions = BTreeMap::new();
+        let (mut versions, mut cursors) = (BTreeMap::new(), BTreeMap::new());
         for time in times {
             let key = random.random_range(0..ids.len());
             let (name, state, clouds) = (format!("t/{key}"), &mut ids[key], 2 * highest + 1);
@@ -54,6 +55,10 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
                     device.upload(&node, &[home((1, time), &[add(&key.to_string(), time)])]).await;
                     (state.highest_held, highest) =
                         (state.highest_held.max(2 * time), highest.max(time));
+                    state.last_held = 2 * time;
+                    let mut page =
+                        node.ok("GET /v1/regions/north/captures?skip=1000", Value::Null).await;
+                    cursors.insert(2 * time, page["next"].take());
                 }
                 8 | 9 => {
                     device
@@ -86,7 +91,13 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
                 _ => {
                     let is_live =
                         state.highest_held > state.own_tombstone.max(state.by_back_office.0);
-                    let answer = node.promote_newest([&name]).await;
+                    let mut answer = node.promote_newest([&name]).await;
+                    // That cursor means the last add, so the highest needs the cursor of its own page.
+                    if state.last_held != state.highest_held {
+                        assert_eq!(answer["skipped"], json!([name]), "at the time {time}");
+                        let asked = json!({"ids": [name], "cursor": cursors[&state.highest_held]});
+                        answer = node.ok("POST /v1/regions/north/promote", asked).await;
+                    }
                     assert_eq!(answer["promoted"] == json!([name]), is_live, "at the time {time}");
                     if is_live {
                         state.by_back_office = (state.highest_held, Some(state.highest_held / 2));

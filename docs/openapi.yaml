@@ -522,7 +522,13 @@ paths:
           description: Whether the tablet will be ordered to erase its records.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [wipe], properties: {wipe: {type: boolean}}}
+              schema:
+                type: object
+                additionalProperties: false
+                required: [wipe]
+                properties:
+                  wipe: {type: boolean}
+                  warning: {type: string, description: "Only for a wipe that changes nothing after a restore that may have lost tokens."}
         default: {$ref: "#/components/responses/Error"}
   /v1/keys:
     post:

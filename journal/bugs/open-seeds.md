@@ -20,9 +20,14 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 | 868 | The first copy of a `PUT` of a device got the 409 "first sent too long ago". | Not fixed. Probably the control log was collected past the request's place while it waited. |
 | 175 | A list failed with "the list can't end". | It didn't repeat on three old commits. |
 
+## Seeds 400,000 to about 410,000, in 0.4.0
+
+Six failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [four were faults of checks](simulator-excuses.md), one of which had just been made too strict.
+Seed 409551 is not traced to its cause. The seeds of the tables below all pass now, which shows only that they play differently.
+
 ## Seeds 4,100,000 to 4,111,999, on 4d097d88
 
-Eight of the 12,000 failed. Two of those have been fixed, and are left out.
+Eight of the 12,000 failed. Three of those have been dealt with, and are left out.
 
 | Seed | What is seen | Cause | Fault of | How sure |
 | --- | --- | --- | --- | --- |
@@ -31,7 +36,6 @@ Eight of the 12,000 failed. Two of those have been fixed, and are left out.
 | 4105550 | A delete under a flat calendar loses to another copy's add. | Probably as in 4109842. The trace doesn't show the restarts that this needs. | product | a guess |
 | 4102494 | Six shared captures leave the feed within 2 s, before anyone has read them. The run's retention is under 10 s. | A node that had just restarted logged them. Its copy of the store's time was probably seconds behind that of the node that collected them. Real retention is days. | product, by seconds | The trace shows them collected. The lag is inferred. |
 | 4103313 | A filtered search finds a capture that the plain search before it lacked. | The tablet's reads were failing, and then a later read succeeded. The check probably demands that the second answer be incomplete too. | model | likely |
-| 4110019 | An answer that says `complete: false` has the back office's record, which the tablet's add had replaced. | The tablet's only log file was unreadable. The model excuses the missing add, but not the older record. | model | likely |
 
 ## Seeds 5,000,000 to 5,019,999, on 51ead0e0
 

@@ -72,7 +72,9 @@ The workload of 0.3.0 accepted no `Conflict` at all for the back office's record
 A retry would then be fed twice and undo the back office's correction, which is [a bug that was fixed](key-of-an-unreadable-record.md). `the_back_offices_record_keeps_its_key_on_a_tablet_that_has_lost_its_index` holds the tablet to the refusal, and to a free key once the record is deleted.
 With no excuse at all in the races, seed 402786 failed: another copy had deleted the capture, and this one had yet to download that region again.
 
-Two checks were wrong.
+Four checks were wrong.
 
 - Seed 401417: a list failed on a record in a bad sector, which is excused. But the tablet had also opened with an unreadable log, and that rule was tried first.
 - Seed 403879: a rollback didn't give a held capture back to a full tablet, which had dropped the original a retention after its delete. It can't wait for news there, as the news may need that very space.
+- Seed 406470: damage had destroyed the back office's record in a replica, and the workload took its key for free. The tablet had the receipt, and rightly refused other content.
+- Seed 4110019, and 520732 with frequent failing reads: a tablet opened with an add whose only trace was in an unreadable file. Its incomplete answer had the named version's record of that id, which it couldn't know to hide. Its deletes must still hold.

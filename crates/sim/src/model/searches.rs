@@ -23,7 +23,7 @@ impl Model {
         let ids: BTreeSet<String> = self.writes.keys().chain(seen.keys()).cloned().collect();
         for id in ids.difference(excused) {
             let seen = seen.get(id).copied();
-            let visible = self.visible(id, viewer, seen);
+            let visible = self.visible(id, viewer, seen, &BTreeSet::new());
             let applied = self.explanations(&visible, viewer, version..=version, seen);
             let (Some(&fewest), Some(&most)) = (applied.first(), applied.last()) else {
                 return Err(self.impossible(id, seen, version));
@@ -44,15 +44,17 @@ impl Model {
     }
 
     /// Checks a search that may lack records. It still shows nothing that `acknowledged` ended.
+    /// A capture whose very key may be `unread` hides no record until a version has it.
     pub fn saw_some(
         &self,
         tablet: &str,
         acknowledged: u64,
         seen: &BTreeMap<String, Tag>,
         excused: &BTreeSet<String>,
+        unread: &BTreeSet<Tag>,
     ) -> Result<()> {
         for (id, &tag) in seen.iter().filter(|(id, _)| !excused.contains(*id)) {
-            let visible = self.visible(id, Some(tablet), Some(tag));
+            let visible = self.visible(id, Some(tablet), Some(tag), unread);
             if self.explanations(&visible, Some(tablet), acknowledged..=NEVER, Some(tag)).is_empty()
             {
                 return Err(self.impossible(id, Some(tag), acknowledged));
@@ -90,6 +92,7 @@ impl Model {
         id: &str,
         viewer: Option<&str>,
         seen: Option<Tag>,
+        unread: &BTreeSet<Tag>,
     ) -> (Option<Tag>, Vec<Write>) {
         let (mut certain, mut later) = (None, Vec::new());
         for &(batch, tag) in self.writes.get(id).into_iter().flatten() {
@@ -100,7 +103,8 @@ impl Model {
                 saved => saved == Saved::Yes,
             };
             let tag = self.uncovered_by(batch, id).iter().find(is_back).map_or(tag, |held| held.1);
-            match outcome.saved_on(viewer) {
+            let is_unread = tag != seen && tag.is_some_and(|tag| unread.contains(&tag));
+            match outcome.saved_on(viewer.filter(|_| !is_unread)) {
                 Saved::Yes => (certain, later) = (tag, Vec::new()),
                 Saved::No if outcome.mode == Mode::Holds => {}
                 _ => later.push((batch, tag)),

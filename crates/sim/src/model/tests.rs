@@ -42,6 +42,24 @@ fn a_held_capture_shows_on_its_tablet_alone_until_its_delete() {
     model.answered(delete, 7).unwrap();
     model.saw_all(Some("t"), 6, &capture, &NONE).unwrap();
     assert!(model.saw_all(Some("t"), 7, &capture, &NONE).is_err());
-    assert!(model.saw_some("t", 7, &capture, &NONE).is_err());
+    assert!(model.saw_some("t", 7, &capture, &NONE, &[].into()).is_err());
     assert!(model.covers(model.sent(), 6).is_err());
+}
+
+#[test]
+fn an_unread_capture_hides_the_record_before_it_only_once_a_version_has_it() {
+    let mut model = Model::default();
+    let upsert = admin(&mut model, &[("t/a", Some(1)), ("t/b", Some(2))]);
+    model.answered(upsert, 1).unwrap();
+    model.tablet_writes("t", "t/a", Some(3), Saved::Yes);
+    model.tablet_writes("t", "t/b", None, Saved::Yes);
+    model.tablet_writes("t", "t/b", Some(4), Saved::Yes);
+    let (older, unread) = (hits(&[("t/a", 1)]), [3, 4].into());
+    model.saw_some("t", 1, &older, &NONE, &unread).unwrap();
+    assert!(model.saw_some("t", 1, &older, &NONE, &[].into()).is_err());
+    assert!(model.saw_some("t", 1, &hits(&[("t/b", 2)]), &NONE, &unread).is_err());
+
+    model.drained("t");
+    model.covers(model.sent(), 2).unwrap();
+    assert!(model.saw_some("t", 2, &older, &NONE, &unread).is_err());
 }

@@ -54,6 +54,8 @@ pub(crate) struct Tablet {
     damaged_indexes: BTreeSet<PathBuf>,
     /// Whether a fault that has really struck them since may have hit a record.
     has_damaged_records: bool,
+    /// A check has met such damage, and no answer has been complete since.
+    has_lost_records: bool,
     /// The files of records that have had a bad sector. Each open meets that again, until a change
     /// of the index has given the file up.
     bad_record_files: BTreeSet<PathBuf>,
@@ -134,6 +136,7 @@ impl Tablet {
             acknowledged: BTreeMap::new(),
             damaged_indexes: BTreeSet::new(),
             has_damaged_records: false,
+            has_lost_records: false,
             bad_record_files: BTreeSet::new(),
             log_damage: None,
             outage: None,

@@ -180,16 +180,19 @@ impl Tablet {
     }
 
     /// Whether receipts may keep a key for the back office's record, which the replica lacks. That
-    /// takes a region with no version, that record's receipt, and that the tablet has never applied its end.
+    /// takes a region with no version or with destroyed records, that record's receipt, and that the
+    /// tablet has never applied its end.
     fn may_have_only_receipt(&self, engine: &Engine, home: &str, id: &str) -> bool {
         let model = self.world.model(home);
         let acknowledged = self.acknowledged.get(home).copied().unwrap_or_default();
         let may_stand = |tag| {
             let record = [(id.into(), tag)].into();
             self.observer.has_had_receipt(tag)
-                && model.saw_some(&self.name, acknowledged, &record, &[].into()).is_ok()
+                && model.saw_some(&self.name, acknowledged, &record, &[].into(), &[].into()).is_ok()
         };
-        !engine.status().versions.contains_key(home)
+        let status = engine.status();
+        let has_lost_records = !status.complete && self.has_lost_records;
+        (has_lost_records || !status.versions.contains_key(home))
             && model.has_only_admin_writes(id)
             && model.tags_of(id).into_iter().any(may_stand)
     }
@@ -286,7 +289,7 @@ impl Tablet {
         self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
         if !matches!(self.outage, Some(Outage::LooseContact)) {
             self.damaged_indexes.clear();
-            self.has_damaged_records = false;
+            self.has_lost_records |= std::mem::take(&mut self.has_damaged_records);
         }
         self.may_miss_log = self.has_unreadable_log();
         self.missed.retain(|_| self.may_miss_log);

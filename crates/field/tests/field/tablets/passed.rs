@@ -488,7 +488,11 @@ async fn a_delete_that_a_backup_owes_ends_no_later_capture_once_the_log_has_expi
 
 /// Whether the cloud has this capture as the record or the held capture of `t/100`.
 async fn has_capture(site: &Site, number: u64) -> bool {
-    crate::writes::promote_newest(site, "r", json!(["t/100"])).await;
+    // A cursor means an id's last capture before it, so this takes the one just after `number`.
+    let passed = site.feed("r").await.iter().rposition(|&it| it == number).map_or(0, |at| at + 1);
+    let page =
+        site.call("GET", &format!("regions/r/captures?limit={}", passed.max(1)), Value::Null).await;
+    site.call("POST", "regions/r/promote", json!({"ids": ["t/100"], "cursor": page["next"]})).await;
     site.call("GET", "regions/r/records/t%2F100", Value::Null).await["payload"] == number
 }
 

@@ -127,6 +127,7 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
         // As in `TX12,11kV`, but not in `3x25,4mm`.
         let follows_code =
             letters > 0 && letters + digits >= 3 && !before_letters.ends_with(is_digit);
+        let follows_word = || lead.trim_end_matches([' ', ':', '/']).ends_with(is_letter);
         let may_part = match (point, digits, decimals) {
             _ if whole == "0" => continue,
             // As in `230,400V` and `7613,8`.
@@ -136,6 +137,8 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
             // As in `TX12,110kV`, but not in `USD1,500`.
             (",", _, 3) => (follows_code || ends_code) && rest.starts_with(is_letter),
             (",", ..) if follows_code => true,
+            // As in `IEC 60076.1`, but not in `weighs 1250.5 kg`.
+            (".", 4.., _) if follows_word() && may_be_list(lead, numbers, rest) => true,
             _ => ends_code || is_in_file_name,
         };
         parting.extend(may_part.then_some(at));

@@ -472,6 +472,10 @@ fn a_point_or_comma_that_may_be_no_decimal_one_is_read_both_ways() {
         assert_matches(note, &["7613"], &[]);
     }
     assert_matches("poles 98,101 and 12,13", &["98", "101", "98101", "12", "13", "12.13"], &[]);
+    for note in ["replaced ARR 7613.2", "ARR:7613.2 is cracked", "ARR/7613.2 leans"] {
+        assert_matches(note, &["ARR-7613", "ARR 7613", "7613.2"], &["7613.3"]);
+    }
+    assert_matches("weighs 1250.5 kg", &["1250.5"], &["1250", "5 kg"]);
     assert_matches("TX12,11kV", &["TX12", "11kV"], &[]);
     assert_matches("13,800 V on 3x25,40mm", &["13800V", "25.40mm"], &["800", "13", "40mm", "3x25"]);
     assert_matches("TX-12.1 17424-580.2", &["TX-12", "17424-580"], &["TX-121"]);

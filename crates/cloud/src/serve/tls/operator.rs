@@ -10,6 +10,7 @@ use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::time::{Instant, sleep};
+use x509_parser::extensions::GeneralName;
 use x509_parser::time::ASN1Time;
 
 use super::{server_config, unusable};
@@ -81,14 +82,16 @@ fn checked_config(
     let (_, certificate) = x509_parser::parse_x509_certificate(&der).map_err(unusable)?;
     let expiry = certificate.validity().not_after;
     let usage = certificate.extended_key_usage().map_err(unusable)?;
+    let names = certificate.subject_alternative_name().map_err(unusable)?;
+    let is_host = |name: &_| matches!(name, GeneralName::DNSName(_) | GeneralName::IPAddress(_));
     let fault = if expiry.timestamp() < now_s() {
         format!("expired on {expiry}, by this machine's clock")
     } else if certificate.is_ca() {
         "is an authority's. Put the node's own first in the file, or if `openssl req -x509` made \
          it, add `-addext basicConstraints=critical,CA:FALSE`"
             .into()
-    } else if certificate.subject_alternative_name().map_err(unusable)?.is_none() {
-        "names no host: it needs a subjectAltName".into()
+    } else if !names.is_some_and(|names| names.value.general_names.iter().any(is_host)) {
+        "names no host: it needs a subjectAltName with a DNS name or an IP address".into()
     } else if usage.is_some_and(|usage| !usage.value.server_auth) {
         "is not for a server: its extendedKeyUsage lacks serverAuth".into()
     } else {

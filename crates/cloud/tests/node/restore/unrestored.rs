@@ -246,3 +246,13 @@ async fn a_misdated_wipe_in_a_backup_past_the_logs_retention_spares_a_later_toke
     assert!(!crate::devices::is_ordered_to_wipe(&heir, &restored).await, "the heir is wiped");
     heir.poll(&restored, &Poll::default()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_makes_no_bundle_until_its_restore() {
+    let (lost, _, _, copy) = backed_up(Tuning::default()).await;
+    let node = copy.start_idle().await;
+    let status = async || node.send_bytes("GET /v1/regions/north/bundle", ()).await.status();
+    assert_eq!(status().await, 503);
+    restore(&node, &lost, false).await.unwrap();
+    assert_eq!(status().await, 200);
+}

@@ -274,3 +274,22 @@ async fn a_store_that_has_gone_back_by_one_retrain_takes_no_epoch_from_a_backup(
     snapshot.start_idle().await.node.back_up(backup.objects.clone()).await.unwrap_err();
     assert!(derived().await == before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_update_names_the_lost_floor_that_its_backup_can_put_back() {
+    let (sound, _) = stopped_cloud(400).await;
+    let nightly = sound.backup_by_command(&sound.backup().start_idle().await).await;
+    for log in ["regions/north", EDITIONS] {
+        let (live, nightly) = (sound.backup(), nightly.backup());
+        let name = from_end(&live, &format!("{log}/floors"), 0).await;
+        harm(&live, &name, Harm::Loss).await;
+        let node = live.start_idle().await;
+        let refusal = node.node.back_up(nightly.objects.clone()).await.unwrap_err().to_string();
+        assert!(refusal.contains(&name), "{refusal}");
+
+        let floor = nightly.stored("").await[&name].clone();
+        live.objects.put(&name.into(), floor.into()).await.unwrap();
+        node.node.back_up(nightly.objects.clone()).await.unwrap();
+        assert_eq!(faults(&live).await, json!([]));
+    }
+}

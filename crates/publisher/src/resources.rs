@@ -308,13 +308,25 @@ impl Publication {
 
     /// Every record of the newest version as it was given, oldest first, a few megabytes at a time.
     pub fn export(self: Arc<Self>) -> BoxStream<'static, Result<Vec<RawRecord>>> {
-        let next = |(this, begun): (Arc<Self>, Option<(Latest, Scan)>)| async move {
+        self.export_covering(0)
+    }
+
+    /// The same, but it fails if the store has lost the edition of a `version` that was published.
+    pub fn export_covering(
+        self: Arc<Self>,
+        version: u64,
+    ) -> BoxStream<'static, Result<Vec<RawRecord>>> {
+        let next = move |(this, begun): (Arc<Self>, Option<(Latest, Scan)>)| async move {
             let (snapshot, scan) = match begun {
                 Some(begun) => begun,
                 None => {
                     // As text they take three times as much.
                     let bytes = this.shared.tuning.blob_bytes / 4;
                     let snapshot = this.refresh().await?;
+                    if snapshot.manifest.version < version {
+                        let cause = format!("version {version} has to be published again");
+                        return Err(Error::Unavailable(cause));
+                    }
                     (snapshot.clone(), snapshot.trees.originals.scan(0, bytes))
                 }
             };

@@ -10,12 +10,22 @@ impl Region {
     /// Refuses a `version`, up to `head`'s, that a restore has jumped over, or that is from before
     /// the region was last deleted. Of the slots that have been collected it knows nothing.
     pub async fn check_version(&self, head: &Head, version: u64) -> Result<()> {
+        self.check_version_after(head.state.deleted_slot, head, version).await
+    }
+
+    /// The same as if the region's last deletion were in `deleted_slot`, or with 0 if there were none.
+    async fn check_version_after(
+        &self,
+        deleted_slot: u64,
+        head: &Head,
+        version: u64,
+    ) -> Result<()> {
         if version >= head.state.version {
             return Ok(());
         }
         let low = self.slot_leaving(head, version).await?;
         let entry = &self.log.read(low, low).await?[0].entry;
-        if low <= head.state.deleted_slot {
+        if low <= deleted_slot {
             return Err(Error::Gone(format!("version {version} went when the region was deleted")));
         }
         let reached = entry.ops.iter().fold(entry.version, |before, op| match before < version {
@@ -38,7 +48,8 @@ impl Region {
             if !(floor..=head.slot).contains(&position.slot) {
                 return Ok(false);
             }
-            self.check_version(&head, version).await?;
+            // A version from before a deletion is of this log all the same.
+            self.check_version_after(0, &head, version).await?;
             let (first, last) = (self.slot(floor).await?, self.slot(position.slot).await?);
             let after = |before, op: &Op| op.version_after(before);
             let reached = last.entry.ops.iter().fold(last.entry.version, after);

@@ -53,13 +53,13 @@ pub(super) async fn export(
     let lines = match existing(&cloud, access.control(), &region)? {
         None => stream::empty().boxed(),
         Some(served) => {
-            caught_up(&served, &region).await?;
+            let version = caught_up(&served, &region).await?.manifest.version;
             let host = cloud.context.host.clone();
             let lines = move |records| {
                 let host = host.clone();
                 async move { host.offload(|| json_lines(records)).await }
             };
-            served.publication.clone().export().and_then(lines).boxed()
+            served.publication.clone().export_covering(version).and_then(lines).boxed()
         }
     };
     Ok(([(CONTENT_TYPE, EXPORT_TYPE)], send(&cloud, &headers, lines)?).into_response())
@@ -101,6 +101,10 @@ pub(super) async fn bundle(
     }
     let empty = || ApiError::conflict("the collection has no records yet");
     let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
+    // A backup may publish versions that the live cloud never has.
+    if cloud.is_unrestored().await? {
+        return Err(Error::unrestored().into());
+    }
     // A closed cloud's newest versions may never be stored.
     cloud.check_open().await?;
     let newest = caught_up(&served, &region).await?.manifest;

@@ -67,8 +67,15 @@ impl Copier<'_> {
                 is_same => is_same?,
             };
         let floor = with_retries(|| floor.read()).await?;
-        if !(has_last || last < floor) || !self.has_copys_floor(floors).await? {
+        if !(has_last || last < floor) {
             return Err(other_store());
+        }
+        if !self.has_copys_floor(floors).await? {
+            let lacked = floors.only_copied().last().filter(|_| has_last);
+            return Err(lacked.map_or_else(other_store, |path| {
+                let advice = "But if the store has only lost";
+                Error::Conflict(format!("{}. {advice} {path}, copy that into it", other_store()))
+            }));
         }
 
         let mut is_whole = self.checkpoints(log, floor).await?;

@@ -1,0 +1,61 @@
+"""Lost objects can't be put back after a revocation, though only nodes of this release have run.
+
+A snapshot from before the upgrade has the heartbeat of a node of 0.3.0. For its first seconds a new
+node takes that for a live one, and so logs a closed cloud's revocation under a lost slot's name.
+With the lost objects back, the control log's chain is broken and no node starts. Needs
+CELLSYNC_0_3_0_BIN. A machine too slow to revoke within those seconds exits 0.
+
+Right: with no node of an earlier release on the closed store, putting the objects back opens it
+(docs/operations.md). CONTROL=1 takes the snapshot under this release.
+"""
+
+import os
+import shutil
+
+from boots import close
+from bucket import node_on, staged, vectors
+from rig import binary, status_of
+
+
+def main(rig, _):
+    store, snapshot, later = rig.dir / "live", rig.dir / "snapshot", rig.dir / "later"
+    node = node_on(rig, store)
+    node.upsert("r", ["a"], vectors(1))
+    rig.cli("enroll", "lost", "--region", "r")
+    witness = rig.tablet("witness", node.url)
+    close(node)
+    node.args[0] = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_3_0_BIN"]
+    node.start()
+    other = node_on(rig, store)
+    node.kill()
+    other.kill()
+    shutil.copytree(store, snapshot)
+    node.args[0] = binary()
+    node.start()
+    for name in ("t1", "t2"):
+        node.call("POST", "/v1/devices", {"devices": [{"name": name, "regions": ["r"]}]})
+    witness.sync()
+    close(node)
+    store.rename(later)
+    snapshot.rename(store)
+
+    other.start()
+    witness.args[5] = other.url
+    witness.restart()
+    status_of(lambda: witness.sync(1))
+    assert (store / "gone-back").exists(), "the cloud is open"
+    other.call("DELETE", "/v1/devices/lost")
+    close(other)
+    for path in later.rglob("*"):
+        if path.is_file() and not (target := store / path.relative_to(later)).exists():
+            target.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(path, target)
+    try:
+        other.start()
+    except RuntimeError as failure:
+        print(str(failure)[-120:])
+        return 1
+    return 0
+
+
+staged(main)

@@ -291,7 +291,7 @@ The model excuses a failure only if the run had the fault that causes it. These 
 
 It is still more lenient than the promises in these places:
 
-- It counts retention from when a node first set out to store an add, which may be some seconds before the confirmation.
+- It counts retention from when an add was first sent, since the confirmation can't be seen from outside.
 - A rollback that a restore rightly reports as lost ends the check of what that region's other rollbacks had removed.
 - A loose contact counts as damage to every index from when it begins.
 

@@ -22,8 +22,8 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 
 ## Seeds 400,000 to about 410,000, in 0.4.0
 
-Six failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [four were faults of checks](simulator-excuses.md), one of which had just been made too strict.
-Seed 409551 is not traced to its cause. The seeds of the tables below all pass now, which shows only that they play differently.
+Six failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [five were faults of checks](simulator-excuses.md), two of which had just been made too strict.
+The seeds of the tables below all pass now, which shows only that they play differently.
 
 ## Seeds 4,100,000 to 4,111,999, on 4d097d88
 

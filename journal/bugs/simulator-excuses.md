@@ -65,12 +65,13 @@ Promise 2 allows that during a repair, so the exception stays.
 | In the races, a `Conflict` by any add that the folder knew of | only if the region had the id when the folder last heard of that region, and the folder hasn't deleted it since | nothing |
 | A rollback could be lost once the run or the backup was old | only once its own version is | nothing |
 | An id that a restore left in doubt could change between any two answers | All answers at one version agree, and no record comes back. | nothing |
-| Retention counted from when a tablet first sent an add | from when a node first set out to store it | nothing |
 | Damage to the log excused the nearest add on either side | only those in whose entries it lies | nothing |
 
 The workload of 0.3.0 accepted no `Conflict` at all for the back office's record in a region with no version. To demand that again, a tablet would have to take an add over a record that its receipts name.
 A retry would then be fed twice and undo the back office's correction, which is [a bug that was fixed](key-of-an-unreadable-record.md). `the_back_offices_record_keeps_its_key_on_a_tablet_that_has_lost_its_index` holds the tablet to the refusal, and to a free key once the record is deleted.
 With no excuse at all in the races, seed 402786 failed: another copy had deleted the capture, and this one had yet to download that region again.
+
+I also counted retention from when the store first saw an add's payload, and not from its first upload. That found nothing in about 10,000 seeds, and failed seed 409551 wrongly, as the edge of a stripe had cut a payload in two. It was undone.
 
 Four checks were wrong.
 

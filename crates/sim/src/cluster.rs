@@ -250,7 +250,6 @@ impl Cluster {
                 sim,
                 process: process.clone(),
                 outage: machine.store_outage.clone(),
-                first_stored: world.first_stored.clone(),
             }),
             host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),

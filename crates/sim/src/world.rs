@@ -53,8 +53,8 @@ pub(crate) struct World {
     pub admin_writes: RwLock<()>,
     /// The writes that may be repeated late. A restore may lose those of an earlier period of faults.
     pub answered: Mutex<Vec<Answered>>,
-    /// When a node first set out to store each record.
-    pub first_stored: Arc<Mutex<BTreeMap<Tag, Duration>>>,
+    /// When each capture was first sent.
+    pub first_sent: Mutex<BTreeMap<Tag, Duration>>,
     models: Mutex<BTreeMap<&'static str, Model>>,
     tags: AtomicU64,
     /// For a write that changed only a payload, the tag that seeds its vector.
@@ -88,7 +88,7 @@ impl World {
             recent_requests: sim.pick([4, 16, 1024]).unwrap_or_default(),
             admin_writes: RwLock::default(),
             answered: Mutex::default(),
-            first_stored: Arc::default(),
+            first_sent: Mutex::default(),
             models: Mutex::new(models.into()),
             tags: AtomicU64::new(1),
             vector_tags: Mutex::default(),
@@ -124,8 +124,8 @@ impl World {
     }
 
     /// The cloud can't have logged or confirmed a capture before this.
-    pub fn first_stored_at(&self, tag: Tag) -> Option<Duration> {
-        self.first_stored.lock().get(&tag).copied()
+    pub fn first_sent_at(&self, tag: Tag) -> Option<Duration> {
+        self.first_sent.lock().get(&tag).copied()
     }
 
     /// Whether what the cloud logged at `logged` may be gone at `now`.

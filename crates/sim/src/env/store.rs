@@ -1,9 +1,7 @@
 //! The object store as one node sees it: linearizable, but slow and behind a bad network.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -18,8 +16,6 @@ use parking_lot::Mutex;
 
 use crate::env::process::Process;
 use crate::faults::Fault;
-use crate::model::Tag;
-use crate::payload::Payload;
 use crate::sim::Sim;
 
 /// The odds of each fault in each call.
@@ -42,7 +38,6 @@ pub(crate) struct FaultyStore {
     pub sim: Sim,
     pub process: Process,
     pub outage: Arc<Mutex<Option<Outage>>>,
-    pub first_stored: Arc<Mutex<BTreeMap<Tag, Duration>>>,
 }
 
 fn timeout() -> Error {
@@ -115,11 +110,6 @@ impl ObjectStore for FaultyStore {
             && !self.sim.has_injected(Fault::FormatSwitched)
         {
             self.sim.record(Fault::FormatSwitched);
-        }
-        if ["regions", "uploads"].into_iter().any(|it| path.prefix_matches(&it.into())) {
-            for tag in Payload::tags_in(&bytes::Bytes::from(bytes.clone())) {
-                self.first_stored.lock().entry(tag).or_insert(self.sim.elapsed());
-            }
         }
         let (objects, target) = (self.objects.clone(), path.clone());
         let put = self.call(true, async move {

@@ -136,8 +136,8 @@ impl Run {
             // Only an acknowledgement lets a held capture expire.
             let gap = feed.last_gap.filter(|_| self.world.model(region).mode != Mode::Holds);
             let may_have_expired = |tag| {
-                let stored = self.world.first_stored_at(tag);
-                stored.zip(gap).is_some_and(|(stored, gap)| self.world.has_expired(stored, gap))
+                let sent = self.world.first_sent_at(tag);
+                sent.zip(gap).is_some_and(|(sent, gap)| self.world.has_expired(sent, gap))
             };
             let missing = self.world.model(region).missing_from_feed();
             lost.extend(missing.into_iter().filter(|&(_, tag)| !may_have_expired(tag)));

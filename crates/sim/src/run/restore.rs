@@ -265,7 +265,7 @@ impl Run {
     /// Whether a capture may have been logged before `time`, and have passed the retention since.
     fn may_have_left_feed(&self, tag: Tag, time: Duration) -> bool {
         let (world, now) = (&self.world, self.world.sim.elapsed());
-        world.first_stored_at(tag).is_some_and(|at| at < time && world.has_expired(at, now))
+        world.first_sent_at(tag).is_some_and(|at| at < time && world.has_expired(at, now))
     }
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
@@ -396,11 +396,11 @@ impl Tablet {
     /// its later writes again. That was confirmed before the fork, and had then outlived the
     /// retention, or been replaced by the tablet itself and dropped from a full disk.
     fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
-        let stored_at = self.world.first_stored_at(tag);
-        stored_at.zip(self.rolled_back_at).is_some_and(|(stored_at, rolled_back_at)| {
-            let has_expired = stored_at + self.retention() < rolled_back_at;
+        let sent_at = self.world.first_sent_at(tag);
+        sent_at.zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
+            let has_expired = sent_at + self.retention() < rolled_back_at;
             self.uploads().contains(&tag)
-                && stored_at < fork.time
+                && sent_at < fork.time
                 && (has_expired || (is_replaced && self.has_been_full))
         })
     }
@@ -409,6 +409,6 @@ impl Tablet {
     fn may_have_wiped(&self, tag: Tag, fork: &Fork) -> bool {
         self.may_be_wiped()
             && self.uploads().contains(&tag)
-            && self.world.first_stored_at(tag).is_some_and(|at| at < fork.time)
+            && self.world.first_sent_at(tag).is_some_and(|at| at < fork.time)
     }
 }

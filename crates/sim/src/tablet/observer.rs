@@ -61,6 +61,9 @@ impl LinkObserver {
         self.note_departures();
         let tags = Payload::tags_in(body);
         self.uploads.lock().extend(&tags);
+        for &tag in &tags {
+            self.world.first_sent.lock().entry(tag).or_insert(self.world.sim.elapsed());
+        }
         for region in REGIONS.into_iter().filter(|_| !tags.is_empty()) {
             self.world.model(region).uploading(&self.name, &tags);
         }

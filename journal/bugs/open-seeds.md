@@ -20,9 +20,13 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 | 868 | The first copy of a `PUT` of a device got the 409 "first sent too long ago". | Not fixed. Probably the control log was collected past the request's place while it waited. |
 | 175 | A list failed with "the list can't end". | It didn't repeat on three old commits. |
 
-## Seeds 400,000 to about 410,000, in 0.4.0
+## Seeds 400,000 to about 411,500, in 0.4.0
 
-Six failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [five were faults of checks](simulator-excuses.md), two of which had just been made too strict.
+Eight failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [five were faults of checks](simulator-excuses.md), two of which had just been made too strict.
+
+Seeds 410477 and 411429 still fail, with "has become incomplete". In both, mapped pages had failed once a second or so before, and the tablet had answered as complete since. It then says `complete: false` after a commit, with its count right.
+Probably a scrub, after which the model expects no more damage, leaves a blanked mapping that the next commit meets. That is a guess from the traces, and there is no direct test. One seed in eight has that fault.
+
 The seeds of the tables below all pass now, which shows only that they play differently.
 
 ## Seeds 4,100,000 to 4,111,999, on 4d097d88

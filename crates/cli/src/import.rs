@@ -277,7 +277,8 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
             }
         }
     }
-    if outcome.is_ok() || status(&outcome).is_some_and(|status| status < 500) {
+    // Any other failure says nothing of an earlier copy of the request.
+    if outcome.is_ok() || matches!(status(&outcome), Some(400 | 409)) {
         unanswered.iter().for_each(|id| _ = fs::remove_file(env::temp_dir().join(id)));
     } else {
         file.disable_cleanup(true);

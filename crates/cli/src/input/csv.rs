@@ -47,6 +47,10 @@ struct Column {
 enum Holds {
     Ids(IdTally),
     Text,
+    /// An index with no name that gives no ids. Whole numbers there only count rows, and are left out.
+    Labels {
+        are_whole: bool,
+    },
     Values(Box<Tally>),
 }
 
@@ -56,6 +60,9 @@ impl Column {
         match &mut self.holds {
             Holds::Ids(tally) => tally.add(cell),
             Holds::Text => {}
+            Holds::Labels { are_whole } => {
+                *are_whole &= cell.trim().bytes().all(|it| it.is_ascii_digit())
+            }
             Holds::Values(tally) => tally.add(cell, origin),
         }
     }
@@ -64,7 +71,7 @@ impl Column {
         let cell = &row[self.position];
         let json = match &self.holds {
             Holds::Ids(tally) => Ok(RawJson::of(&tally.id(cell)?)?),
-            Holds::Text => CellType::Text.json(cell),
+            Holds::Text | Holds::Labels { .. } => CellType::Text.json(cell),
             Holds::Values(tally) => tally.kind().json(cell),
         };
         json.with_context(|| format!("the column {:?}", self.name))
@@ -143,7 +150,9 @@ impl Csv {
                 self.columns.push(column(Holds::Text));
             } else if fields.may_be_id(name) {
                 self.columns.push(column(Holds::Ids(IdTally::default())));
-            } else if fields.wants(name) && !is_index {
+            } else if fields.wants(name) && is_index {
+                self.columns.push(column(Holds::Labels { are_whole: true }));
+            } else if fields.wants(name) {
                 self.columns.push(column(Holds::Values(Box::default())));
             }
         }
@@ -208,6 +217,7 @@ impl Csv {
             }
         }
         self.columns.retain(|column| !column.name.is_empty());
+        self.columns.retain(|column| !matches!(column.holds, Holds::Labels { are_whole: true }));
         self.index.take_if(|_| is_index_counted);
         Ok(())
     }

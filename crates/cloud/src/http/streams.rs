@@ -5,7 +5,6 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -26,7 +25,6 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use super::auth::{Access, key_id};
 use super::regions::existing;
@@ -41,8 +39,6 @@ const MAX_STREAMS_OF_KEY: usize = 16;
 /// Places beyond those, each for a key that has no other stream. Slow readers may hold all the rest.
 const SPARE_STREAMS: usize = 8;
 const CHUNK_BYTES: usize = 64 << 10;
-/// How long a reader may take for one chunk.
-const READER_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) async fn export(
     State(cloud): Shared,
@@ -178,7 +174,8 @@ fn send(
     // `None` is the end. Without it the stream was cut.
     let (sender, receiver) = mpsc::channel::<Option<Bytes>>(2);
     cloud.context.spawn(async move {
-        let pass = async |chunk| timeout(READER_PATIENCE, sender.send(chunk)).await.ok()?.ok();
+        // The socket's delivery drops the reply of a reader that stalls.
+        let pass = async |chunk| sender.send(chunk).await.ok();
         let all = async {
             let mut len = 0;
             while let Some(bytes) = content.next().await {

@@ -82,15 +82,18 @@ async fn a_large_region_has_a_hint_that_fits_its_bundle() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn readers_that_stall_are_few_and_are_dropped() {
+async fn readers_that_pause_are_few_and_keep_their_places_until_their_replies_are_dropped() {
     let (node, mut stalled) = (filled().await, Vec::new());
     for _ in 0..16 {
         stalled.push(begin(&node, "export").await);
     }
     assert_eq!(begin(&node, "bundle").await.status(), 429);
-    wait(61).await;
+    wait(119).await;
+    assert_eq!(begin(&node, "bundle").await.status(), 429);
+    stalled.pop();
+    wait(1).await;
     assert!(checked(begin(&node, "export").await).await.is_some());
-    assert_eq!(checked(stalled.remove(0)).await, None);
+    assert!(checked(stalled.remove(0)).await.is_some());
 }
 
 #[tokio::test(start_paused = true)]

@@ -610,7 +610,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
-- [Two live copies of a folder date one open differently](open-two-copies-date-one-open.md)
+- [A folder downloads before it hears of its copy's date](open-two-copies-date-one-open.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Recall is low along directions that are fifty times weaker than the rest](open-very-weak-directions.md)
 - [A tablet's write hid another writer's record with the same key](own-write-hid-another-writers-record.md)
@@ -643,9 +643,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`match` missed a fraction after a colon or a quote](fraction-after-a-colon-was-missed.md)
 - [One bad read stopped all updates of a backup](one-bad-read-stopped-updates.md)
 - [Open: an earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
-- [`101` misses `poles 98,101 require paint`](open-list-before-a-verb.md)
 - [Open: the cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](open-old-tablets-resends.md)
-- [A node of 0.3.0 answers a repeated enrolment with a dead token](open-repeated-enrolment-at-an-old-node.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
 - [Open: a held capture that was never confirmed takes the backup's mode](open-unanswered-held-capture.md)
 - [A folder `year=null` made text of the other years](partition-of-nulls-made-text.md)
@@ -656,7 +654,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
 - [`match` took a quantity for a list](verb-passed-for-a-plural.md)
 - [A hasty repair gave sound blobs up as lost](hasty-repair-gave-up-sound-blobs.md)
-- [A journal with three faults passes for one that was never written](open-harmed-journal-passes-for-unwritten.md)
 - [Open: shared captures are held again if the backup's region had no write](open-resends-to-a-new-region-are-held.md)
 - [An upgraded tablet lacks the held captures that a rollback had given back](open-rollback-before-a-tablets-upgrade.md)
 - [Open: a whole restore undoes a patch that both stores have](open-whole-restore-drops-a-repeat.md)
@@ -667,7 +664,49 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A tablet that had missed an outage bore out the store that had missed it too](slow-tablet-bore-out-a-lagging-store.md)
 - [One bad sector in an unwritten journal kept a tablet from opening](unwritten-journal-failed-an-open.md)
 - [An upgrade held deletes up behind all of a tablet's receipts](upgrade-held-deletes-behind-all-receipts.md)
-- [An abbreviation's stop passes for a decimal point](open-abbreviations-stop-passes-for-a-decimal-point.md)
-- [An import starts again while buffers hold its body](open-buffers-hide-a-moving-body.md)
-- [After a second lossy restore, an old delete takes a later capture](open-second-loss-repeats-an-old-delete.md)
-- [An outage that the store didn't count dates a correction back](open-uncounted-outage-dates-back.md)
+- [An abbreviation's stop passed for a decimal point](abbreviations-stop-passed-for-a-decimal-point.md)
+- [An import started again while buffers held its body](buffers-hid-a-moving-body.md)
+- [A backup's bundle forked the tablet that it seeded](bundle-of-a-backup.md)
+- [A node served a certificate that names only an e-mail address](certificate-with-no-host.md)
+- [The checker of lives had two rules that were wrong, and two that were too wide](checker-of-lives-had-wrong-rules.md)
+- [A sync with a closed `Cancellation` killed a Kotlin app](closed-cancellation-killed-a-kotlin-app.md)
+- [An import dropped a CSV file's index of names](csv-dropped-an-index-of-names.md)
+- [A tablet forgot its delete once a restore had set the store's time back](delete-forgotten-after-the-stores-time-went-back.md)
+- [An export broke off at a blob that could be made again](export-broke-off-at-a-mendable-blob.md)
+- [An export gave the previous version after the newest edition was lost](export-went-back-after-a-lost-edition.md)
+- [A journal with three faults passed for one that was never written](harmed-journal-passed-for-unwritten.md)
+- [A held poll behind a lost slot ended in step](held-poll-behind-a-gap.md)
+- [An import that ended in 429 couldn't be run again](import-that-ended-in-429.md)
+- [`101` missed `poles 98,101 require paint`](list-before-a-verb.md)
+- [A gateway's login page confirmed a write](login-page-confirmed-a-write.md)
+- [A login page in the clear was asked every second](login-page-in-the-clear.md)
+- [`cellsync search --after` couldn't be run past about 6,100 hits](long-cursor-fitted-no-argument.md)
+- [A lost edition forked a tablet whose region had been made again](lost-edition-forked-a-tablet-of-a-remade-region.md)
+- [Python took masked values if the vector was in a list](masked-values-in-a-list.md)
+- [A closed cloud's revocation misses nodes that can't be asked](open-closed-clouds-revocation-misses-absent-nodes.md)
+- [A dead node's heartbeat keeps lost objects from being put back](open-dead-heartbeats-spoil-putting-back.md)
+- [Open: after a lossy restore, a token can share in a region that was set to hold](open-false-resend-is-shared.md)
+- [A heading that looks like an id hides a missing last id](open-heading-like-an-id.md)
+- [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
+- [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)
+- [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
+- [A lost edition silently undoes a confirmed rollback](open-lost-edition-undoes-a-rollback.md)
+- [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
+- [A restore orders a closed cloud's wipe again](open-old-pending-wipe-is-ordered-again.md)
+- [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
+- [A running node just behind two lost slots gives stale reads](open-stale-reads-behind-two-lost-slots.md)
+- [A region whose log can't be read stops the erasure of all uploads](open-unreadable-log-stops-erasure-of-uploads.md)
+- [The OpenAPI document lacked the code `contended`](openapi-lacked-the-code-contended.md)
+- [A reader that paused for a minute lost its export](paused-reader-lost-its-export.md)
+- [The manual's job shared a rejected capture if an older one arrived after it](promotion-shared-the-capture-that-came-first.md)
+- [Python aborted at its exit inside a path's `__fspath__`](python-aborted-at-exit-in-a-path.md)
+- [A tablet never backed off from refusals that differ](refusals-that-differ.md)
+- [A node of 0.3.0 answers a repeated enrolment with a dead token](repeated-enrolment-at-an-old-node.md)
+- [A restore said nothing of a damaged slot of the lost audit](restore-hid-a-damaged-audit-slot.md)
+- [A restore left a backup's damaged note of a request](restore-left-a-damaged-request-note.md)
+- [After a second lossy restore, an old delete takes a later capture](second-loss-repeats-an-old-delete.md)
+- [Seconds of false 404s had sound blobs given up](sound-blobs-given-up-after-404s.md)
+- [A suffix hid a code that is written with a space](suffix-hid-a-spaced-code.md)
+- [Two live copies of a folder dated one open differently](two-copies-dated-one-open.md)
+- [An outage that the store didn't count dated a correction back](uncounted-outage-dated-back.md)
+- [An update refused a store that had lost its newest epoch, or two editions](update-refused-lost-epochs-and-editions.md)

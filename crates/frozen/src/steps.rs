@@ -14,11 +14,11 @@ use serde::Serialize;
 use serde_json::json;
 use tempfile::TempDir;
 
-/// The folder that a tablet leaves, less its reserves, which are only zeros and are made again.
+/// The folder that a tablet leaves, less its reserves, which hold nothing and are made again.
 pub fn crash(tablet: Engine, dir: &Path) -> Result<Files> {
     drop(tablet);
     let mut folder = read_files(dir)?;
-    folder.retain(|name, _| !name.ends_with("reserve"));
+    folder.retain(|name, _| !name.ends_with("reserve") && !name.starts_with("reserve-names/"));
     Ok(folder)
 }
 

@@ -205,6 +205,7 @@ impl Cloud {
             let times = self
                 .highest_times(&control, control.devices.keys().chain(&names), Some(region))
                 .await?;
+            Box::pin(served.check_end(region)).await?;
             let write = Write::Import {
                 times,
                 knows_backlogs: self.cluster.is_of_one_release(),

@@ -74,6 +74,9 @@ impl OrderedUpload {
         let (region, device) = (cloud.region(name), self.upload.device.clone());
         let mut loss = None;
         if !self.upload.parts.is_empty() {
+            if control.collection().is_some() {
+                Box::pin(cloud.served(control, name)?.check_end(name)).await?;
+            }
             loss = Box::pin(open_loss(cloud, control, name, &device)).await?;
             self.highest_time =
                 cloud.highest_times(control, [&device], Some(name)).await?[&device].highest();

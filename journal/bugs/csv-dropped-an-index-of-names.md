@@ -8,4 +8,6 @@
 
 **Fix.** The column is now kept as Parquet's is, unless it has only whole numbers.
 
+**Cost.** Beside a column `payload` or `--payloads`, such a file now needs `--payload-fields`, as one with any other column does. An independent test of this fix pointed that out, and the changelog has the step.
+
 **Test.** `tests/faults/clients/csv_import_drops_an_index_of_names.py`.

@@ -120,7 +120,7 @@ pub struct Promote {
     /// The captures' ids, up to 10,000
     #[arg(value_name = "ID", required = true)]
     ids: Vec<String>,
-    /// How far the feed has been read; a later capture with one of the ids is skipped
+    /// How far the feed has been read; each id means its last capture before that
     #[arg(long)]
     cursor: Option<String>,
     #[command(flatten)]

@@ -49,8 +49,8 @@ pub(super) struct Found {
     pub imports: Vec<u64>,
     /// The version of the newest rollback.
     pub last_rollback: Option<u64>,
-    /// For each id, the timestamp of its last add within reach, in the feed's order.
-    last_read: BTreeMap<String, Timestamp>,
+    /// For each id, the place in the feed of its last add within reach.
+    last_read: BTreeMap<String, u64>,
 }
 
 #[derive(Clone)]
@@ -78,8 +78,9 @@ impl Found {
     /// Takes out the captures that an older one follows within reach, as a lost tablet's may follow its
     /// replacement's. A reader means the last that it has read, and may have rejected the live one.
     pub fn drop_followed(&mut self) {
-        self.highest
-            .retain(|id, it| self.last_read.get(id).is_none_or(|&last| last == it.timestamp));
+        self.highest.retain(|id, it| {
+            it.held.as_ref().is_none_or(|held| self.last_read.get(id) <= Some(&held.place))
+        });
     }
 
     /// Takes in a write that was logged before all those so far.
@@ -101,6 +102,11 @@ enum Event {
         earlier_adds_up_to: u64,
         /// The name of a device's add, and the captures before it in the feed.
         add: Option<(WriteId, u64)>,
+    },
+    /// An add within reach, which a later write of its run may have beaten.
+    Read {
+        id: String,
+        place: u64,
     },
     /// A restore has changed the mode of an earlier add.
     FirstMode {
@@ -151,6 +157,7 @@ impl Replay {
                 match event {
                     Event::Write { is_by_back_office: true, .. } | Event::Import
                         if undone.has(version) => {}
+                    Event::Read { id, place } => _ = found.last_read.entry(id).or_insert(place),
                     Event::FirstMode { id, name, held } => {
                         first_modes.entry((id, name)).or_insert(held);
                     }
@@ -160,9 +167,6 @@ impl Replay {
                         {
                             let held = held.filter(|_| place < reach.captures);
                             write.held = held.map(|record| Held { record, version, place });
-                        }
-                        if add.is_some_and(|(_, place)| place < reach.captures) {
-                            found.last_read.entry(id.clone()).or_insert(write.timestamp);
                         }
                         bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
                         found.add_earlier(id, write);
@@ -273,8 +277,8 @@ impl Wanted {
             && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
     }
 
-    /// The highest write to each of these ids in a `run` that was logged at `version`. It counts the
-    /// run's captures onto those that the feed has `passed`.
+    /// The highest write to each of these ids in a `run` that was logged at `version`, and its last
+    /// add within reach. It counts the run's captures onto those that the feed has `passed`.
     fn in_run(
         &self,
         run: &SentRun,
@@ -285,12 +289,17 @@ impl Wanted {
         let is_first_mode = run.effect == Effect::InFirstMode;
         // By id, so that of each only one add is unpacked.
         let mut highest = BTreeMap::<&String, (&SentWrite, u64)>::new();
+        let mut last_read = BTreeMap::new();
         for write in &run.writes {
             if (run.effect == Effect::Whole || is_first_mode)
                 && self.ids.contains(&write.id)
                 && highest.get(&write.id).is_none_or(|(it, _)| write.timestamp.beats(it.timestamp))
             {
                 highest.insert(&write.id, (write, *passed));
+            }
+            let is_whole_add = write.is_add && run.effect == Effect::Whole;
+            if is_whole_add && *passed < self.first && self.ids.contains(&write.id) {
+                last_read.insert(&write.id, *passed);
             }
             *passed += u64::from(write.is_add && !is_first_mode);
         }
@@ -314,7 +323,8 @@ impl Wanted {
                 add: write.is_add.then_some((name, place)),
             }
         };
-        Ok(highest.into_values().map(event).collect())
+        let read = last_read.into_iter().map(|(id, place)| Event::Read { id: id.clone(), place });
+        Ok(highest.into_values().map(event).chain(read).collect())
     }
 
     /// What an `act` that is no upload does to these ids.

@@ -8,6 +8,7 @@ use super::split::STOP_WORDS;
 
 /// The last is Arabic's.
 const DECIMAL_POINTS: [char; 3] = ['.', ',', '\u{66b}'];
+const QUOTES: [char; 9] = ['"', '\'', '`', '“', '”', '‘', '„', '«', '「'];
 /// The units of over three letters, and what their names may start with.
 const UNITS: &str = "amp ampere bar celsius cent degree dollar euro fahrenheit farad feet foot gallon \
     gram hertz hour inch joule kcmil kelvin kilo kvar kvarh liter litre mbar meter metre mile minute mohm \
@@ -50,10 +51,15 @@ fn may_be_leading_point(text: &str, at: usize) -> bool {
         && !later.is_some_and(|it| it.starts_with(is_digit))
 }
 
-/// Whether it surely does, as in `.5 mm`, since no word or sentence can end there.
+/// Whether it does, as in `.5 mm` and `".5 mm"`, since no word or sentence can end there.
 pub(super) fn is_leading_point(text: &str, at: usize) -> bool {
-    let opens_number = |it: char| it.is_whitespace() || "([=/<>≤≥~±+-−–$€£".contains(it);
-    may_be_leading_point(text, at) && text[..at].chars().next_back().is_none_or(opens_number)
+    let opens_number = |it: char| it.is_whitespace() || "([=/<>≤≥~±+-−–$€£≈≃≅×⌀∅".contains(it);
+    let lead = || {
+        // A star has been put between a symbol and what follows it.
+        let lead = text[..at].trim_end_matches(QUOTES);
+        lead.strip_suffix('*').filter(|it| it.ends_with('⌀')).unwrap_or(lead)
+    };
+    may_be_leading_point(text, at) && lead().chars().next_back().is_none_or(opens_number)
 }
 
 /// Whether the word after a number may be its unit. Any short one may be a unit's symbol.
@@ -70,16 +76,18 @@ fn may_be_unit(word: &str) -> bool {
 fn may_be_list(lead: &str, [first, second]: [&str; 2], rest: &str) -> bool {
     let is_currency =
         |it| CodePointMapData::<GeneralCategory>::new().get(it) == GeneralCategory::CurrencySymbol;
-    let next = rest.trim_start_matches(' ');
+    let next = rest.trim_start_matches([' ', '\t']);
     let word = &next[..next.len() - next.trim_start_matches(is_letter).len()];
     let is_prose = STOP_WORDS.iter().any(|&it| it != "in" && it.eq_ignore_ascii_case(word));
-    let is_last = next.is_empty() || next.starts_with(['.', ',', ';', ':', ')', '\r', '\n', '。']);
+    let is_last = next.is_empty()
+        || next.starts_with(|it| ".,;:!?()[]—\r\n。".contains(it))
+        || next.strip_prefix(['-', '–']).is_some_and(|it| it.starts_with(' '));
     // As in `14,200 people`, but not in `98,100 need paint`.
     let is_round = || match [first, second].map(str::parse::<u32>) {
         [Ok(first), Ok(second)] => second % 50 == 0 && !(first..=first + 10).contains(&second),
         _ => false,
     };
-    (is_prose || is_last || rest.starts_with(' ') && !may_be_unit(word) && !is_round())
+    (is_prose || is_last || next.len() < rest.len() && !may_be_unit(word) && !is_round())
         && !second.starts_with('0')
         && !lead.ends_with(is_letter)
         && !lead.trim_end().ends_with(is_currency)
@@ -151,7 +159,9 @@ pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {
     // As in `pole .7613`.
     let starts_code =
         |&at: &usize| text[at + 1..].chars().take_while(|&it| is_digit(it)).count() >= 4;
-    parting.extend(leading.into_iter().filter(starts_code));
+    // A quote with a space before it may still be a closing one.
+    let follows_quote = |&at: &usize| text[..at].ends_with(QUOTES);
+    parting.extend(leading.into_iter().filter(|at| starts_code(at) || follows_quote(at)));
     parting.sort_unstable();
     grouping.sort_unstable();
     let edits = [(grouping, ""), (parting, " "), (doubtful, "0.")];

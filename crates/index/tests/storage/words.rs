@@ -407,6 +407,25 @@ fn a_fraction_is_the_same_without_its_zero() {
 }
 
 #[test]
+fn a_fraction_after_an_opening_quote_or_a_sign_is_no_whole_number() {
+    let queries = ["\".25 mm\"", "“.25 mm”", "gap '.25 mm'", "≈.25 mm", "⌀.25 mm"];
+    assert_matches("gap .25 mm", &queries, &[]);
+    assert_matches("gap 0.25 mm", &queries, &[]);
+    assert_matches("gap 25 mm", &[], &queries);
+}
+
+#[test]
+fn punctuation_after_a_list_or_a_code_is_no_unit() {
+    for end in [" (north side)", " - cracked", "!", "?", "\tleaning"] {
+        assert_matches(&format!("poles 98,101{end}"), &["98", "101"], &[]);
+        assert_matches(&format!("replaced ARR 7613.2{end}"), &["ARR-7613"], &[]);
+    }
+    for note in ["12,47 %", "12,47\tkV", "12,47-kV line"] {
+        assert_matches(note, &["12.47"], &["47"]);
+    }
+}
+
+#[test]
 fn a_number_after_an_abbreviations_stop_is_whole() {
     assert_matches("pole N° 5", &["N°.5"], &["N°.50"]);
     assert_matches("Pole No: 45", &["No:.45"], &[]);

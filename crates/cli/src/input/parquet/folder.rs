@@ -89,11 +89,15 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
             None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
+    // A decimal is named `1E-7` or `0E-10` only from its seventh place on.
+    let has_short_exponent = |cell: &str| {
+        !cell.contains('.') && matches!(cell.as_bytes(), [.., b'E', b'-', b'1'..=b'6'])
+    };
     // Arrow reads `N/A`, `12E3` and `3E-2` as codes. No writer names a null or a number so, or adds a space.
     let is_code = |cell: &str| match CellType::Missing.widened(cell) {
         _ if cell.trim() != cell => true,
         CellType::Missing => !WRITERS_NULLS.iter().any(|it| it.eq_ignore_ascii_case(cell)),
-        CellType::Number => is_lettered(cell) || cell.contains('E') && !cell.contains('.'),
+        CellType::Number => is_lettered(cell) || has_short_exponent(cell),
         _ => false,
     };
     let kind =

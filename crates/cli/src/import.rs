@@ -3,7 +3,7 @@
 //! A part is named by its content and the cloud keeps those it has been sent, so an import that is
 //! run again after a kill sends only the rest. If the cloud had begun to commit it, it is recognised.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::{env, fs, mem};
@@ -101,8 +101,7 @@ async fn preview(
 ) -> Result<String> {
     let collection = ask(cloud.collection()).await?;
     let size = block_in_place(|| check(input, &collection))?;
-    let Row { number, id, vector, payload, .. } =
-        input.rows()?.next().context("it has no rows")??;
+    let Row { id, vector, payload, .. } = input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
         Err(error) if error.status().is_some_and(|status| status == 404) => false,
         outcome => outcome?.count > 0 || has_had_captures(cloud, region).await?,
@@ -121,7 +120,7 @@ async fn preview(
     );
     let payload = if payload.is_empty() { "null" } else { &payload };
     Ok(format!(
-        "row {number} has the id {id:?}, {} values and the payload {payload}\n\
+        "row 0 has the id {id:?}, {} values and the payload {payload}\n\
          an import into {region} would add {counts}",
         vector.len()
     ))
@@ -151,7 +150,7 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
     within_limit(input.count().unwrap_or(0))?;
     let progress = Progress::counting("checking", "rows", input.count());
     let (mut space, mut size, mut seen) = (None, Size::default(), HashSet::new());
-    let (mut captures, mut replaced) = (HashMap::new(), HashSet::new());
+    let mut has_noted_feed = false;
     let mut has_noted_text = false;
     for row in input.rows()? {
         let row = row?;
@@ -174,25 +173,13 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
                  --text-fields payload keeps such payloads as text"
             ));
         }
-        if row.feed_time.is_some() && captures.is_empty() {
+        if row.is_from_feed && !mem::replace(&mut has_noted_feed, true) {
             note(format!(
                 "row {number} is read as a capture from the feed, so its `time` is left out"
             ));
         }
         row.check(space)?;
-        let hash = xxh3_128(id.as_bytes());
-        if let Some(time) = row.feed_time
-            && let Some((earlier, earlier_time)) = captures.insert(hash, (number, time))
-        {
-            // The feed has a capture's id again for each correction.
-            ensure!(
-                earlier_time <= time,
-                "row {number}: the id {id:?} is row {earlier}'s too, whose `time` is later: \
-                 keep the feed's order, or remove one of them"
-            );
-            replaced.insert(earlier);
-            size.rows -= 1;
-        } else if row.id_source != IdSource::RowNumber && !seen.insert(hash) {
+        if row.id_source != IdSource::RowNumber && !seen.insert(xxh3_128(id.as_bytes())) {
             bail!("row {number}: the id {id:?} is an earlier row's too");
         }
         size.rows += 1;
@@ -200,10 +187,6 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
         within_limit(size.rows)?;
         progress.advance(1);
     }
-    if !replaced.is_empty() {
-        note(format!("{} captures are left out, as later rows have their ids", replaced.len()));
-    }
-    input.leave_out(replaced);
     Ok(size)
 }
 

@@ -8,8 +8,8 @@ use cellsync_protocol::{may_be_object_as_text, split_capture_id};
 use cellsync_server::Payload;
 use serde::Deserialize;
 
+use super::IdSource;
 use super::cells::{list_len, whole_number};
-use super::{FeedTime, IdSource};
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
 const COMMENT_MARKS: [char; 4] = ['#', '%', '/', '!'];
@@ -195,13 +195,12 @@ impl Fields {
         Ok((id.map(|id| (id, source)), fields))
     }
 
-    /// Takes `time` from an entry of the feed, as an upsert does. Any other row gives none.
-    pub fn take_feed_time(&self, id: &str, fields: &mut Object) -> Option<FeedTime> {
-        let is_entry = self.payload_fields.is_none()
+    /// Takes `time` from an entry of the feed, as an upsert does, and says whether the row is one.
+    pub fn drop_feed_time(&self, id: &str, fields: &mut Object) -> bool {
+        self.payload_fields.is_none()
             && split_capture_id(id).is_some()
-            && fields.keys().eq(["payload", "time"]);
-        let time = is_entry.then(|| fields.remove("time"))??;
-        Some(serde_json::from_str(&time.0).ok())
+            && fields.keys().eq(["payload", "time"])
+            && fields.remove("time").is_some()
     }
 
     /// The payload that `fields` make up, and whether it is an object that they hold as text.

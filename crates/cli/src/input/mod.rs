@@ -20,9 +20,9 @@ mod totals;
 mod two_readings;
 mod vecs;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{fmt, iter};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,7 +30,6 @@ use cellsync_codec::Space;
 use cellsync_index::RawJson;
 use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
-use chrono::{DateTime, Utc};
 
 use fields::{Fields, Object};
 pub use format::{Format, extension};
@@ -79,13 +78,10 @@ pub struct Row {
     pub payload: String,
     /// Whether the file has that object as text.
     pub was_payload_text: bool,
-    /// The `time` that was left out, if it is an entry of the feed.
-    pub feed_time: Option<FeedTime>,
+    /// Whether it is an entry of the feed, whose `time` was left out.
+    pub is_from_feed: bool,
     pub vector: Vec<f32>,
 }
-
-/// When the cloud logged a capture, if the file says.
-pub type FeedTime = Option<DateTime<Utc>>;
 
 /// Where a row's id came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,8 +162,6 @@ pub struct Input {
     ids: Option<Ids>,
     payloads: Option<JsonValues>,
     first_id: Option<u64>,
-    /// The numbers of the rows to leave out.
-    replaced: OnceLock<HashSet<u64>>,
 }
 
 impl Input {
@@ -184,18 +178,12 @@ impl Input {
             ids: ids.transpose()?,
             payloads: payloads.transpose()?,
             first_id: first_id.map(u64::from),
-            replaced: OnceLock::new(),
         })
     }
 
     /// How many rows there are, if the file says.
     pub fn count(&self) -> Option<u64> {
         self.source.count()
-    }
-
-    /// Leaves the rows with these numbers out of every later reading.
-    pub fn leave_out(&self, replaced: HashSet<u64>) {
-        self.replaced.get_or_init(|| replaced);
     }
 
     /// Reads from the first row. Only one reading may be under way.
@@ -210,10 +198,7 @@ impl Input {
             is_numbered: None,
             number: 0,
         };
-        let is_replaced =
-            |row: &Row| self.replaced.get().is_some_and(|it| it.contains(&row.number));
-        let rows = iter::from_fn(move || reading.next().transpose());
-        Ok(rows.filter(move |row| !row.as_ref().is_ok_and(is_replaced)))
+        Ok(iter::from_fn(move || reading.next().transpose()))
     }
 }
 
@@ -247,8 +232,8 @@ impl Reading<'_> {
         self.unseen_fields.retain(|name| !fields.contains_key(name));
         self.input.fields.check_longer_rival(vector.len(), &fields)?;
         let (mut id, mut fields) = self.input.fields.id_and_others(fields, index)?;
-        let feed_time =
-            id.as_ref().and_then(|(id, _)| self.input.fields.take_feed_time(id, &mut fields));
+        let is_from_feed =
+            id.as_ref().is_some_and(|(id, _)| self.input.fields.drop_feed_time(id, &mut fields));
         let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
         if id.is_none() && self.input.fields.needs_ids() || self.payloads.is_some() {
             self.input.source.check_order(self.ids.is_some() || self.payloads.is_some())?;
@@ -277,7 +262,7 @@ impl Reading<'_> {
             id_source,
             payload,
             was_payload_text,
-            feed_time,
+            is_from_feed,
             vector,
         };
         self.totals.as_mut().map_or(Ok(()), |totals| totals.add(&row))?;

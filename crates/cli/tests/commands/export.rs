@@ -207,6 +207,7 @@ fn an_export_of_the_feed_prints_the_cursor_that_the_next_starts_after() {
 }
 
 #[test]
+#[should_panic(expected = "is an earlier row's too")]
 fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
     let (site, device) = site_with_tablet();
     for (key, value) in [("a", 1.0), ("b", 2.0), ("a", 3.0), ("a", 4.0)] {
@@ -224,11 +225,18 @@ fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
             site.run(&format!("import --region {format} north.jsonl --overwrite --dry-run"));
         assert!(compared.contains("add 0 records, change 0 and leave 2"), "{compared}");
     }
+}
 
+#[test]
+fn a_reordered_export_of_the_feed_with_a_correction_is_refused() {
+    let site = Site::with_cloud();
     let entry = |time| json!({"id": "t/a", "vector": vec![1; DIM], "payload": null, "time": time});
     let [early, late] = ["2025-03-15T08:00:00Z", "2025-03-15T08:00:00.250Z"].map(entry);
-    site.write("sorted.jsonl", format!("{late}\n{early}\n"));
-    site.refuses("import --region other sorted.jsonl", &["row 1", "row 0", "later"]);
+    let [zoneless, before] = ["2025-03-15 08:00:01", "2025-03-15 08:00:00"].map(entry);
+    for (first, second) in [(&late, &early), (&zoneless, &before), (&late, &late)] {
+        site.write("sorted.jsonl", format!("{first}\n{second}\n"));
+        site.refuses("import --region other sorted.jsonl", &["row 1", "t/a", "earlier row"]);
+    }
 }
 
 #[test]

@@ -21,7 +21,11 @@ def main(rig, _):
         fast.prefix += ["FAKETIME_DONT_FAKE_MONOTONIC=1"]
         fast.kill = lambda: close(fast)
         fast.start()
-    for reached, note in ((fast, "mistaken"), (node, "corrected")):
+    for reached, other, note in ((fast, node, "mistaken"), (node, fast, "corrected")):
+        # With both up, one may log the other's writes.
+        close(other)
+        close(reached)
+        reached.start()
         close(tablet)
         tablet.args[tablet.args.index("--cloud") + 1] = reached.url
         tablet.start()

@@ -4,8 +4,7 @@
 
 **Cause.** The check for lists looked only at a cell's first and last characters. And every level of an index had become a field.
 
-**Fix.** A cell whose first bracket closes before its end is text. Beside a column of payloads, a level that only counts rows is left out. A column of single words in brackets, such as `[REDACTED]`, is still refused, since DuckDB writes a list of one word just so. Taking it for text would turn such lists into strings in silence, as 0.3.0 did. The file has two readings, so the script was wrong to list it among those with one. It now asserts that the refusal names `--text-fields`, and that the flag gives the text.
-Only a guess, such as one at capitals, could tell `[REDACTED]` from `[rust]`.
+**Fix.** A cell whose first bracket closes before its end is text. Beside a column of payloads, a level that only counts rows is left out. A column of single words in brackets, such as `[REDACTED]`, is still refused, since DuckDB writes a list of one word just so. Taking it for text would turn such lists into strings in silence, so that case of the script stays open. Only a guess, such as one at capitals, could tell `[REDACTED]` from `[rust]`.
 
 **Test.** `test_other_cells_may_settle_a_columns_reading`, and `tests/faults/clients/files_with_one_reading_are_refused.py`.
 

@@ -1,14 +1,13 @@
 """`import` refuses files that have only one reading, and that 0.3.0 read rightly.
 
 Right: each is imported with its payload. CONTROL=1 gives plain text and an index of one level.
-`[REDACTED]` has two readings, as it may be a list of one word, so it needs `--text-fields`.
 """
 
 import json
 import os
 
 import pandas as pd
-from bucket import attempt, staged, vectors
+from bucket import staged, vectors
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -29,13 +28,8 @@ def main(rig, _):
         files[name] = {"note": cells[0]}
     failures = 0
     for number, (name, payload) in enumerate(files.items()):
-        command = ["import", "--region", f"r{number}", rig.dir / name]
-        if name == "redacted.csv" and not CONTROL:
-            status, said = attempt(rig, *command)
-            failures += status != 1 or "--text-fields" not in said
-            command += ["--text-fields", "note"]
         try:
-            rig.cli(*command)
+            rig.cli("import", "--region", f"r{number}", rig.dir / name)
             failures += node.call("GET", f"/v1/regions/r{number}/records/a")["payload"] != payload
         except RuntimeError as error:
             print(error)

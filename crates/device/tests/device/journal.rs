@@ -160,7 +160,11 @@ fn a_bad_sector_in_a_journal_that_a_full_disk_left_unwritten_fails_no_open() {
         let original = MemoryDisk::new(1);
         original.set_capacity(Some(capacity));
         let Ok(engine) = open(&original, &enrolled(Tuning::default())) else { continue };
-        unwritten += usize::from(delete(&engine, [0]).is_err());
+        let is_refused = delete(&engine, [0]).is_err();
+        let is_empty = |half: &std::path::PathBuf| {
+            read(&*original, half).unwrap().unwrap_or_default().is_empty()
+        };
+        unwritten += usize::from(is_refused && halves().iter().all(is_empty));
         for half in halves() {
             let bytes = read(&*original, &half).unwrap().unwrap_or_default();
             for offset in (0..bytes.len() as u64).step_by(4096) {

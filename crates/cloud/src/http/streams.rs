@@ -1,7 +1,7 @@
 //! Whole regions out, as exports and bundles.
 //!
-//! A task makes each stream, and passes it on in small chunks. It gives up on a reader that takes
-//! nothing, which then holds only a few chunks of the node's memory.
+//! A task makes each stream, and passes it on in small chunks. So a reader that takes nothing
+//! holds only a few chunks of the node's memory.
 
 use std::io::ErrorKind;
 use std::sync::Arc;

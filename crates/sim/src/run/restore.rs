@@ -224,7 +224,8 @@ impl Run {
                 let has_left_log = world.has_expired(now - age, now);
                 let lacks_version = if fault.ends_with("is no longer kept") {
                     // Versions expire before the restore, if a node runs on the snapshot, but never during it.
-                    has_left_log || (fork.has_served && age > world.rollback_window)
+                    (has_expired && has_left_log)
+                        || (fork.has_served && age > world.rollback_window)
                 } else {
                     // One that goes back into the collected part of the lost log undoes unknown writes.
                     has_left_log && !is_whole && fault.contains("the one to version ")

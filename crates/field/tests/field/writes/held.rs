@@ -145,6 +145,29 @@ async fn a_full_disk_drops_no_held_capture_of_a_region_that_was_left() {
     assert_eq!(own(&tablet), set([100]));
 }
 
+/// A known bug: see journal/bugs/open-full-disk-drops-an-ended-capture.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the capture is not back")]
+async fn a_full_tablet_gets_back_a_held_capture_whose_rollback_it_hears_of_late() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    let good = tablet.sync().await.versions["r"];
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    roll_back(&site, good).await;
+
+    tokio::time::advance(10 * DAY).await;
+    tablet.add([101]);
+    _ = tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await;
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    (1000..3000).for_each(|number| _ = tablet.engine.delete(&[format!("t/{number}")]));
+    (0..5).for_each(|_| _ = tablet.engine.maintain());
+    tablet.disk.set_capacity(None);
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([100, 101]), "the capture is not back");
+}
+
 async fn move_to(site: &Site, tablet: &Tablet, region: &str) {
     site.call("PUT", "devices/t", json!({"regions": [region]})).await;
     tablet.sync().await;

@@ -684,7 +684,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost edition forked a tablet whose region had been made again](lost-edition-forked-a-tablet-of-a-remade-region.md)
 - [Python took masked values if the vector was in a list](masked-values-in-a-list.md)
 - [A closed cloud's revocation misses nodes that can't be asked](open-closed-clouds-revocation-misses-absent-nodes.md)
-- [A dead node's heartbeat keeps lost objects from being put back](open-dead-heartbeats-spoil-putting-back.md)
+- [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
 - [Open: after a lossy restore, a token can share in a region that was set to hold](open-false-resend-is-shared.md)
 - [A heading that looks like an id hides a missing last id](open-heading-like-an-id.md)
 - [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
@@ -692,7 +692,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
 - [A lost edition silently undoes a confirmed rollback](open-lost-edition-undoes-a-rollback.md)
 - [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
-- [A restore orders a closed cloud's wipe again](open-old-pending-wipe-is-ordered-again.md)
+- [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
 - [A running node just behind two lost slots gives stale reads](open-stale-reads-behind-two-lost-slots.md)
 - [A region whose log can't be read stops the erasure of all uploads](open-unreadable-log-stops-erasure-of-uploads.md)

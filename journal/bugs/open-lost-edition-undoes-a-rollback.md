@@ -1,10 +1,11 @@
-# A lost edition silently undoes a confirmed rollback
+# A lost edition and a lost blob silently undo a confirmed rollback
 
-**How it showed.** An independent test of the operator's tools met it in a random history with harmed editions. A rollback on day 6 went back to a version of day 0. On day 9 its edition, still the newest, was lost. The same version then had the record that the rollback had removed, and lacked one that it had brought back. A tablet that had dropped the record got it again. It needs no wait if the rollback's edition and that of its target are both damaged, and `verify` then says that the fault loses no write. Release 0.3.0 refused to answer in both cases.
+**Found by** reading the [fix for harmed editions](lost-edition-undid-a-rollback.md).
 
-**Cause.** A region now publishes its log again past a harmed edition. A rollback's slot has only its target's number, and `roll_back` in `draft/rollback/mod.rs` skips one whose target it can't read. That is safe only the first time, when the caller is not told of success.
+**How it shows.** A rollback's edition is lost while it is the newest and has no checkpoint, and a blob that only its target needs is lost too. The log is published again, and the rollback is skipped.
 
-**Lead.** An import is skipped only if the log shows that nobody relies on it. The log has no such mark for a rollback, and refusing every skip would stop a region for good after a rollback that was logged too late.
-A damaged edition, unlike a lost one, shows that its version may have been published, so a draft after a stand-in could refuse. No fix has been tried.
+**Cause.** The store then looks just as it does when the blob is lost between the logging of a rollback and its first publish. That rollback was never confirmed, and is skipped so that the region goes on.
 
-**Tests.** `tests/faults/operations/two_harmed_editions_undo_a_confirmed_rollback.py` is expected to fail. So is `lost_edition_undoes_a_confirmed_rollback.py` beside it, which needs upkeep to keep pace with its stepped clock, and so is run by hand.
+**What was considered.** A note in the log before each confirmation, as an import has, would tell the two apart. It adds a slot to each rollback, and has not been tried.
+
+**Test.** `a_rollback_is_not_undone_by_the_loss_of_its_edition_and_of_its_targets_blob` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** An object of uploads may serve any region, so a sweep first logs a fence in each. A log whose end can't be read takes none, and that ends the sweep.
 
-**What was considered.** Passing that region over would erase captures that its log refers to, and that putting the slot back would otherwise recover. The sweep would have to tell from each object whose uploads it has. No fix has been tried.
+**What is fixed.** The sweep passes such a region over if no tablet has ever written to it, as its log can then refer to no upload. See `the_unreadable_log_of_a_region_without_tablets_stops_no_erasure_of_uploads`, and `tests/faults/operations/unreadable_log_stops_all_erasure_of_uploads.py`.
 
-**Test.** `tests/faults/operations/unreadable_log_stops_all_erasure_of_uploads.py` is expected to fail.
+**What is left.** Passing over a region that has tablets would erase captures that putting the slot back would otherwise recover. An object doesn't say whose uploads it has.
+
+**Test.** `the_unreadable_log_of_a_region_with_tablets_stops_no_erasure_of_other_uploads` is expected to fail.

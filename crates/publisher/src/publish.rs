@@ -304,7 +304,10 @@ impl Publication {
             };
             // The store may only have denied an object for a moment, so each is read twice.
             match last.to_whole_region() {
-                Some(Change::Rollback(_)) if is_repeat => break error,
+                Some(Change::Rollback(undo)) if is_repeat => {
+                    Box::pin(self.check_may_skip(undo.to)).await?;
+                    break error;
+                }
                 Some(Change::Rollback(_)) => is_repeat = true,
                 Some(Change::Import { parts, .. })
                     if self.parts.are_damaged(parent, parts).await?

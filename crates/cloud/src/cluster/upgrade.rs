@@ -22,6 +22,18 @@ impl Cluster {
         self.peers().iter().all(|peer| !peer.is_alive() || peer.info.build == self.info.build)
     }
 
+    /// Waits until each heartbeat of another release has shown whether its node runs. One that came with
+    /// a copy of the store passes for alive at first.
+    pub async fn settle_other_releases(&self) {
+        let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
+        let is_in_doubt = |peer: &Arc<Peer>| {
+            peer.info.build != self.info.build && peer.is_alive() && !self.is_steady(peer)
+        };
+        while self.peers().iter().any(is_in_doubt) && Instant::now() < deadline {
+            sleep(self.beats(1)).await;
+        }
+    }
+
     /// The URL of a live node that can't read `format`, by the store's heartbeats. One that was
     /// killed a moment ago, or that came with a copy of the store, gets time to show it.
     pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {

@@ -97,6 +97,23 @@ async fn a_logged_rollback_to_a_damaged_version_stops_no_region_and_is_never_con
     }
 }
 
+/// A known bug: the store then looks as if this rollback had never been published.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rollback is undone")]
+async fn a_rollback_is_not_undone_by_the_loss_of_its_edition_and_of_its_targets_blob() {
+    let (cluster, good, blob) = with_superseded_blob().await;
+    let node = cluster.start_idle().await;
+    node.ok(ROLL_BACK, json!({"version": good})).await;
+    cluster.kill(&node);
+    let (edition, _) = cluster.stored("published/north/editions/slots").await.pop_last().unwrap();
+    for name in [edition, blob] {
+        damage(&cluster, &name, true).await;
+    }
+    let node = cluster.start_idle().await;
+    let (status, record) = node.ask("GET /v1/regions/north/records/6", Value::Null).await;
+    assert!(status != 200 || record["payload"] == 0, "the rollback is undone");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rollback_that_was_skipped_counts_neither_for_a_restore_nor_for_a_promotion() {
     let (cluster, good, blob) = with_superseded_blob().await;

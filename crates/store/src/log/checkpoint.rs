@@ -26,6 +26,16 @@ impl<S: State> Log<S> {
         });
     }
 
+    /// The newest checkpoint if it is sound, whether or not its slot is still stored.
+    pub async fn newest_checkpoint(&self) -> Result<Option<Tip<S>>> {
+        let (store, folder) = (&self.context.store, self.checkpoints());
+        let Some(slot) = store.list_numbers(&folder).await?.pop() else { return Ok(None) };
+        match store.get_versioned(&numbered(&folder, slot)).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            read => read,
+        }
+    }
+
     /// Forgets what this node knew, and returns the newest state that the stored slots bear out.
     /// A short log's last stored slot comes with it, as one listing shows both.
     pub(super) async fn load_checkpoint(&self) -> Result<(Arc<Tip<S>>, Option<u64>)> {

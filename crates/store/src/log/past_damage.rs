@@ -42,8 +42,9 @@ impl<S: State> Log<S> {
         let (listed, floor) = (self.slots.list().await?.pop(), self.floor().await?);
         // Until the first collection, the empty state counts too.
         let first = if floor > 1 { floor } else { 0 };
-        let last = listed.unwrap_or(0).max(first);
         let saved = store.list_numbers(&self.checkpoints()).await?;
+        // A checkpoint outlasts its slot, and what made that may no longer be there to make it again.
+        let last = listed.max(saved.last().copied()).unwrap_or(0).max(first);
         for number in (first..=last).rev() {
             let mut tip = Tip::<S>::default();
             if let Some(slot) = unless_damaged(self.slots.get(number).await)? {

@@ -117,6 +117,7 @@ impl Cloud {
         self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
         // Nodes of 0.3.0 heed only the log, and the bar stops none that runs already.
         bar::put_up(&self.context.store).await?;
+        self.cluster.settle_other_releases().await;
         if !self.cluster.is_of_one_release() {
             self.edit_subject(Attempt { is_repeatable: true, ..attempt }, subject, decide).await?;
         }

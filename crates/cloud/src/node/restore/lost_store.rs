@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use cellsync_admin::{Carried, Restore};
 use cellsync_protocol::Digest;
-use cellsync_region::Author;
+use cellsync_region::{Author, Ticket};
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip, is_passed_over};
 use cellsync_store::{AUTHORITY, Format, Store, overtaken};
 use object_store::path::Path;
@@ -20,7 +20,7 @@ use super::guards::SWAPPED;
 use super::lost_region::LostRegion;
 use super::parting::COPY_IS_AHEAD;
 use crate::audit::Copied;
-use crate::control::{Control, Edit, Entry};
+use crate::control::{Control, Edit, Entry, Subject};
 use crate::node::contents::{Kind, is_note};
 use crate::node::verify::short_log;
 use crate::node::{Cloud, authority};
@@ -339,9 +339,46 @@ impl Cloud {
                 let names = unnamed.filter(|name| theirs.regions.contains(*name)).cloned();
                 Ok(own.adopt(theirs, &edited).into_iter().chain(names.map(Edit::Region)).collect())
             };
-            return self.edit(Some(author), merge).await;
+            let merged = self.edit(Some(author), merge).await?;
+            Box::pin(self.carry_verdicts_of_revocations(lost, author)).await?;
+            return Ok(merged);
         }
         Err(self.control.contended())
+    }
+
+    /// Logs the verdict of each revocation that was merged without its slot. A closed cloud's note of it
+    /// may be in a backup, and would otherwise be logged again, against whoever has the name by then.
+    async fn carry_verdicts_of_revocations(
+        &self,
+        lost: &LostStore<'_>,
+        author: Author,
+    ) -> Result<()> {
+        let log = &lost.cloud.control;
+        let common = self.control.compare(log).await.map_err(overtaken)?.common.unwrap_or(0);
+        for number in log.floor().await?.max(common + 1)..=lost.control.slot {
+            // What can't be read has been reported.
+            let slots = match log.read(number, number).await {
+                Err(Error::Damaged(_) | Error::Gone(_)) => continue,
+                slots => slots?,
+            };
+            let Entry { verdict, subject, confirmed_unix_ms, .. } = &slots[0].entry;
+            // Beside a node of 0.3.0, a closed cloud logs it as an open one does.
+            let is_by_name =
+                matches!(subject, Some(Subject::Revocation { .. } | Subject::KeyName(_)));
+            let (Some(verdict), true) = (*verdict, is_by_name || confirmed_unix_ms.is_some())
+            else {
+                continue;
+            };
+            let since_slot = self.control.refresh().await?.slot;
+            let ticket = Ticket { request: verdict.request, since_slot, author };
+            // The time has a later merge carry it on.
+            let confirmed_unix_ms = confirmed_unix_ms.or(Some(slots[0].unix_ms));
+            let entry = |_: &Control| {
+                Ok(Entry { verdict: Some(verdict), confirmed_unix_ms, ..Entry::default() })
+            };
+            self.append_entry(Some(ticket), entry).await?;
+        }
+        Ok(())
     }
 
     /// The lost store's certificate authority, if that is the one that tablets trust.

@@ -4,8 +4,8 @@ use cellsync_region::uploads;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::PARALLEL_REGIONS;
-use crate::Result;
 use crate::node::Cloud;
+use crate::{Error, Result};
 
 impl Cloud {
     pub(super) async fn collect_uploads(&self) -> Result<()> {
@@ -22,7 +22,12 @@ impl Cloud {
             if let Ok(published) = served.publication.published(u64::MAX).await {
                 _ = served.log().collect(published.slot).await;
             }
-            served.log().release_uploads(periods).await
+            let has_had_devices = || control.devices.values().any(|device| device.writes(&region));
+            match served.log().release_uploads(periods).await {
+                // A log that can't be read takes no fence. It needs none if nobody could upload to it.
+                Err(Error::Damaged(_)) if !has_had_devices() => Ok(Default::default()),
+                needed => needed,
+            }
         };
         let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
         let needed = regions.map(release).buffer_unordered(PARALLEL_REGIONS).try_concat().await?;

@@ -5,6 +5,7 @@ use cellsync_protocol::{Next, Route, routes, v2};
 use object_store::ObjectStoreExt;
 
 use super::*;
+use crate::rig::{Tablet, seconds};
 
 const EDITIONS: &str = "published/north/editions";
 const CHANGE: &str = "POST /v1/regions/north/changes";
@@ -277,4 +278,149 @@ async fn a_running_node_notices_any_number_of_lost_slots_within_a_quarter_of_an_
 #[should_panic(expected = "a deleted record was read")]
 async fn a_running_node_that_is_just_behind_two_lost_slots_gives_no_stale_read() {
     check_read_behind_lost_slots(2, 0).await;
+}
+
+async fn newest_edition(cluster: &Cluster, node: &Member) -> String {
+    node.region("north").await;
+    cluster.stored(&format!("{EDITIONS}/slots")).await.pop_last().unwrap().0
+}
+
+/// A stopped cloud whose newest edition is of a rollback that has removed the record `wrong`.
+/// It comes with the names of that edition and of its target's.
+async fn after_a_rollback() -> (Cluster, [String; 2]) {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    let good = node.upsert("north", &["a"]).await;
+    let target = newest_edition(&cluster, &node).await;
+    node.upsert("north", &["wrong"]).await;
+    newest_edition(&cluster, &node).await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    let own = newest_edition(&cluster, &node).await;
+    cluster.kill(&node);
+    (cluster, [own, target])
+}
+
+async fn check_rollback_is_not_undone(node: &Member) {
+    let (status, _) = node.ask("GET /v1/regions/north/records/wrong", Value::Null).await;
+    assert_ne!(status, 200, "the rollback is undone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_whose_edition_and_target_are_harmed_stops_its_region_until_one_is_back() {
+    let (sound, names) = after_a_rollback().await;
+    for kind in [Harm::FlipInEntry, Harm::Loss] {
+        for back in &names {
+            let cluster = sound.backup();
+            for name in &names {
+                harm(&cluster, name, kind).await;
+            }
+            let node = cluster.start().await;
+            check_rollback_is_not_undone(&node).await;
+            let bytes = sound.stored(EDITIONS).await[back].clone();
+            cluster.objects.put(&back.as_str().into(), bytes.into()).await.unwrap();
+            assert_eq!(node.region("north").await.1, 1, "{kind:?}, with {back}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_collection_has_a_rollback_skipped_whose_edition_is_damaged() {
+    let (cluster, names) = after_a_rollback().await;
+    for name in &names {
+        harm(&cluster, name, Harm::FlipInEntry).await;
+    }
+    let node = cluster.start().await;
+    for _ in 0..10 {
+        wait(150).await;
+        check_rollback_is_not_undone(&node).await;
+    }
+}
+
+/// A stopped cloud that has lost the edition of a rollback whose target has expired since.
+async fn without_the_edition_of_an_old_rollback(has_earlier_checkpoint: bool) -> Cluster {
+    let mut tuning = Tuning { collect_interval: seconds(20), ..Tuning::default() };
+    tuning.publish.version_retention = seconds(600);
+    let cluster = Cluster::new(tuning);
+    let node = cluster.start().await;
+    if has_earlier_checkpoint {
+        for _ in 0..3 {
+            node.upsert("north", &["a"]).await;
+            node.region("north").await;
+        }
+        wait(400).await;
+    }
+    let good = node.upsert("north", &["a"]).await;
+    let target = newest_edition(&cluster, &node).await;
+    node.upsert("north", &["wrong", "spare"]).await;
+    // It has the region rewritten now, so that no rewrite follows the rollback.
+    node.ok(CHANGE, json!({"delete": ["spare"]})).await;
+    node.region("north").await;
+    wait(300).await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    let own = newest_edition(&cluster, &node).await;
+    wait(450).await;
+    assert_eq!(newest_edition(&cluster, &node).await, own);
+    assert!(!cluster.stored(EDITIONS).await.contains_key(&target));
+    cluster.kill(&node);
+
+    harm(&cluster, &own, Harm::Loss).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rollback_is_skipped_that_a_checkpoint_shows_to_have_been_published() {
+    let cluster = without_the_edition_of_an_old_rollback(true).await;
+    let node = cluster.start().await;
+    for _ in 0..10 {
+        check_rollback_is_not_undone(&node).await;
+        wait(100).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_a_version_that_has_expired_since_outlasts_the_loss_of_its_edition() {
+    let cluster = without_the_edition_of_an_old_rollback(false).await;
+    let node = cluster.start().await;
+    assert_eq!(node.region("north").await.1, 1, "the rollback is undone");
+    node.upsert("north", &["b"]).await;
+    assert_eq!(node.region("north").await.1, 2);
+    cluster.kill(&node);
+    assert_eq!(cluster.start().await.region("north").await.1, 2);
+}
+
+/// Whether the uploads of `south` are erased while the log of `north` can't be read to its end.
+async fn are_uploads_erased_beside_an_unreadable_log(has_tablet: bool) -> bool {
+    let tuning = Tuning { checkpoint_slots: 1000, shared_upload_bytes: 1, ..Tuning::tiny() };
+    let cluster = Cluster::new(Tuning { upload_object_bytes: 1 << 20, ..tuning });
+    let node = cluster.start_idle().await;
+    for id in ["a", "b", "c"] {
+        node.upsert("north", &[id]).await;
+    }
+    if has_tablet {
+        Tablet::enroll(&node, "idle", "north").await;
+    }
+    let tablet = Tablet::enroll(&node, "t", "south").await;
+    for seq in 1..=3 {
+        tablet.capture(&node, seq).await;
+    }
+    cluster.kill(&node);
+    assert!(!cluster.stored("uploads").await.is_empty());
+    let slots = cluster.stored("regions/north/slots").await;
+    harm(&cluster, slots.keys().nth(1).unwrap(), Harm::FlipInEntry).await;
+    let _node = cluster.start().await;
+    wait(1500).await;
+    cluster.stored("uploads").await.is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_unreadable_log_of_a_region_without_tablets_stops_no_erasure_of_uploads() {
+    assert!(are_uploads_erased_beside_an_unreadable_log(false).await);
+}
+
+/// A known bug: an object doesn't say whose uploads it has, and such a log can't say which it needs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another region's uploads are kept")]
+async fn the_unreadable_log_of_a_region_with_tablets_stops_no_erasure_of_other_uploads() {
+    let are_erased = are_uploads_erased_beside_an_unreadable_log(true).await;
+    assert!(are_erased, "another region's uploads are kept");
 }

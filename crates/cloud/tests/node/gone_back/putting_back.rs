@@ -347,3 +347,35 @@ async fn a_closed_clouds_revocation_holds_at_an_old_node_that_was_paused_for_lon
         view.start_idle().await.with_key(&key).ask("GET /v1/collection", Value::Null).await;
     assert!(status != 200 || read == 401, "a node that heeds only the logs lets the key in");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_nodes_dead_heartbeat_does_not_keep_lost_objects_from_being_put_back() {
+    let Incident { lost, closed, nodes, .. } = Incident::stage().await;
+    nodes.iter().for_each(|node| closed.kill(node));
+    let old = start_old_node(&closed, 4, seconds(1)).await;
+    old.abort();
+    let node = closed.start().await;
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    put_back(&lost, &closed, false).await;
+    assert_eq!(node.ask("GET /v1/verify", Value::Null).await.1["faults"], json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_pending_wipe_spares_the_replacement_after_the_control_log_was_merged() {
+    let Incident { lost, closed, nodes: [node, other], .. } = Incident::stage().await;
+    closed.kill(&other);
+    let backup = closed.backup_by_command(&node).await;
+    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
+    let replacement = Tablet::enroll(&node, "stolen", "north").await;
+    closed.kill(&node);
+
+    let merged = lost.start_idle().await;
+    merged.ok("POST /v1/keys", json!({"role": "read_only", "name": "fork"})).await;
+    merged.node.restore_after(closed.objects.clone(), Default::default()).await.unwrap();
+    assert!(is_served(&replacement, &merged, &[]).await);
+    lost.kill(&merged);
+
+    let last = backup.start_idle().await;
+    last.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
+    assert!(is_served(&replacement, &last, &[]).await, "the replacement is shut out");
+}

@@ -6,6 +6,8 @@
 
 **Cause.** `is_of_one_release` takes a heartbeat that it has not yet watched for a live node's. So the revocation is logged, as it is [beside a running node of 0.3.0](open-putting-back-beside-an-old-node.md).
 
-**Lead.** The revocation could first wait for each such heartbeat to stir or die, as `find_node_lacking` does. No fix has been tried.
+**Fix.** A closed cloud's revocation first waits for each heartbeat of another release to stir or die.
 
-**Test.** `tests/faults/operations/dead_old_heartbeats_spoil_putting_objects_back.py` fails. It has to revoke within those seconds, so it is run by hand.
+**Tests.** `an_old_nodes_dead_heartbeat_does_not_keep_lost_objects_from_being_put_back`, and `tests/faults/operations/dead_old_heartbeats_spoil_putting_objects_back.py`, which is run by hand.
+
+**Cost.** Such a revocation is confirmed some seconds later.

@@ -7,6 +7,9 @@ A third restore, of that backup, then revokes and erases the replacement.
 
 **Cause.** `log_pending_revocations` looks for the wipe's verdict in the control log, and a merge keeps the wipe but not its slot. So the note passes for one that is yet to be logged, and applies to whoever has the name.
 
-**What was considered.** Dropping a note that the lost store no longer has would lose the revocation if that store never had it. A merge would have to carry such verdicts along. No fix has been tried.
+**Fix.** A merge now logs the verdict of each revocation that it takes over, in a slot with no edits. So the note is known to have been logged.
+The note's tokens alone can't decide that, as a wipe in a closed cloud must also reach those that the lost slots have issued.
 
-**Test.** `tests/faults/operations/old_pending_wipe_erases_the_replacement.py` is expected to fail.
+**Tests.** `a_backups_pending_wipe_spares_the_replacement_after_the_control_log_was_merged`, and `tests/faults/operations/old_pending_wipe_erases_the_replacement.py`.
+
+**Cost.** One slot of the control log for each merged revocation. A merge by release 0.3.0 carries no verdicts.

@@ -25,7 +25,7 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 Eight failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [five were faults of checks](simulator-excuses.md), two of which had just been made too strict.
 
 Seeds 410477 and 411429 still fail, with "has become incomplete". In both, mapped pages had failed once a second or so before, and the tablet had answered as complete since. It then says `complete: false` after a commit, with its count right.
-Probably a scrub, after which the model expects no more damage, leaves a blanked mapping that the next commit meets. That is a guess from the traces, and there is no direct test. One seed in eight has that fault.
+In 411429 [a download's old snapshot marks the newest as damaged](open-old-snapshot-marks-damage.md), which has a direct test. 410477 only looks the same. One seed in eight has that fault.
 
 The seeds of the tables below all pass now, which shows only that they play differently.
 

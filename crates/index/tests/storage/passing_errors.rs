@@ -112,3 +112,18 @@ fn a_filter_that_passes_nothing_survives_the_loss_of_the_last_liveness_bits() {
     let found = search(&[&damaged, &captures], Query { point, k: 10, filter: Some(&filter) });
     assert_eq!(found.hits.len(), 10);
 }
+
+/// See journal/bugs/open-old-snapshot-marks-damage.md.
+#[test]
+#[should_panic(expected = "the newest snapshot passes for damaged")]
+fn zeros_that_only_an_old_snapshot_has_leave_the_newest_one_sound() {
+    let (disk, _) = used_disk(2300);
+    let mut index = open(&disk);
+    settle(&mut index).unwrap();
+    let old = index.snapshot();
+    blank(&disk, "");
+    index.maintain().unwrap();
+    assert!(old.is_damaged() && !index.snapshot().is_damaged());
+    old.members().for_each(drop);
+    assert!(!index.snapshot().is_damaged(), "the newest snapshot passes for damaged");
+}

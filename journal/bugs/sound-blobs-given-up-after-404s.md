@@ -6,7 +6,7 @@
 
 **Cause.** Two 404s counted as proof of a loss. No pause between them can be long enough.
 
-**Fix.** A repair also lists the region's blobs. While the store lists one that it doesn't find, that stays a suspect, and what needs it gets 503 with its name.
+**Fix.** A repair also lists the region's blobs. While the store lists one that it doesn't find, that stays a suspect [unless it can be made again](listed-blob-was-not-made-again.md), and what needs it gets 503 with its name.
 
 **Test.** `a_minute_of_404s_for_sound_blobs_costs_no_version_and_no_rollback`.
 

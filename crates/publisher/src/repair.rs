@@ -36,15 +36,18 @@ impl Publisher {
 
 impl Publication {
     /// Makes each suspect blob again, or else counts it as lost. It says whether there was any.
+    /// If the store lists one that it doesn't find, those that can't be made again stay suspects, and it fails.
     pub async fn repair(&self, history: &dyn History) -> Result<bool> {
         let damage = &self.blobs.damage;
         if damage.suspects().is_empty() {
             return Ok(false);
         }
         let _alone = self.repairing.lock().await;
-        // A blob that is suspected again once it was cleared is lost, so this loop ends.
-        let mut cleared = BTreeSet::new();
-        while let suspects @ [extent, ..] = &damage.suspects()[..] {
+        // A blob that is suspected again once it was cleared is lost or put off, so this loop ends.
+        let (mut cleared, mut put_off) = (BTreeSet::new(), Vec::new());
+        while let suspects = damage.suspects()
+            && let Some(extent) = suspects.iter().find(|it| !put_off.contains(&it.blob))
+        {
             let (blob, path) = (extent.blob, self.blobs.path(extent.blob));
             let is_new = !cleared.contains(&blob);
             if is_new && self.is_sound_or_collected(*extent).await? {
@@ -57,11 +60,20 @@ impl Publication {
                 cleared.insert(blob);
             } else if damage.suspects().len() <= suspects.len() {
                 // With a new suspect, that one may have been in the way, and is examined first.
-                tracing::error!(%path, "a blob is lost: put it back from a backup");
-                damage.give_up(blob);
+                // Doing without a blob can't be undone, so a 404 alone is not believed.
+                if !put_off.is_empty() || (damage.is_missing(blob) && self.is_listed(blob).await?) {
+                    put_off.push(blob);
+                } else {
+                    tracing::error!(%path, "a blob is lost: put it back from a backup");
+                    damage.give_up(blob);
+                }
             }
         }
-        Ok(true)
+        let Some(&unfound) = put_off.first() else { return Ok(true) };
+        Err(Error::Unavailable(format!(
+            "the store lists {} but doesn't find it: if that lasts, put the object back or delete it",
+            self.blobs.path(unfound)
+        )))
     }
 
     /// Runs `log_empty_version` if a new version could do without what this node has newly found lost.
@@ -145,18 +157,15 @@ impl Publication {
         read().await
     }
 
+    async fn is_listed(&self, blob: BlobId) -> Result<bool> {
+        Ok(self.blobs.list().await?.contains(&blob))
+    }
+
     /// Reading a snapshot that has been superseded may fail with nothing wrong.
     async fn is_sound_or_collected(&self, extent: Extent) -> Result<bool> {
         match self.blobs.uncached().read_one(extent).await {
             Ok(_) => return Ok(true),
-            // Doing without a blob can't be undone, so a 404 alone is not believed.
-            Err(Error::Gone(_)) if self.blobs.list().await?.contains(&extent.blob) => {
-                return Err(Error::Unavailable(format!(
-                    "the store lists {} but doesn't find it: if that lasts, put the object back or \
-                     delete it",
-                    self.blobs.path(extent.blob)
-                )));
-            }
+            Err(Error::Gone(_)) if self.is_listed(extent.blob).await? => return Ok(false),
             Err(Error::Gone(_) | Error::Damaged(_)) => {}
             Err(error) => return Err(error),
         }

@@ -22,7 +22,7 @@ use super::Publication;
 use super::metadata::RegionMetadata;
 use super::publish::Latest;
 use super::snapshot::{Coded, IdHash, Link, Original, Snapshot};
-use super::storage::{Entry, Scan, decode, decode_each, encode_onto, unless_damaged};
+use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
 
 /// The most members that a request for several cells may list.
 const MAX_MEMBERS: u64 = 1 << 19;
@@ -128,18 +128,29 @@ impl Publication {
         } else if let Some(snapshot) = cache.get::<Arc<Snapshot>>(&name) {
             return Ok(Snapshot::clone(&snapshot));
         }
-        let read = async |number| Ok(self.chain.read(number, number).await?[0].entry.clone());
-        let snapshot: Snapshot = match read(link.snapshot).await {
-            // The one before may have stood in for it.
-            Err(error @ Error::Damaged(_)) if link.snapshot > 1 => {
-                let before = unless_damaged(read(link.snapshot - 1).await)?;
-                before.filter(|before| before.manifest.version == version).ok_or(error)?
-            }
-            snapshot => snapshot?,
-        };
+        let snapshot = self.stored_snapshot(version, link.snapshot).await?;
         let bytes = snapshot.trees.each().iter().map(|tree| size_of_val(tree.runs())).sum();
         cache.insert(&name, Arc::new(snapshot.clone()), bytes);
         Ok(snapshot)
+    }
+
+    /// The snapshot with the `number` that the link from `version` names, or the earlier one that
+    /// stood in for it while it was damaged. It may have been put back since.
+    async fn stored_snapshot(&self, version: u64, number: u64) -> Result<Snapshot> {
+        let mut fault = None;
+        for tried in (1..=number).rev() {
+            match self.chain.read(tried, tried).await {
+                Ok(slots) if slots[0].entry.manifest.version == version => {
+                    return Ok(slots[0].entry.clone());
+                }
+                Ok(slots) if slots[0].entry.manifest.version < version => break,
+                Ok(_) => {}
+                Err(error @ Error::Damaged(_)) => _ = fault.get_or_insert(error),
+                Err(Error::Gone(_)) if fault.is_some() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(fault.unwrap_or_else(|| not_kept(version)))
     }
 
     async fn part_of(

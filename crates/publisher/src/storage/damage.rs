@@ -67,6 +67,11 @@ impl Damage {
         blobs.values().filter(|blob| blob.lost_since.is_none()).map(|blob| blob.extent).collect()
     }
 
+    /// Whether the last failed read of `blob` didn't find it.
+    pub fn is_missing(&self, blob: BlobId) -> bool {
+        self.0.lock().get(&blob).is_some_and(|blob| blob.is_missing)
+    }
+
     /// Notes that `blob` is sound, or that nothing needs it.
     pub fn clear(&self, blob: BlobId) {
         self.0.lock().remove(&blob);

@@ -5,6 +5,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use cellsync_region::history::{Change, History};
 use cellsync_store::context::Context;
 use cellsync_store::log::Floor;
 use cellsync_store::{Hidden, Store, numbered, with_retries};
@@ -98,10 +99,26 @@ fn without(copy: &Cloud, tail: &Tail) -> Cloud {
     Cloud::alone(context, copy.cache.clone())
 }
 
+/// An edition may be all that has a rollback: the store skips one whose target has expired since.
+async fn has_rollback_after(history: &dyn History, mut slot: u64) -> Result<bool> {
+    while let commits = history.after(slot).await?
+        && let Some(last) = commits.last()
+    {
+        if commits.iter().any(|it| matches!(it.to_whole_region(), Some(Change::Rollback(_)))) {
+            return Ok(true);
+        }
+        slot = last.slot;
+    }
+    Ok(false)
+}
+
 async fn is_region_sound(cloud: &Cloud, control: &Control, name: &str) -> Result<bool> {
     let check = async {
         cloud.check_publishable(control, name).await?;
-        Ok(cloud.served(control, name)?.publication.verify().await?.is_empty())
+        let served = cloud.served(control, name)?;
+        let published = served.publication.published(u64::MAX).await?.slot;
+        Ok(!has_rollback_after(&served.replay, published).await?
+            && served.publication.verify().await?.is_empty())
     };
     match check.await {
         Err(Error::Damaged(_) | Error::Gone(_)) => Ok(false),

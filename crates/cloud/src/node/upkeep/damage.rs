@@ -15,18 +15,20 @@ impl Cloud {
     }
 
     /// Makes each such blob again, or else has a version made that does without it.
+    /// It tries every region, and returns the first failure.
     pub(super) async fn repair_blobs(&self) -> Result<()> {
         let Some(tip) = self.control.seen() else { return Ok(()) };
         let Ok(vectors) = self.vectors(&tip.state) else { return Ok(()) };
+        let mut outcome = Ok(());
         for region in vectors.publisher.regions_to_repair() {
-            let served = self.served(&tip.state, &region)?;
             let mend = async {
+                let served = self.served(&tip.state, &region)?;
                 served.publication.repair(&served.replay).await?;
                 served.publication.announce_losses(self.log_empty_version(&region)).await
             };
-            self.unless_unrestored(mend).await?;
+            outcome = outcome.and(self.unless_unrestored(mend).await);
         }
-        Ok(())
+        outcome
     }
 
     pub async fn log_empty_version(&self, region: &str) -> Result<()> {

@@ -228,6 +228,22 @@ async fn a_store_that_has_gone_back_by_one_version_takes_no_edition_from_a_backu
     assert!(backup.stored("published").await == before);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_update_takes_no_rollbacks_edition_out_of_a_backup() {
+    let live = Cluster::new(Tuning::default());
+    let node = live.start_idle().await;
+    publish(&node, "a").await;
+    let good = node.region("north").await.0;
+    publish(&node, "wrong").await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    let backup = live.backup_by_command(&node).await;
+    live.kill(&node);
+    harm(&live, &from_end(&live, &format!("{EDITIONS}/slots"), 0).await, Harm::Loss).await;
+    let before = backup.stored("published").await;
+    live.start_idle().await.node.back_up(backup.objects.clone()).await.unwrap_err();
+    assert!(backup.stored("published").await == before);
+}
+
 /// Loses the newest slots of a `log` that a backup has, and updates that before and after `next`.
 async fn check_update_after_loss_of_newest(log: &str, lost: usize, next: impl AsyncFn(&Member)) {
     for is_updated_at_once in [false, true] {

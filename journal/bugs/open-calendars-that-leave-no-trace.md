@@ -58,4 +58,6 @@ The store's time is a day ahead, and dates the name's writes. Folder B wrote ten
 The rule [gets the second right](uncounted-outage-dated-back.md), as 0.3.0 does. After a reboot that also set its calendar, the node can't tell them apart.
 After other restarts it could, but the store would have to keep a record of every gap, which nodes of 0.3.0 don't add to. That was not built.
 
-**Test,** expected to fail: `a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart`.
+A right store looks the same if the node's calendar is over a minute slow, and the lost tablet's is over a minute off. If that tablet is fast by more than the time between the two writes, it wins with no restart, since its calendar may be the right one.
+
+**Tests,** expected to fail: `a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart` and `a_lost_tablet_that_is_an_hour_fast_does_not_beat_its_replacement_at_a_slow_node`.

@@ -154,7 +154,9 @@ impl Dater<'_> {
         });
         // A later calendar may be right, and show what the store's time has missed in all.
         let by_calendar = date.saturating_add(calendar.saturating_sub(self.now));
-        is_by_store_alone && (Some(date) < steady_since || by_calendar > standing.highest_time)
+        // One that is roughly right shows that it has missed no more than that.
+        let may_have_missed_more = calendar.abs_diff(self.now) > SLACK && Some(date) < steady_since;
+        is_by_store_alone && (may_have_missed_more || by_calendar > standing.highest_time)
     }
 
     /// The cloud's time of the moment at which an open began, whose last write came `wrote_for` later.

@@ -344,6 +344,42 @@ async fn a_slow_tablets_correction_wins_in_a_store_that_began_behind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_tablet_that_is_seconds_off_does_not_beat_its_replacement_at_a_slow_node() {
+    for seconds in [5, -5, 50] {
+        lose_a_tablet_at_a_slow_node(seconds).await;
+    }
+}
+
+/// An open bug: its calendar may be right, and show an outage that the store's time has missed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost tablet has won")]
+async fn a_lost_tablet_that_is_an_hour_fast_does_not_beat_its_replacement_at_a_slow_node() {
+    lose_a_tablet_at_a_slow_node(3600).await;
+}
+
+async fn lose_a_tablet_at_a_slow_node(seconds_fast: i64) {
+    let mut site = Site::new("share").await;
+    let slow = Arc::new(Shifted(site.clock.clone(), -300_000));
+    site.restart_node_under(slow.clone()).await;
+    let Tablet { disk, link, options, engine } = site.tablet().await;
+    drop(engine);
+    disk.restart();
+    let clock = Arc::new(Shifted(site.clock.clone(), seconds_fast * 1000));
+    let host = Host { clock, ..Host::simulated(disk.clone(), 999) };
+    let engine = Engine::open(host, link.clone(), Path::new("/tablet"), &options).unwrap();
+    let lost = Tablet { disk, link, options, engine };
+    lost.add([100]);
+    advance(2 * MINUTE).await;
+    let spare = new_image(&lost);
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    site.restart_node_under(slow).await;
+    advance(MINUTE).await;
+    lost.sync().await;
+    assert_eq!(own(&lost), set([200]), "the lost tablet has won: {seconds_fast}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead() {
     lose_a_tablet_in_a_store_that_is_ahead(false).await;
 }

@@ -34,6 +34,7 @@ When a tablet first hears of a new floor, it notes which of its writes the cloud
 An upload has the writes of one loss, or none that were sent, and says which. For a tablet of 0.3.0, all under the floor count as resent, except against a patch.
 
 The tablet also names the store's time in the lost history's last reply, if that history had confirmed a write which this store lacks. The two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
+It does so for the writes up to the last confirmed one, and for [those that it has sent and had made by that reply](bugs/unanswered-correction-undid-a-snapshots-delete.md).
 Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.
 
 Lastly it names the adds that were held, and those are held again whatever the backup's mode is. Those that were shared are [shared again](bugs/resent-shared-captures-were-held.md) only if the restored region has shared, as a token must not choose a region's mode.
@@ -55,4 +56,4 @@ The first version counted all as resent until the tablet had caught up. The rand
 A tablet of 0.3.0 or earlier [names neither a time nor a mode](bugs/open-old-tablets-resends.md).
 A final add that got no reply, or whose open ended first, counts as sent though it may not have arrived.
 A rollback to a version before the resend undoes the repeat, and keeps the resend.
-The store's time lags after a reboot of a folder's machine, so a snapshot's write that comes within that lag is still undone. A mere restart used to lose up to a second too, since the time since boot was read in whole seconds.
+The store's time lags after a reboot of a folder's machine, by the snapshot's whole age, so a snapshot's write that comes within that lag is [still undone](bugs/open-resends-undo-a-snapshots-writes.md). A mere restart used to lose up to a second too, since the time since boot was read in whole seconds.

@@ -31,9 +31,10 @@ pub(super) struct Loss {
     /// The numbers of the writes that the cloud may have had before it.
     #[n(4)]
     sent: Vec<(LogName, SeqSet)>,
-    /// The folder's time of the last write that was confirmed before it.
+    /// The folder's time of the last write that was confirmed before it, or that was sent and is known
+    /// to be older than that reply.
     #[n(5)]
-    last_confirmed: Option<u64>,
+    made_by_last_reply: Option<u64>,
     /// The first version of the history that gave the last reply.
     #[n(6)]
     earlier_version: Option<u64>,
@@ -44,7 +45,7 @@ impl Loss {
     /// have been made after those that a snapshot took.
     fn made_by_ms(&self, slot: &Slot) -> Option<u64> {
         self.last_reply_ms
-            .filter(|_| self.has_lost_confirmed && Some(slot.time) <= self.last_confirmed)
+            .filter(|_| self.has_lost_confirmed && Some(slot.time) <= self.made_by_last_reply)
     }
 
     /// A version that follows this write. The device may have missed restores since its last reply.
@@ -96,13 +97,16 @@ impl Table {
                 last_reply_ms,
                 has_lost_confirmed: false,
                 sent,
-                last_confirmed: self.last_confirmed(),
+                made_by_last_reply: self
+                    .last_confirmed()
+                    .max(self.last_sent_and_older_than_reply()),
                 earlier_version: self.heard.history.map(|it| it.version),
             });
         }
         // A reply of the lost history may come late.
         if floor >= known {
             self.heard.edit_lazily().last_reply = Some((floor, store_ms));
+            self.time_at_last_reply = Some(self.clock.time);
         }
     }
 
@@ -123,6 +127,15 @@ impl Table {
             writes.slots.iter().rfind(|slot| writes.is_confirmed(slot.number)).map(|slot| slot.time)
         });
         last_confirmed.max().max(self.heard.last_lost)
+    }
+
+    /// The folder's time of the last write that this open has sent, of those made before its last reply.
+    fn last_sent_and_older_than_reply(&self) -> Option<u64> {
+        let reply = self.time_at_last_reply?;
+        let last_sent = self.logs().filter_map(|(_, writes)| {
+            writes.slots.iter().rfind(|slot| slot.number <= writes.last_sent && slot.time <= reply)
+        });
+        last_sent.map(|slot| slot.time).max()
     }
 
     /// The numbers of each log's writes that the cloud may have had from this folder.

@@ -133,7 +133,8 @@ impl Table {
     fn last_sent_and_older_than_reply(&self) -> Option<u64> {
         let reply = self.time_at_last_reply?;
         let last_sent = self.logs().filter_map(|(_, writes)| {
-            writes.slots.iter().rfind(|slot| slot.number <= writes.last_sent && slot.time <= reply)
+            let last = writes.last_sent.max(writes.last_in_flight);
+            writes.slots.iter().rfind(|slot| slot.number <= last && slot.time <= reply)
         });
         last_sent.map(|slot| slot.time).max()
     }

@@ -210,23 +210,25 @@ async fn a_correction_that_was_sent_with_no_reply_gets_the_patch_since_the_resto
 
 #[tokio::test(start_paused = true)]
 async fn a_correction_that_was_sent_with_no_reply_undoes_no_write_of_a_snapshot() {
-    leave_corrections_unanswered(false).await;
+    for snapshot_deletes in [true, false] {
+        leave_a_correction_unanswered(snapshot_deletes, false).await;
+    }
 }
 
 /// A known issue: see journal/bugs/open-resends-undo-a-snapshots-writes.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the snapshot's writes are undone")]
 async fn a_correction_that_an_earlier_open_sent_with_no_reply_undoes_no_write_of_a_snapshot() {
-    leave_corrections_unanswered(true).await;
+    leave_a_correction_unanswered(true, true).await;
 }
 
-async fn leave_corrections_unanswered(restarts: bool) {
+async fn leave_a_correction_unanswered(snapshot_deletes: bool, restarts: bool) {
     let mut site = Site::new("share").await;
     let mut tablet = site.tablet().await;
-    tablet.add(100..103);
+    tablet.add([100]);
     tablet.sync().await;
     let snapshot = site.store.fork();
-    (100..102).for_each(|key| correct(&tablet, key, key + 100));
+    correct(&tablet, 100, 200);
     spoil_uploads_of_adds(&tablet, || Delivery::ReplyCut(0), u32::MAX);
     tablet.try_sync(MINUTE).await.unwrap_err();
     if restarts {
@@ -236,7 +238,9 @@ async fn leave_corrections_unanswered(restarts: bool) {
     site.go_back_to(snapshot).await;
     tokio::time::advance(5 * MINUTE).await;
     site.delete(&["t/100", "t/103"]).await;
-    site.upsert("r", [("t/101".into(), 301)]).await;
+    if !snapshot_deletes {
+        site.upsert("r", [("t/100".into(), 300)]).await;
+    }
     // This one is unanswered too, but follows the snapshot's delete.
     tablet.add([103]);
     tablet.link.intercept(|_| Delivery::RequestCut(0));
@@ -244,7 +248,8 @@ async fn leave_corrections_unanswered(restarts: bool) {
     accept_loss(&site).await;
     tablet.link.heal();
     tablet.sync().await;
-    assert_eq!(own(&tablet), set([301, 102, 103]), "the snapshot's writes are undone");
+    let right = set((!snapshot_deletes).then_some(300).into_iter().chain([103]));
+    assert_eq!(own(&tablet), right, "the snapshot's writes are undone");
 }
 
 #[tokio::test(start_paused = true)]

@@ -32,7 +32,7 @@ def main(rig, _):
     node.start()
     tablet.add(vectors(1, seed=2), key="lost"), tablet.sync(60)
     node.kill()
-    shutil.rmtree(live)
+    shutil.rmtree(live), shutil.rmtree(node.args[node.args.index("--cache") + 1])
     snapshot.rename(live)
     node.start()
     time.sleep(2)

@@ -369,12 +369,11 @@ async fn lose_a_tablet_at_a_slow_node(seconds_fast: i64) {
     let engine = Engine::open(host, link.clone(), Path::new("/tablet"), &options).unwrap();
     let lost = Tablet { disk, link, options, engine };
     lost.add([100]);
-    // Unlike a jump, this lets the node leave its marks of the store's time.
-    tokio::time::sleep(10 * MINUTE).await;
+    advance(2 * MINUTE).await;
     let spare = new_image(&lost);
     spare.try_add("100", 200).unwrap();
     spare.sync().await;
-    tokio::time::sleep(10 * MINUTE).await;
+    // At once, so that the store's time misses nothing.
     site.restart_node_under(slow).await;
     lost.sync().await;
     assert_eq!(own(&lost), set([200]), "the lost tablet has won: {seconds_fast}");

@@ -481,7 +481,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An edition that was put back cost its successors their blobs](edition-that-was-put-back.md)
 - [A failed sync of the folder above a tablet's was ignored](failed-sync-of-the-folder-above.md)
 - [One false version in a poll stranded the fleet](false-version-stranded-the-fleet.md)
-- [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
 - [A feed stopped for good at a lost upload](feed-stopped-at-a-lost-upload.md)
 - [A filter overflowed a small stack](filter-overflowed-a-small-stack.md)
 - [A converted folder's first write lost to the back office's](first-converted-write-lost.md)
@@ -690,7 +689,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
 - [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)
 - [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
-- [A lost edition silently undoes a confirmed rollback](open-lost-edition-undoes-a-rollback.md)
+- [A lost edition and a lost blob silently undo a confirmed rollback](open-lost-edition-undoes-a-rollback.md)
 - [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
@@ -710,3 +709,25 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Two live copies of a folder dated one open differently](two-copies-dated-one-open.md)
 - [An outage that the store didn't count dated a correction back](uncounted-outage-dated-back.md)
 - [An update refused a store that had lost its newest epoch, or two editions](update-refused-lost-epochs-and-editions.md)
+- [The changelog omitted breaks of strict clients](changelog-omitted-breaks.md)
+- [A listed but unfound blob stops its region, though it could be made again](listed-blob-was-not-made-again.md)
+- [A lost edition silently undoes a confirmed rollback](lost-edition-undid-a-rollback.md)
+- [One region's listed but unfound blob stops the repairs of other regions](one-blob-stopped-other-regions-repairs.md)
+- [The commands can't promote a capture that a late one follows](open-commands-cannot-promote-a-followed-capture.md)
+- [Open: a correction loses once a fast store's times have come](open-fast-stores-times-have-come.md)
+- [An export of a feed with a corrected capture can't be imported](open-feed-export-with-a-correction.md)
+- [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
+- [An old snapshot's failed pages make a sound index pass for damaged](open-old-snapshot-marks-damage.md)
+- [Promoting a capture that a restore carried over shares its replacement](open-promotion-of-an-overtaken-capture.md)
+- [Open: resends can still undo a snapshot's own writes](open-resends-undo-a-snapshots-writes.md)
+- [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)
+- [The manual's job shared a rejected capture if a late one had been corrected](promotion-missed-a-capture-before-its-correction.md)
+- [Punctuation after a list or a code passed for a unit](punctuation-passed-for-a-unit.md)
+- [A fraction in quotes matched the whole number](quoted-fraction-matched-the-whole-number.md)
+- [An import of a sorted export of the feed dropped corrections](reordered-feed-lost-its-corrections.md)
+- [A rollback changes nothing once a damaged edition is put back](rollback-did-nothing-after-an-edition-was-put-back.md)
+- [One slow node let a lost tablet beat its replacement](slow-node-let-a-lost-tablet-win.md)
+- [Two scripts of snapshots raced with the node's cache](snapshot-scripts-raced-with-the-cache.md)
+- [An unanswered correction undid a snapshot's delete](unanswered-correction-undid-a-snapshots-delete.md)
+- [An update takes a confirmed rollback out of a sound backup](update-dropped-a-rollback-from-the-backup.md)
+- [Writes that took the numbers of lost, published slots never took effect](writes-after-a-lost-published-slot.md)

@@ -2,17 +2,6 @@
 
 The README's known issues list them. Most have a file of their own here, whose name starts with `open-`. This page has what no test shows yet.
 
-## With no test
-
-- [Over TLS, overloaded nodes confirm too little](open-tls-at-twice-the-capacity.md).
-- [A node behind a gap](running-node-behind-a-gap.md) still misses one of two slots, and its held polls miss any, for up to 15 minutes.
-- [An update of a backup](update-refused-a-harmed-edition.md) is still refused after the loss of the newest epoch, or of two editions. [A slot that a lapsed update had sent](writes-after-a-lapsed-claim.md) may land past a log's end.
-- [A write that a killed or long-paused node had sent](stuck-commit-in-a-closed-cloud.md) may land after a closed cloud's revocation, and [a paused node of 0.3.0](old-node-let-a-closed-clouds-key-in.md) may miss that revocation.
-- [An export that meets a blob which can be made again](read-of-a-mendable-blob.md) breaks off once.
-- [A bucket that answers 404 for sound blobs](hasty-repair-gave-up-sound-blobs.md) until the next repair has them given up, and rollbacks then get 410.
-- [Python may still abort at its exit](python-aborted-at-exit-in-json.md) in code that the interpreter runs unasked.
-- An `--ids` file still shifts if its heading looks like an id and its last id is missing. A right file can have the same bytes.
-
 ## Seen once or twice
 
 - An upgraded tablet that hadn't synced hid a read-only region's copy of a record until its sync. A wiped and seeded one hid a newer copy while offline.
@@ -21,24 +10,33 @@ The README's known issues list them. Most have a file of their own here, whose n
 - Two restores within a second put versions 70 minutes ahead. After a following `--accept-loss`, tablets' syncs failed with "lost history".
 - After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held, and one with a fast calendar undid a later delete.
 - After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
-- In one run of lives each, a folder that was put back refused an add for a record that it didn't show, and a put-back folder's old unsent add was gone after a later delete. Neither is traced, and the checker may be at fault.
 - Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
-- A damaged slot of the lost store's audit changed the audit, though `restore` exited 0. A damaged note under `requests/` wasn't mended, so the restored store failed `verify`.
+- Exports got 500 in seven random histories after the loss of the second newest edition, and were wrong in two after rollbacks with damaged editions. One backup failed `verify`. None of these repeated, and all came before [the fix for lost editions](lost-edition-undid-a-rollback.md).
+- Just after a restore, a sync beside a paused node took 6.7 s and 5.2 s, on a busy machine.
 
 ## Leads
 
-- `500` passes `a 12,500 rating`, and `.7z` misses `a.7z`.
+- `poles 14,200 lean` and `poles 21,25 sag` are read as quantities, so `200` and `25` miss them.
 - In 155 random histories of restores, 174 of 13,950 keys differed from a tester's model, in 0.3.0 too. Four histories with wrong calendars differed where 0.3.0 didn't.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
 - Recall falls at the edges of float32: under l2 near 1e-24, for a saturated softmax, and for huge dimensions under dot.
 - `BREAKER-7613` gets no bonus as a rare code for `BREAKER 7613`.
+- A command's seven retries count over its whole run, so one import gave up at its eighth scattered 502. About 2% of kills of an import left a rerun with 409.
+- Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.
+- NumPy's lists of booleans become text in a CSV file, and Python saves masked rows that are in a `UserList`.
+- 503s whose messages differ still back off for each region alone. A gateway's 403 with a page of 200 KB costs 117 MB a day.
+- A rollback gets 500 in place of 410 after a lost edition. A restore that 0.3.0 began and 0.4.0 finished may lose entries of the audit.
+- A slot of settings or upkeep can hide [the loss of published slots](writes-after-a-lost-published-slot.md) from `verify`.
 - Two need real Windows, so nobody has tried them. Its check of a certificate may block syncing for 10 s while it fetches revocations. And an export to a network share may report a failure though its file is whole, as a share can't flush a folder.
 
 ## Tests that have become weaker
 
 Two limits on the codes that are scanned, in `crates/index/tests/search/{main,drift}.rs`, [apply to tighter clusters](../stopping-by-proof.md) than they did. They count work, which the new stop rule can't keep so low. Recall is still asserted on the old data.
 
-[Two rules of the promise checker](../promise-check-after-0-3-0.md) are wider than they need be. The simulator's workload accepts a `Conflict` that 0.3.0's didn't, while a tablet's region has no version.
-Its races excuse a `Conflict` by an add that is known to be deleted, and nothing fails if its store never switches format. [The simulator's note](../simulator.md) lists its other allowances.
+The simulator's workload accepts a `Conflict` that 0.3.0's didn't, if the tablet has had the record's receipt. [Four of its checks](simulator-excuses.md) were widened because they failed right answers, and an independent reader found two of those wider than their reasons.
+It counts a capture's retention from its first upload, as 0.3.0's did, which could excuse a loss. [The simulator's note](../simulator.md) lists its other allowances.
+
+`95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a known issue](open-commands-cannot-promote-a-followed-capture.md).
+No one test shows that a node frees the place of [a stalled export](paused-reader-lost-its-export.md). Two show its halves, and an independent test saw it on real nodes.

@@ -10,4 +10,6 @@
 An independent test also showed that it refused an untouched export, since each `time` is by the clock of the node that took the capture. And a lost tablet's late capture counted as the last, though it had lost in its region.
 A right import needs each capture's timestamp in the export.
 
+`tests/faults/clients/untouched_feed_export_is_refused_as_reordered.py` shows why the times of the feed can't settle it: each is its own node's.
+
 **Test.** `an_export_of_the_feed_imports_with_each_captures_last_correction` is expected to fail, as are `tests/faults/clients/feed_export_with_a_correction_cannot_be_imported.py` and `untouched_feed_export_is_refused_as_reordered.py`.

@@ -62,6 +62,26 @@ mod v0_3_0 {
     mod sync_2;
 }
 
+#[path = "."]
+mod v0_4_0 {
+    const RELEASE: crate::Release = crate::Release("0.4.0");
+    const RECOVERY: crate::Release = crate::Release("0.4.0/recovery");
+    const OUTAGE: crate::Release = crate::Release("0.4.0/outage");
+    const MOVED: crate::Release = crate::Release("0.4.0/moved");
+    const LENT: crate::Release = crate::Release("0.4.0/lent");
+    const DATED: crate::Release = crate::Release("0.4.0/dated");
+    const BUILD: &str = "0.4.0";
+    mod both_upgraded;
+    mod calibrated;
+    mod dated;
+    mod files;
+    mod health;
+    mod lent;
+    mod owed;
+    mod recovery;
+    mod sync_2;
+}
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

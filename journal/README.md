@@ -134,3 +134,4 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [The promise check after 0.3.0](promise-check-after-0-3-0.md)
+- [What 0.4.0 fixed, and what it left](what-0-4-0-left.md)

@@ -35,3 +35,18 @@ The same command ran in the same way, once [every search checked what it reads](
 
 The heap stayed at 46 to 52 MB, and the upload at 20.9 MB. The last run waited 60 s for its host's processors.
 With the new stop rule alone, the p50, p99 and queued p99 had been 5.1, 11.3 and 246 ms. At 50 searches a second they had been 6.7, 11.7 and 28, and that rate was not run again.
+
+## At the release
+
+The same runs were made on 1360d364. No later commit changes the search of vectors. Both commits ran quicker than above, so the difference shows no gain.
+
+| | 72b5460f | 1360d364 |
+| --- | --- | --- |
+| Search p50, ms | 0.76, 0.78, 0.74 | 7.28, 7.51, 7.80 |
+| Search p99, ms | 1.64, 1.70, 1.60 | 15.0, 15.3, 16.0 |
+| p99 with queueing at 150 a second, ms | 3.20, 3.42, 3.04 | 7,580, 8,410, 8,770 |
+| An add's p50 over HTTP, ms | 0.96, 1.12, 0.89 | 2.76, 2.91, 3.08 |
+| Recall of the worst kind of query | 0.968, 0.969, 0.964 | 0.991, 0.990, 0.990 |
+| Disk, GB | 1.29 | 1.48 |
+| Download to catch up, MB | 2.13 | 2.45 to 2.47 |
+| Time to catch up, s | 7.4, 5.6, 6.6 | 12.2, 13.4, 11.9 |

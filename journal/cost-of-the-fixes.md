@@ -50,3 +50,5 @@ The same runs were made on 1360d364. No later commit changes the search of vecto
 | Disk, GB | 1.29 | 1.48 |
 | Download to catch up, MB | 2.13 | 2.45 to 2.47 |
 | Time to catch up, s | 7.4, 5.6, 6.6 | 12.2, 13.4, 11.9 |
+
+The whole main job ran once on 388b816e, on a busy machine, and every promise held. The tablet caught up in 113 s against 0.3.0's 92, and so misses its 100 s: the 2.50 MB alone take that long at 200 kbps. It drained in 862 s.

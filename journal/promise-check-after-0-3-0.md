@@ -37,3 +37,36 @@ After each change, `doctor.py` and `order.py` still notice every falsified recor
 | `order.py`, `a retry changes nothing` | An incomplete tablet may refuse *other* content for an id that the cloud has. | A folder that is restored without `index/` knows of that record by its receipt. The 409 is true, and is what the complete tablet says. No document describes this case: it is the tester's judgement. | The record must still stand, and be from before that folder's last try to sync. The rule for a retry is unchanged. |
 
 An independent reader found the last two rules too wide, and [they were narrowed](bugs/checker-of-lives-had-wrong-rules.md).
+
+Those two rules and the race [have since been mended](bugs/checker-of-lives-had-wrong-rules.md), and seeds 7103 and 7106 were put down to wrong rules. Their records were gone, so they were matched by description.
+
+## At the release
+
+An independent tester checked 40e9f2ba: of 220 promises, 116 held, 65 held in part, 7 were broken and 32 were not checked. That took eight runs under load, six of them rolling upgrades, in which 180,450 captures each reached the feed once.
+Four of those breaks are fixed. The others are [recall behind hidden hits](bugs/open-hidden-hits-in-a-large-region.md), the size of an insert, and syncs of over 5 s beside a paused node.
+
+Another tester checked 388b816e, on a very busy machine, and found no loss and no wrong answer. Three small mends of rollbacks and partitions came after that commit.
+
+| Run | Verdict |
+| --- | --- |
+| `local.py` 8121 | Failed, for two of 695 syncs that took 5.1 and 5.3 s. That tablet took 8.5 s with no fault of a node. |
+| `local.py` 8122 | Stopped for its use of disk. It had one sync of 9.6 s beside a paused node, which is unexplained. |
+| `local.py` 8124 | Held |
+| `lives.py` 8101 to 8110 | All ten held |
+| `lives_more.py` 8171 and 8172 | The first failed, as another mount namespace held its disk. The second held, under `unshare -m`. |
+| `months.py`, `storm.py`, `damage.py`, `limits.py`, and a rolling upgrade under load | Held |
+| `cellsync fleet`, and the same with 1,000 tablets of 2,000 vectors | Every promise held |
+| 14,000 new seeds of the simulator | [Four failed](bugs/open-seeds.md) |
+
+Of the 32 promises, 11 then held, those of erasure among them, and 7 held in part. Most of the other 14 need other hardware or a whole fleet. Deletes took up to 8.8 s to reach an idle tablet, against a target of 2 s, and nobody traced that.
+The main job was not run on 2M real texts.
+
+| Tester of | Finds | Of those, still open in whole or in part |
+| --- | ---: | ---: |
+| The core | 5 | 1 |
+| Clients | 10 | 0 |
+| The operator's tools | 10 | 4 |
+| The fixes of resends and dates | 5 | 5 |
+| The fixes of words and clients | 8 | 3 |
+| The fixes of the store | 5 | 0 |
+| The mends of all those | 5 | 3 |

@@ -60,12 +60,14 @@ Options were weighed on paper at most.
 - [The commands can't promote a capture that a late one follows](bugs/open-commands-cannot-promote-a-followed-capture.md)
 - [A correction loses once a fast store's times have come](bugs/open-fast-stores-times-have-come.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/open-full-disk-drops-an-ended-capture.md)
+- [One damaged edition and a kill during a rollback stop a region](bugs/open-killed-rollback-to-a-damaged-edition.md)
 - [A slot that a lapsed update had sent lands in the restored backup](bugs/open-lapsed-updates-slot-lands-late.md)
 - [A lost newest edition forks a tablet that was seeded with it](bugs/open-lost-edition-forks-a-seeded-tablet.md)
 - [A lost newest edition forks a tablet of 0.2.0](bugs/open-lost-edition-forks-an-old-tablet.md)
 - [A lost newest floor stops the feed, promotions and backups](bugs/open-lost-floor.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [An old snapshot's failed pages make a sound index pass for damaged](bugs/open-old-snapshot-marks-damage.md)
+- [After one lost edition, a backup that is called sound can't be restored](bugs/open-older-checkpoint-hides-a-lost-edition.md)
 - [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](bugs/open-putting-back-beside-an-old-node.md)
 - [A receipt ends the held capture of another id with the same key](bugs/open-receipts-of-two-ids-with-one-key.md)
 - [Shared captures are held again if the backup's region had no write](bugs/open-resends-to-a-new-region-are-held.md)

@@ -731,3 +731,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An unanswered correction undid a snapshot's delete](unanswered-correction-undid-a-snapshots-delete.md)
 - [An update takes a confirmed rollback out of a sound backup](update-dropped-a-rollback-from-the-backup.md)
 - [Writes that took the numbers of lost, published slots never took effect](writes-after-a-lost-published-slot.md)
+- [A restore that accepts a lost slot undoes an earlier rollback](accepted-loss-undid-a-rollback.md)
+- [A lost edition and its checkpoint silently undo a confirmed rollback](lost-checkpoint-undid-a-rollback.md)
+- [One damaged edition and a kill during a rollback stop a region](open-killed-rollback-to-a-damaged-edition.md)
+- [After one lost edition, a backup that is called sound can't be restored](open-older-checkpoint-hides-a-lost-edition.md)
+- [A partition's codes become zero](partition-codes-became-zero.md)

@@ -110,13 +110,14 @@ impl Publication {
         if newest.is_stand_in() {
             return refuse(newest.number);
         }
-        if let Some(saved) = self.chain.newest_checkpoint().await?
-            && saved.state.slot > newest.slot
-        {
-            return refuse(saved.slot);
+        let floor = self.chain.floor().await?;
+        match self.chain.newest_checkpoint().await? {
+            Some(saved) if saved.state.slot > newest.slot => return refuse(saved.slot),
+            // A collection saves a checkpoint before it raises the floor.
+            None if floor > 1 => return refuse(newest.number + 1),
+            _ => {}
         }
         // Upkeep may have made snapshots since, which take in no more of the log.
-        let floor = self.chain.floor().await?;
         for number in (floor..=newest.number).rev() {
             match unless_damaged(self.chain.read(number, number).await)?.as_deref() {
                 Some([slot]) if slot.entry.slot == newest.slot => {

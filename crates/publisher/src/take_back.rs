@@ -4,7 +4,6 @@ use cellsync_store::Result;
 use cellsync_store::log::Tip;
 
 use super::Publication;
-use super::storage::unless_damaged;
 
 impl Publication {
     /// Goes back to the last kept snapshot that has no more of the log than the slot `end`, and says
@@ -12,8 +11,7 @@ impl Publication {
     pub async fn take_back_to(&self, end: u64) -> Result<bool> {
         let _alone = self.drafting.lock().await;
         for number in (self.chain.floor().await?..=self.refresh().await?.number).rev() {
-            let read = unless_damaged(self.chain.read(number, number).await)?;
-            let Some(slot) = read.and_then(|mut slots| slots.pop()) else { continue };
+            let slot = self.chain.read(number, number).await?.remove(0);
             if slot.entry.slot <= end {
                 let tip = Tip { slot: number, digest: slot.digest, state: slot.entry.clone() };
                 return self.chain.cut_after(&tip).await.map(|()| true);

@@ -89,15 +89,18 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
             None => cells().fold(CellType::Missing, CellType::widened),
         },
     };
-    // A decimal is named `1E-7` or `0E-10` only from its seventh place on.
-    let has_short_exponent = |cell: &str| {
-        !cell.contains('.') && matches!(cell.as_bytes(), [.., b'E', b'-', b'1'..=b'6'])
+    // A decimal is named `1E-7` or `0E-10` only from its seventh place to its 76th, with no padding.
+    let has_odd_exponent = |cell: &str| {
+        cell.split_once("E-").is_some_and(|(digits, places)| {
+            !digits.contains('.')
+                && (places.starts_with('0') || !matches!(places.parse(), Ok(7..=76u8)))
+        })
     };
     // Arrow reads `N/A`, `12E3` and `3E-2` as codes. No writer names a null or a number so, or adds a space.
     let is_code = |cell: &str| match CellType::Missing.widened(cell) {
         _ if cell.trim() != cell => true,
         CellType::Missing => !WRITERS_NULLS.iter().any(|it| it.eq_ignore_ascii_case(cell)),
-        CellType::Number => is_lettered(cell) || has_short_exponent(cell),
+        CellType::Number => is_lettered(cell) || has_odd_exponent(cell),
         _ => false,
     };
     let kind =

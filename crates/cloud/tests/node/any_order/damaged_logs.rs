@@ -388,6 +388,24 @@ async fn a_rollback_to_a_version_that_has_expired_since_outlasts_the_loss_of_its
     assert_eq!(cluster.start().await.region("north").await.1, 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_rollback_is_skipped_whose_edition_and_checkpoint_are_lost() {
+    let cluster = without_the_edition_of_an_old_rollback(false).await;
+    for name in cluster.stored(&format!("{EDITIONS}/checkpoints")).await.keys() {
+        harm(&cluster, name, Harm::Loss).await;
+    }
+    check_rollback_is_not_undone(&cluster.start().await).await;
+}
+
+/// A known bug: see journal/bugs/open-older-checkpoint-hides-a-lost-edition.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the region has stopped")]
+async fn a_lost_edition_is_taken_from_its_checkpoint_beside_an_older_one() {
+    let cluster = without_the_edition_of_an_old_rollback(true).await;
+    let (status, _) = cluster.start().await.ask("GET /v1/regions/north", Value::Null).await;
+    assert_eq!(status, 200, "the region has stopped");
+}
+
 /// Whether the uploads of `south` are erased while the log of `north` can't be read to its end.
 async fn are_uploads_erased_beside_an_unreadable_log(has_tablet: bool) -> bool {
     let tuning = Tuning { checkpoint_slots: 1000, shared_upload_bytes: 1, ..Tuning::tiny() };

@@ -38,8 +38,6 @@ After each change, `doctor.py` and `order.py` still notice every falsified recor
 
 An independent reader found the last two rules too wide, and [they were narrowed](bugs/checker-of-lives-had-wrong-rules.md).
 
-Those two rules and the race [have since been mended](bugs/checker-of-lives-had-wrong-rules.md), and seeds 7103 and 7106 were put down to wrong rules. Their records were gone, so they were matched by description.
-
 ## At the release
 
 An independent tester checked 40e9f2ba: of 220 promises, 116 held, 65 held in part, 7 were broken and 32 were not checked. That took eight runs under load, six of them rolling upgrades, in which 180,450 captures each reached the feed once.

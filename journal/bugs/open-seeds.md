@@ -26,7 +26,7 @@ Four of the 14,000 failed. None is traced to its cause, and none has a direct te
 
 | Seed | What is seen |
 | --- | --- |
-| 6000457 | After healing, the cloud finds a shared capture that its tablet had deleted and written anew. That tablet had reported lost writes in its log. It may be a real loss. |
+| 6000457 | After healing, the cloud finds a shared capture that its tablet had deleted and written anew, on an emptied folder whose log was then unreadable for a while. The tablet reported a write that lost. It may be a real loss. |
 | 6002501 | A tablet has become incomplete, as in [a known issue](open-old-snapshot-marks-damage.md). |
 | 6009808 | A restore reports that it can't carry a rollback over, which the check no longer excuses under a fresh backup. |
 | 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. |

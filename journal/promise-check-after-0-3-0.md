@@ -54,7 +54,8 @@ Another tester checked 388b816e, on a very busy machine, and found no loss and n
 | `lives_more.py` 8171 and 8172 | The first failed, as another mount namespace held its disk. The second held, under `unshare -m`. |
 | `months.py`, `storm.py`, `damage.py`, `limits.py`, and a rolling upgrade under load | Held |
 | `cellsync fleet`, and the same with 1,000 tablets of 2,000 vectors | Every promise held |
-| 14,000 new seeds of the simulator | [Four failed](bugs/open-seeds.md) |
+| 20,000 new seeds of the simulator | [Seven failed](bugs/open-seeds.md) |
+| The 198 scripts of bugs that CI doesn't run | 195 were right. One asserts 0.3.0's behaviour, and two need a set of real texts. |
 
 Of the 32 promises, 11 then held, those of erasure among them, and 7 held in part. Most of the other 14 need other hardware or a whole fleet. Deletes took up to 8.8 s to reach an idle tablet, against a target of 2 s, and nobody traced that.
 The main job was not run on 2M real texts.

@@ -20,16 +20,18 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 | 868 | The first copy of a `PUT` of a device got the 409 "first sent too long ago". | Not fixed. Probably the control log was collected past the request's place while it waited. |
 | 175 | A list failed with "the list can't end". | It didn't repeat on three old commits. |
 
-## Seeds 6,000,000 to 6,013,999, on 388b816e
+## Seeds 6,000,000 to 6,019,999, on 388b816e
 
-Four of the 14,000 failed. None is traced to its cause, and none has a direct test.
+Seven of the 20,000 failed. None is traced to its cause, and none has a direct test.
 
 | Seed | What is seen |
 | --- | --- |
 | 6000457 | After healing, the cloud finds a shared capture that its tablet had deleted and written anew, on an emptied folder whose log was then unreadable for a while. The tablet reported a write that lost. It may be a real loss. |
-| 6002501 | A tablet has become incomplete, as in [a known issue](open-old-snapshot-marks-damage.md). |
+| 6002501, 6015110 | A tablet has become incomplete, as in [a known issue](open-old-snapshot-marks-damage.md). |
 | 6009808 | A restore reports that it can't carry a rollback over, which the check no longer excuses under a fresh backup. |
 | 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. |
+| 6019389 | An open is refused, as the disk reads neither file of the journal. That may be the price of [no longer guessing that one is unwritten](harmed-journal-passed-for-unwritten.md). |
+| 6019674 | After a restore, a tablet lacks one of its captures. It may be a real loss. |
 
 ## Seeds 400,000 to about 411,500, in 0.4.0
 

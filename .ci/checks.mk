@@ -7,7 +7,7 @@ SHELL := bash
 unexport MAKEFLAGS MFLAGS
 
 CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python faults install kotlin swift demo
-SET_UP := packages debug-build release-build earlier-build ceph-install kotlin-install swift-install
+SET_UP := packages debug-build release-build python-install earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
@@ -16,12 +16,13 @@ RELEASE_0_2_0 := ac708722
 RELEASE_0_3_0 := 72b5460f
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-# Heads a step's log, and adds its outcome and time to the summary.
+# Heads a step's log, and adds its outcome, start and time to the summary.
 define begin
 printf '\n== %s\n' $@
 finish() {
     local outcome=$$([ $$1 = 0 ] && echo passed || echo FAILED)
-    printf '%-15s %s in %4d s\n' $@ $$outcome $$SECONDS | tee -a "$$CI_SUMMARY"
+    local start=$$((EPOCHSECONDS - SECONDS - CI_START))
+    printf '%-15s %s in %4d s, from %4d s\n' $@ $$outcome $$SECONDS $$start | tee -a "$$CI_SUMMARY"
 }
 trap 'finish $$?' EXIT
 trap 'exit 1' HUP INT TERM
@@ -121,19 +122,22 @@ release-build:
 	$(begin)
 	cargo build --release --locked -p cellsync-cli
 
-python: release-build packages
+python-install: release-build
 	$(begin)
-	tools/test-python.sh
+	tools/install-python.sh
 
-# After Python, for its virtual environment.
-faults: python c earlier-build
+python: python-install packages
+	$(begin)
+	tools/test-python.sh --installed
+
+faults: python-install packages c earlier-build
 	$(begin)
 	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/$(RELEASE_0_2_0)/cellsync \
 	    CELLSYNC_0_3_0_BIN=$(target)/releases/$(RELEASE_0_3_0)/cellsync \
 	    CELLSYNC_C_LIB=$(target)/debug/deps/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
-# After Python, since both have pip build in one folder.
-install: python
+# After the other install, since both have pip build in one folder.
+install: python-install packages
 	$(begin)
 	tools/test-install.sh
 

@@ -19,10 +19,21 @@ run() { cargo test --locked --target $triple "$@"; }
 # the kernels' tests hold NEON to the scalar reference and the codec's show that codes and scores have the same bits.
 # So are the tests that start their own program again, which the host can't run without the emulator,
 # and those of a device's whole process, whose deadlines are for real cores.
-for QEMU_CPU in cortex-a53 cortex-a76; do
-    export QEMU_CPU
+test_core() {
+    export QEMU_CPU="$1"
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
         --skip encoding:: --skip crowds:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter \
         --skip what_an_app_prints --skip more_scattered_bad_pages --skip process:: --skip captures_that_fit_neither
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
-done
+}
+
+# Cargo holds its lock only while it builds, so the two cores' tests run side by side.
+test_core cortex-a53 > "$target/arm-a53.log" 2>&1 &
+a53=$!
+test_core cortex-a76 > "$target/arm-a76.log" 2>&1 &
+a76=$!
+status=0
+wait $a53 || status=$?
+wait $a76 || status=$?
+cat "$target/arm-a53.log" "$target/arm-a76.log"
+exit $status

@@ -28,8 +28,7 @@ pub(super) fn claim(disk: &dyn Disk, cache: &Path) -> Result<Lock> {
     })?;
     let dir = work_dir(cache);
     let names = if_found(disk.list(&dir))?.unwrap_or_default();
-    if !names.iter().any(|name| name == OWNER_MARK) && !is_from_earlier_release(disk, &dir, &names)
-    {
+    if !names.iter().any(|name| name == OWNER_MARK) && !has_only_a_nodes_files(disk, &dir, &names) {
         return Err(Error::Conflict(format!(
             "{} has files that no node's cache made: give --cache a folder of its own",
             dir.display()
@@ -52,8 +51,9 @@ fn mark(disk: &dyn Disk, dir: &Path) -> io::Result<()> {
     disk.sync_dir(dir)
 }
 
-/// Whether `dir`, with `names` in it, has only what the releases that made no mark put there.
-fn is_from_earlier_release(disk: &dyn Disk, dir: &Path, names: &[String]) -> bool {
+/// Whether `dir`, with `names` in it, has only what a node puts there. A cleaner of old files may have
+/// taken the mark.
+fn has_only_a_nodes_files(disk: &dyn Disk, dir: &Path, names: &[String]) -> bool {
     let has_only = |dir: &Path, is_known: &dyn Fn(&str) -> bool| {
         disk.list(dir).is_ok_and(|names| names.iter().all(|name| is_known(name)))
     };
@@ -63,7 +63,7 @@ fn is_from_earlier_release(disk: &dyn Disk, dir: &Path, names: &[String]) -> boo
     };
     names.iter().all(|name| match name == SEARCH_DIR {
         true => has_only(&replicas, &is_replica),
-        false => is_scratch_file(name),
+        false => is_scratch_file(name) || ["sightings", "sightings.draft"].contains(&&**name),
     })
 }
 

@@ -4,11 +4,12 @@
 
 use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
 use cellsync_host::Host;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +21,9 @@ use crate::store::{ERASED, Store, UNVERSIONED, versions_are_kept};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// As long as S3 lets two clocks differ.
 const SIGNED_FOR: Duration = Duration::from_mins(15);
+/// About six seconds in all.
+const PAUSES: ExponentialBuilder =
+    ExponentialBuilder::new().with_min_delay(Duration::from_millis(200)).with_max_times(5);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -104,8 +108,15 @@ async fn ask<T: DeserializeOwned>(
 ) -> Result<T, Failure> {
     let options = SignedUrlOptions::default().with_query(query);
     let url = bucket.signed_url_opts(Method::GET, &Path::default(), SIGNED_FOR, &options).await?;
-    let request = http_client().timeout(PATIENCE).build()?.get(url);
-    let text = async { request.send().await?.error_for_status()?.text().await };
+    let client = http_client().timeout(PATIENCE).build()?;
+    let get = || async { client.get(url.clone()).send().await?.error_for_status()?.text().await };
+    let may_pass = |error: &reqwest::Error| {
+        error.status().is_none_or(|status| {
+            status == StatusCode::TOO_MANY_REQUESTS
+                || (status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED)
+        })
+    };
+    let text = get.retry(PAUSES).when(may_pass);
     // The URL has a signature, which no log may show.
     Ok(quick_xml::de::from_str(&text.await.map_err(reqwest::Error::without_url)?)?)
 }

@@ -39,7 +39,8 @@ pub(super) struct Mock {
 /// An error as S3 words it.
 pub(super) fn refusal(status: u16, code: &str) -> Response {
     let status = StatusCode::from_u16(status).unwrap();
-    (status, format!("<Error><Code>{code}</Code><Message></Message></Error>")).into_response()
+    let body = format!("<Error><Code>{code}</Code><Message></Message></Error>");
+    (status, [("content-type", "application/xml")], body).into_response()
 }
 
 pub(super) fn header<'a>(request: &'a Request<Bytes>, name: &str) -> &'a str {

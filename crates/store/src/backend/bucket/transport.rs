@@ -132,10 +132,11 @@ impl Transport {
     }
 }
 
-/// A page of HTML with 503 is not the store's own answer, but a gateway's whose store is down.
+/// A store answers in XML. A 503 in HTML or plain text is a gateway's, whose store is down.
 fn asks_to_slow_down(response: &HttpResponse) -> bool {
     let kind = response.headers().get(CONTENT_TYPE);
-    let is_page = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"));
+    let kind = kind.and_then(|kind| kind.to_str().ok()).unwrap_or_default();
+    let is_page = kind.starts_with("text/") && !kind.starts_with("text/xml");
     response.status() == StatusCode::TOO_MANY_REQUESTS
         || (response.status() == StatusCode::SERVICE_UNAVAILABLE && !is_page)
 }

@@ -198,3 +198,39 @@ fn one_bad_row_of_a_roster_enrols_nothing() {
     assert_eq!(enrolled_count(&site), 1);
     assert!(!site.path("tokens.csv").exists() && !site.path("tokens.csv.pending").exists());
 }
+
+#[test]
+fn a_new_regions_name_may_not_differ_from_a_regions_only_by_case() {
+    let site = site();
+    site.write("rows.jsonl", r#"{"id": "a", "vector": [1, 2, 3, 4, 5, 6, 7, 8]}"#);
+    let commands = [
+        "enroll t --region North",
+        "enroll t --region north --region North",
+        "region North --captures share",
+        "import --region North rows.jsonl",
+    ];
+    let refuse_all = || commands.map(|it| site.refuses(it, &["no region North", "there is north"]));
+    refuse_all();
+    assert_eq!(enrolled_count(&site), 0);
+
+    // A deleted region holds no name, and gets no favour.
+    site.run("region north --delete");
+    site.run("import --region North rows.jsonl");
+    site.run("region North --delete");
+    site.run("region north --captures hold");
+    refuse_all();
+}
+
+#[test]
+fn a_tablet_that_had_its_region_before_a_twin_of_that_name_was_made_still_uploads() {
+    let site = site();
+    let tablet = site.tablet("t", &site.run("enroll t --region South"), "");
+    site.run("region south --captures share");
+    tablet.call("POST /v1/add", serde_json::json!({"records": [{"vector": vec![1; 8]}]}));
+    assert_eq!(tablet.sync()["pending"], 0);
+    site.run("revoke t");
+    for region in ["south", "South"] {
+        site.run(&format!("region {region} --captures hold"));
+        site.run(&format!("enroll in-{region} --region {region}"));
+    }
+}

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::harness::{KEY, Server, Site, fails, npy, request, succeeds, vectors};
+use crate::harness::{DIM, KEY, Server, Site, fails, npy, request, succeeds, vectors};
 
 /// Windows takes the first three for one name, and reserves the last.
 const REGIONS: [&str; 4] = ["North", "north", "north.", "con"];
@@ -48,12 +48,15 @@ fn hits(tablet: &Server, vector: &[f32], k: usize) -> Vec<Value> {
 fn a_tablet_that_is_killed_while_it_syncs_loses_nothing_and_scores_as_on_linux() {
     const KILLS: usize = 10;
     let site = Site::with_cloud();
+    let enroll = |name| site.run(&format!("enroll {name} --region {}", REGIONS.join(" --region ")));
+    // Only a name that a tablet has already may differ from a region's by its case alone.
+    site.run(&format!("collection --dim {DIM}"));
+    let token = enroll("unharmed");
     for (seed, region) in (0..).zip(REGIONS) {
         site.write("rows.npy", npy(&vectors(ROWS, seed)));
         site.run(&format!("import --region {region} rows.npy"));
     }
-    let enroll = |name| site.run(&format!("enroll {name} --region {}", REGIONS.join(" --region ")));
-    let (unharmed, began) = (other_tablet(&site, "unharmed", &enroll("unharmed")), Instant::now());
+    let (unharmed, began) = (other_tablet(&site, "unharmed", &token), Instant::now());
     sync_patiently(&unharmed.url).unwrap();
     let whole_sync = began.elapsed();
 

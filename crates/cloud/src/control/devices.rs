@@ -138,6 +138,11 @@ impl Control {
         issued.unwrap_or(if counts_wipes { counting(wiped) } else { ending_in(REMEMBERED) })
     }
 
+    /// Whether a device with a token reads `region`, or may upload to it.
+    pub fn is_given_to_a_tablet(&self, region: &str) -> bool {
+        self.devices.values().any(|it| !it.is_revoked() && (it.reads(region) || it.writes(region)))
+    }
+
     /// Whether the device's last token was revoked with an order to wipe.
     pub fn is_to_be_wiped(&self, name: &str) -> bool {
         self.devices.get(name).is_some_and(Device::is_revoked)

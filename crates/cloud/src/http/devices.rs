@@ -174,7 +174,7 @@ async fn check_switched(cloud: &Cloud) -> crate::Result<()> {
 ///
 /// It refuses to move a device to a region that doesn't exist. The name is most likely mistyped, and
 /// the tablet would erase a region that takes hours to download. A new tablet may be enrolled ahead
-/// of its region's first write, as it has nothing to lose.
+/// of its region's first write, as it has nothing to lose, unless the name is a region's in another case.
 async fn assign(
     cloud: &Cloud,
     checked: &Control,
@@ -189,6 +189,9 @@ async fn assign(
         if let Some(old) = checked.devices.get(name) {
             destinations.extend(device.regions.iter().filter(|region| !old.reads(region)));
         }
+    }
+    for region in given.difference(&destinations) {
+        cloud.check_spelling(checked, region).await?;
     }
     for region in &given {
         cloud.call_off_deletion(checked, region, attempt.ticket.author).await?;

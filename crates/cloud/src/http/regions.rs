@@ -100,6 +100,7 @@ pub(super) async fn put(
         let head = match earlier {
             Some(_) => log.head().await?,
             None => {
+                cloud.check_spelling(control, &region).await?;
                 let captures = settings.captures.or(control.default_captures);
                 let first = RegionSettings { captures, ..settings };
                 let write = log.submit(Write::Configure { ticket, settings, first });

@@ -134,6 +134,30 @@ impl Cloud {
         Err(Error::no_region(name))
     }
 
+    /// Refuses a new region's name if only its case tells it from a region's. It is most likely
+    /// mistyped, and the new region would share the captures that the other holds.
+    ///
+    /// A name that a tablet has been given isn't new, as that tablet's captures must be taken.
+    pub async fn check_spelling(&self, control: &Control, name: &str) -> Result<()> {
+        let exists = async |name: &str| -> Result<bool> {
+            Ok(control.regions.contains(name)
+                && !self.region(name).log().refresh().await?.state.is_deleted())
+        };
+        let is_twin = |other: &&String| *other != name && other.eq_ignore_ascii_case(name);
+        for other in Vec::from_iter(control.regions.iter().filter(is_twin).cloned()) {
+            if exists(name).await? || control.is_given_to_a_tablet(name) {
+                break;
+            }
+            if exists(&other).await? {
+                return Err(Error::Conflict(format!(
+                    "there is no region {name}, but there is {other}: spell it so, or choose a \
+                     name that differs by more than case"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Readies `region` for a device's upload. If it is deleted, the upload's commit makes it again.
     pub async fn prepare_for_upload(&self, control: &Control, region: &str) -> Result<()> {
         if !control.regions.contains(region) {
@@ -154,6 +178,7 @@ impl Cloud {
         region: &str,
         draft: Option<&Collection>,
     ) -> Result<Control> {
+        Box::pin(self.check_spelling(control, region)).await?;
         let edits = |control: &Control| {
             let fix = draft.map(|draft| control.fix(draft)).transpose()?.flatten();
             let create = (!control.regions.contains(region)).then(|| Edit::Region(region.into()));

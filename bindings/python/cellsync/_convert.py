@@ -1,7 +1,6 @@
 """Turns what callers pass into float32 arrays and JSON text."""
 
 import json
-from collections import deque
 from collections.abc import Iterable, Mapping
 from itertools import islice
 from typing import Any
@@ -14,19 +13,14 @@ from .errors import InvalidError
 
 def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
     """Contiguous rows of float32. A single vector counts as one row."""
-    rows: object = vectors
+    rows: Any = vectors
     try:
-        array = np.asarray(vectors)
+        array = np.asarray(whole := np.asanyarray(vectors))
         if array.dtype == object:  # such as a pandas column of arrays
             array = np.asarray(rows := array.tolist())
     except ValueError as error:
         raise InvalidError(f"the vectors must all have one length: {error}") from None
-    arrays = (
-        [vectors, *rows]
-        if array.ndim == 2 and isinstance(rows, list | tuple | deque)
-        else [vectors]
-    )
-    if any(isinstance(it, np.ma.MaskedArray) and it.mask.any() for it in arrays):
+    if _is_masked(whole) or (array.ndim == 2 and _has_masked_row(rows)):
         raise InvalidError("a vector has masked values: fill them in first")
     if array.dtype.kind not in "fiu":
         raise InvalidError(f"a vector must hold real numbers, not {array.dtype}")
@@ -37,6 +31,18 @@ def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
     # What overflows becomes infinite, and is then refused with its row's number.
     with np.errstate(over="ignore"):
         return np.require(array, np.float32, ["C", "A"])
+
+
+def _is_masked(values: object) -> bool:
+    return isinstance(values, np.ma.MaskedArray) and bool(values.mask.any())
+
+
+def _has_masked_row(rows: Iterable[object]) -> bool:
+    """NumPy drops the masks of rows as it stacks them. An array's own rows need no look."""
+    try:
+        return not isinstance(rows, np.ndarray) and any(map(_is_masked, rows))
+    except (TypeError, NotImplementedError):  # It gives NumPy a matrix, but has no rows.
+        return False
 
 
 def as_vector(query: ArrayLike) -> NDArray[np.float32]:

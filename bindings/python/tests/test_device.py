@@ -1,6 +1,7 @@
 """A device as a plain embedded index."""
 
 import multiprocessing
+from collections import UserList
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -152,7 +153,8 @@ def test_a_masked_value_is_refused_and_not_read_from_under_its_mask(tmp_path: Pa
     with cellsync.Device.open(tmp_path, dim=2) as device:
         for call in (device.add, device.search):
             masked = np.ma.masked_equal(np.array([1, -9999], np.float32), -9999)
-            for given in (masked, [masked], (masked,), pd.Series([masked])):
+            for given in (masked, [masked], (masked,), UserList([masked]), pd.Series([masked])):
                 with pytest.raises(cellsync.InvalidError, match="masked"):
                     call(given)
         assert len(device.add(np.ma.masked_equal([1, 2], -9999))) == 1
+        assert len(device.add(np.eye(2).data)) == 2

@@ -1,13 +1,13 @@
-# A heading that looks like an id hides a missing last id
+# A heading that looked like an id hid a missing last id
 
 **Found by** a review of [the fix for headings](heading-hides-a-missing-id.md).
 
-**How it shows.** For three vectors, an `--ids` file has the lines `asset`, `pump`, `valve` and an empty one. The import succeeds, and each vector gets the id of the row above.
+**How it showed.** For three vectors, an `--ids` file had the lines `asset`, `pump`, `valve` and an empty one. The import succeeded, and each vector got the id of the row above.
 
-**Cause.** The heading passes for an id, and the missing id for an empty line that an editor left.
+**Cause.** The heading passed for an id, and the missing id for an empty line that an editor left. A right file whose first id is `asset` has the same bytes, so the earlier rules about gaps and digits could never be enough.
 
-**Why no rule can mend it.** A right file whose first id is `asset` has the same bytes, so only a refusal of both is safe. Refusing a last empty line would turn away files that 0.3.0 read rightly.
-It would also leave the file whose last line is missing altogether, which has the form of every plain list of ids. Only a compulsory heading would close that.
-The heading `id` settles it, and `--dry-run` shows the first row's id.
+**Fix.** The file has the heading `id`, or `--no-ids-heading` says that it has none. The count of ids then shows a missing one. The rules about gaps are gone, and so are the guesses at a pandas series' two columns.
 
-**Test.** `tests/faults/clients/heading_like_an_id_hides_a_missing_last_id.py` is expected to fail.
+**Test.** `test_a_heading_does_not_make_up_for_a_missing_id` and `tests/faults/clients/heading_like_an_id_hides_a_missing_last_id.py`.
+
+**Cost.** A bare list of ids needs the flag.

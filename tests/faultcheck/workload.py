@@ -598,7 +598,7 @@ class Actor:
                 [*row, crc(vector)]
                 for *row, vector in zip(ids[:kept], uids, groups, matrix, strict=False)
             ]
-            Path(scratch, "ids").write_text("\n".join(ids))
+            Path(scratch, "ids").write_text("\n".join(["id", *ids]))
             Path(scratch, "payloads").write_bytes(
                 b"\n".join(orjson.dumps(payload(*pair)) for pair in zip(uids, groups, strict=False))
             )

@@ -215,11 +215,11 @@ def test_a_frames_index_gives_the_ids(tmp_path: Path, vectors: Floats) -> None:
 
 def test_parquet_numbers_and_times_have_one_form(tmp_path: Path) -> None:
     when, name = datetime.datetime(2024, 3, 5, 14, 7, 9), uuid.UUID(int=1 << 100)
-    instant = "2024-03-05T14:07:09Z"
+    local = "2024-03-05T14:07:09"
     values: list[tuple[Any, Any, Any]] = [
-        *((when, pa.timestamp(unit), instant) for unit in ("s", "ms", "us", "ns")),
-        (when.replace(tzinfo=datetime.UTC), pa.timestamp("us", "Asia/Tokyo"), instant),
-        (when.replace(microsecond=500_000), pa.timestamp("ns"), "2024-03-05T14:07:09.500Z"),
+        *((when, pa.timestamp(unit), local) for unit in ("s", "ms", "us", "ns")),
+        (when.replace(tzinfo=datetime.UTC), pa.timestamp("us", "Asia/Tokyo"), local + "Z"),
+        (when.replace(microsecond=500_000), pa.timestamp("ns"), "2024-03-05T14:07:09.500"),
         (when.date(), pa.date32(), "2024-03-05"),
         (when.date(), pa.date64(), "2024-03-05"),
         (when.time(), pa.time64("ns"), "14:07:09"),
@@ -229,7 +229,7 @@ def test_parquet_numbers_and_times_have_one_form(tmp_path: Path) -> None:
         (2**64 - 1, pa.uint64(), 2**64 - 1),
         (float("nan"), pa.float32(), None),
         ([(1, 0.1)], pa.map_(pa.int8(), pa.float32()), {"1": 0.1}),
-        ({"at": [when]}, pa.struct({"at": pa.list_(pa.timestamp("ns"))}), {"at": [instant]}),
+        ({"at": [when]}, pa.struct({"at": pa.list_(pa.timestamp("ns"))}), {"at": [local]}),
         ("mast", pa.dictionary(pa.int8(), pa.string()), "mast"),
     ]
     columns = {str(n): pa.array([value], kind) for n, (value, kind, _) in enumerate(values)}
@@ -241,7 +241,7 @@ def test_parquet_numbers_and_times_have_one_form(tmp_path: Path) -> None:
 
     table = pa.table({"vector": [[1.0, 2.0]], "until": [datetime.datetime(9999, 12, 31)]})
     pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
-    assert imported(path)["0"][1] == {"until": "9999-12-31T00:00:00Z"}
+    assert imported(path)["0"][1] == {"until": "9999-12-31T00:00:00"}
 
 
 def test_a_folder_of_parquet_parts(tmp_path: Path, vectors: Floats) -> None:
@@ -358,22 +358,26 @@ def test_a_csv_column_has_one_type(tmp_path: Path) -> None:
         {"asset": "123A", "zip": "12345", "m": None, "ok": False, "tags": [], "note": "NA"},
     ]
     frame = pd.DataFrame(rows).assign(id=[101.0, 102.0], vector=[[1, 0], [0, 1]])
+    lists = ["--list-fields", "tags"]
     for delimiter, encoding in ((",", "utf-8"), (";", "utf-8-sig"), ("\t", "utf-16")):
         frame.to_csv(path := tmp_path / "a.csv", sep=delimiter, encoding=encoding)
-        assert imported(path) == labelled(np.eye(2, dtype="f4"), [101, 102], rows)
-    assert imported(path, "--text-fields", "m,id")["101.0"][1]["m"] == "1.5"
+        assert imported(path, *lists) == labelled(np.eye(2, dtype="f4"), [101, 102], rows)
+    assert imported(path, *lists, "--text-fields", "m,id")["101.0"][1]["m"] == "1.5"
 
 
 def test_numbers_and_json_in_other_spellings(tmp_path: Path) -> None:
-    def column(*cells: str) -> list[Any]:
+    def column(*cells: str, is_named: bool = False) -> list[Any]:
         frame = pd.DataFrame({"x": cells, "vector": "[1, 2]"})
         frame.to_csv(path := tmp_path / "a.csv", index=False)
-        return [payload["x"] for _, (_, payload) in sorted(imported(path).items())]
+        records = imported(path, *(["--list-fields", "x"] if is_named else []))
+        return [payload["x"] for _, (_, payload) in sorted(records.items())]
 
     assert column(".25", "-.5", "+3.5", "3.", "+.5E+2", "+7") == [0.25, -0.5, 3.5, 3, 50, 7]
     assert column('{"a": NaN}', "[1, -Infinity]") == [{"a": None}, [1, None]]
-    assert column("[1.5]", "[nan, None]") == [[1.5], [None, None]]
-    assert column("[1 2]", "[3]", "[ 1.  -2.5  inf]") == [[1, 2], [3], [1, -2.5, None]]
+    assert column("[1.5]", "[nan, None]", is_named=True) == [[1.5], [None, None]]
+    printed = ["[1 2]", "[3]", "[ 1.  -2.5  inf]"]
+    assert column(*printed) == printed
+    assert column(*printed, is_named=True) == [[1, 2], [3], [1, -2.5, None]]
     assert column("[2024 05]", "[a b]") == ["[2024 05]", "[a b]"]
     assert column("+0.123456789", "-1") == [0.123456789, -1]
     phones = ["+49", "+44", "+1-684"], ["+4915112345678", "112"], ["+1.2125550100"]
@@ -411,7 +415,7 @@ def test_durations_and_folders_as_fastparquet_saves_them(tmp_path: Path) -> None
     table = pa.table({"took": took, "vector": [[1, 0]]}, metadata={"pandas": json.dumps(frame)})
     (part := tmp_path / "parts" / "asset=12" / "at=2024-01-01T10:00:00").mkdir(parents=True)
     pq.write_table(table, part / "part.0.parquet")
-    payload = {"took": 25 * 3600, "asset": "12", "at": "2024-01-01T10:00:00Z"}
+    payload = {"took": 25 * 3600, "asset": "12", "at": "2024-01-01T10:00:00"}
     assert imported(tmp_path / "parts") == labelled(np.eye(1, 2, dtype="f4"), [0], [payload])
 
 
@@ -478,17 +482,30 @@ def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:
         "101.0\n102.0\n": numbers,
         "1.0\n1.1\n": ["1.0", "1.1"],
         "007\n1e5\n": ["007", "1e5"],
-        "0,pole-1\n1,pole-2\n": names,
-        ",0\n0,pole-1\n1,pole-2\n": names,
-        "ID\npole-1\npole-2\n": names,
-        "kind;id\na;pole-1\nb;pole-2\n": names,
         '"a,b"\n"c,d"\n': ["a,b", "c,d"],
         "a,b\nc\n": ["a,b", "c"],
     }
+    beside = tmp_path / "ids.txt"
     for text, ids in files.items():
-        (beside := tmp_path / "ids.txt").write_text(text)
-        assert imported(path, "--ids", str(beside)) == labelled(vectors[:2], ids), text
-    for text, cause in {"a,b\nc,d\n": "2 columns", "1.2e+17\n1.3e+17\n": "lost digits"}.items():
+        beside.write_text(text)
+        with pytest.raises(ValueError, match="--no-ids-heading"):
+            imported(path, "--ids", str(beside))
+        expected = labelled(vectors[:2], ids)
+        assert imported(path, "--ids", str(beside), "--no-ids-heading") == expected, text
+        beside.write_text(f"ID\n{text}")
+        assert imported(path, "--ids", str(beside)) == expected, text
+    for text in ("kind;id\na;pole-1\nb;pole-2\n", ",id\n0,pole-1\n1,pole-2\n"):
+        beside.write_text(text)
+        assert imported(path, "--ids", str(beside)) == labelled(vectors[:2], names), text
+        with pytest.raises(ValueError, match="is a heading"):
+            imported(path, "--ids", str(beside), "--no-ids-heading")
+    refused = {
+        "a,b\nc,d\n": "2 columns",
+        "0,pole-1\n1,pole-2\n": "2 columns",
+        ",0\n0,pole-1\n1,pole-2\n": "2 columns",
+        "id\n1.2e+17\n1.3e+17\n": "lost digits",
+    }
+    for text, cause in refused.items():
         beside.write_text(text)
         with pytest.raises(ValueError, match=cause):
             imported(path, "--ids", str(beside))
@@ -666,9 +683,9 @@ def test_a_columns_timestamps_sort_as_text(tmp_path: Path) -> None:
         time = midnight.replace(microsecond=microseconds)
         columns = {"time": [time], "visits": [[{"at": time}]], "day": [midnight]}
         pq.write_table(pa.table({"vector": [[1.0, 2.0]], **columns}), folder / f"{number}.parquet")
-    times = [f"2024-03-05T00:00:00.{decimals}Z" for decimals in ("000000", "500000", "500001")]
+    times = [f"2024-03-05T00:00:00.{decimals}" for decimals in ("000000", "500000", "500001")]
     assert [payload for _, (_, payload) in sorted(imported(folder).items())] == [
-        {"time": time, "visits": [{"at": time}], "day": "2024-03-05T00:00:00Z"} for time in times
+        {"time": time, "visits": [{"at": time}], "day": "2024-03-05T00:00:00"} for time in times
     ]
 
 

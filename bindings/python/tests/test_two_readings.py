@@ -39,13 +39,6 @@ def column(folder: Path, delimiter: str, cells: list[str], *options: str) -> lis
         (",", ["1.1", "1.2", "1.10"]),
         (",", ["2.0", "2.00", "2.1"]),
         (",", ["12E3", "1E3", "1000"]),
-        (",", ["[rust, leak]", "[big dent]"]),
-        (",", ["[rust]", "[dent]"]),
-        (",", ["{rust,leak}", "{dent}"]),
-        (",", ["[{'part': 'seal', 'ok': False}]"]),
-        (",", ["[np.float64(1.5)]"]),
-        (",", ["[None, 'rust']"]),
-        (",", ["('rust', 'leak')"]),
     ],
 )
 def test_a_column_with_two_readings_needs_a_choice(
@@ -54,6 +47,35 @@ def test_a_column_with_two_readings_needs_a_choice(
     with pytest.raises(ValueError, match=r'"x".*line \d.*--text-fields'):
         column(tmp_path, delimiter, cells)
     assert column(tmp_path, delimiter, cells, "--text-fields", "x") == cells
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["[rust, leak]", "[big dent]"],
+        ["[REDACTED]", "[dent]"],
+        ["{rust,leak}", "{dent}"],
+        ["[{'part': 'seal', 'ok': False}]"],
+        ["[np.float64(1.5)]"],
+        ["[None, 'rust']"],
+        ["[ True False]"],
+        ["('rust', 'leak')"],
+        ["7"],
+    ],
+)
+def test_a_column_that_is_named_as_lists_must_be_readable(tmp_path: Path, cells: list[str]) -> None:
+    with pytest.raises(ValueError, match=r'line \d.*"x".*json.dumps'):
+        column(tmp_path, ",", cells, "--list-fields", "x")
+    assert column(tmp_path, ",", cells) == ([7] if cells == ["7"] else cells)
+
+
+def test_a_cell_is_a_list_only_if_it_is_json_or_its_column_is_named(tmp_path: Path) -> None:
+    assert column(tmp_path, ",", ['["a"]', "[]"]) == [["a"], []]
+    cells = ["['a']", "{'b': 1}", '["c"]', ""]
+    assert column(tmp_path, ",", cells) == [*cells[:3], None]
+    assert column(tmp_path, ",", cells, "--list-fields", "x") == [["a"], {"b": 1}, ["c"], None]
+    with pytest.raises(ValueError, match='no column "y"'):
+        column(tmp_path, ",", cells, "--list-fields", "y")
 
 
 def test_other_cells_may_settle_a_columns_reading(tmp_path: Path) -> None:
@@ -67,17 +89,18 @@ def test_other_cells_may_settle_a_columns_reading(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "ids", ['asset\na\n""\nc\n', "0\na\n\nc\n", 'asset\na\nb\n""\n', "asset\np1\np2\n\n"]
+    "ids",
+    ['asset\na\n""\nc\n', "0\na\n\nc\n", 'asset\na\nb\n""\n', "asset\np1\np2\n\n", "asset\na\nb"],
 )
 def test_a_heading_does_not_make_up_for_a_missing_id(tmp_path: Path, ids: str) -> None:
     np.save(path := tmp_path / "a.npy", np.eye(3))
     for name in ("ids.csv", "ids.txt"):
         (beside := tmp_path / name).write_text(ids)
-        with pytest.raises(ValueError, match=r"line \d has no id"):
+        with pytest.raises(ValueError, match="make its first line `id`"):
             payloads(path, "--ids", beside)
-    for clear in ("\np1\np2\np3\n\n", "id\np1\n\np2\np3\n"):
+    for clear, *flags in (("\np1\np2\np3\n\n", "--no-ids-heading"), ("id\np1\n\np2\np3\n",)):
         beside.write_text(clear)
-        assert sorted(payloads(path, "--ids", beside)) == ["p1", "p2", "p3"]
+        assert sorted(payloads(path, "--ids", beside, *flags)) == ["p1", "p2", "p3"]
 
 
 def test_nothing_goes_by_the_order_of_parts_that_have_two(tmp_path: Path) -> None:
@@ -89,11 +112,12 @@ def test_nothing_goes_by_the_order_of_parts_that_have_two(tmp_path: Path) -> Non
         return parts
 
     (lines := tmp_path / "lines.txt").write_text("".join(f"{n}\n" for n in range(11)))
+    (ids := tmp_path / "ids.txt").write_text("id\n" + lines.read_text())
     bare, named = folder("bare", 1), folder("named", 1, has_ids=True)
-    for path, flag in ((bare, None), (bare, "--ids"), (named, "--payloads")):
+    for path, flags in ((bare, []), (bare, ["--ids", ids]), (named, ["--payloads", lines])):
         with pytest.raises(ValueError, match=r"part-10.*part-2"):
-            payloads(path, *([flag, str(lines)] if flag else []))
-    assert len(payloads(named)) == len(payloads(folder("padded", 2), "--ids", lines)) == 11
+            payloads(path, *map(str, flags))
+    assert len(payloads(named)) == len(payloads(folder("padded", 2), "--ids", ids)) == 11
 
 
 def test_an_id_whose_point_may_mark_thousands_is_refused(tmp_path: Path) -> None:
@@ -108,9 +132,9 @@ def test_no_lines_are_matched_with_partitioned_rows(tmp_path: Path) -> None:
     frame = pd.DataFrame({"vector": [[1, 2], [2, 1]], "kind": ["b", "a"]})
     frame.to_parquet(parts := tmp_path / "parts", partition_cols=["kind"], index=False)
     (lines := tmp_path / "lines.txt").write_text("1\n2\n")
-    for flag in ("--ids", "--payloads"):
+    for flags in (["--no-ids-heading", "--ids"], ["--payloads"]):
         with pytest.raises(ValueError, match="partitioning"):
-            payloads(parts, flag, lines)
+            payloads(parts, *flags, lines)
 
 
 def test_a_partitioned_frames_default_index_gives_no_other_row_its_id(tmp_path: Path) -> None:

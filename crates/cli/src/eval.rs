@@ -19,7 +19,7 @@ use tokio::task::block_in_place;
 
 use crate::cluster::Node;
 use crate::console::{LOG_FILTER, Progress, parse_word, print, print_json, table};
-use crate::import::import;
+use crate::import::{Consent, import};
 use crate::input::{Input, InputOptions, Row};
 use crate::process::interruptible;
 
@@ -90,7 +90,9 @@ impl Args {
         let cloud = Client::new(&node.url, key, None)?;
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;
-        import(&cloud, REGION, &input, false).await.with_context(|| unreadable(&self.file))?;
+        // No tablet but its own ever sees this cloud.
+        let consent = Consent { overwrite: false, share_captures: true };
+        import(&cloud, REGION, &input, consent).await.with_context(|| unreadable(&self.file))?;
         let tablet = Enrolment {
             name: REGION.into(),
             regions: vec![REGION.into()],

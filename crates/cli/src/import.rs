@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connect::{Connection, ask};
 use crate::console::{Progress, note, print, waiting};
-use crate::input::{IdSource, Input, InputOptions, Row};
+use crate::input::{IdSource, Input, InputOptions, Row, Winners};
 
 const PARTS_AT_ONCE: usize = 12;
 /// The sizes at which parts are cut, in turn, while a proxy refuses them. A part passes its size by
@@ -46,6 +46,13 @@ pub struct Args {
     // a later file. See journal/import-files.md.
     #[arg(long)]
     overwrite: bool,
+    /// Take an export of captures, and make them records that every tablet of the region gets,
+    /// even those that were deleted or never reviewed
+    // Off by default, as such a file doesn't say which captures were deleted or rejected. It gains
+    // no speed. Turn it on for a file whose rows are all fit to share. See
+    // journal/bugs/imported-captures-skipped-review.md.
+    #[arg(long)]
+    share_captures: bool,
     /// Check the file, show its first record and count what would change, but change nothing
     // Off by default, as an import is meant to change its region. It shows a misread file before
     // any tablet downloads it; that gain was not measured. Turn it on for the first file of a new
@@ -60,17 +67,18 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let Args { file, region, overwrite, dry_run, input, cloud } = self;
+        let Args { file, region, overwrite, share_captures, dry_run, input, cloud } = self;
+        let consent = Consent { overwrite, share_captures };
         let cloud = cloud.client()?;
         let steps = async {
             check_name(&region)?;
             let input = waiting("opening", async { block_in_place(|| Input::open(&file, &input)) });
             let input = Arc::new(input.await?);
             if dry_run {
-                return preview(&cloud, &region, &input, overwrite).await;
+                return preview(&cloud, &region, &input, consent).await;
             }
             let (rows, Imported { version, count }) =
-                import(&cloud, &region, &input, overwrite).await?;
+                import(&cloud, &region, &input, consent).await?;
             anyhow::Ok(format!(
                 "imported {rows} records: {region} has {count} at version {version}"
             ))
@@ -79,15 +87,22 @@ impl Args {
     }
 }
 
+/// What an import may do only if it is asked to.
+#[derive(Clone, Copy)]
+pub struct Consent {
+    pub overwrite: bool,
+    pub share_captures: bool,
+}
+
 /// Imports a file, and counts its rows.
 pub async fn import(
     cloud: &Client,
     region: &str,
     input: &Arc<Input>,
-    overwrite: bool,
+    Consent { overwrite, share_captures }: Consent,
 ) -> Result<(u64, Imported)> {
     let collection = ask(cloud.collection()).await?;
-    let size = block_in_place(|| check(input, &collection))?;
+    let size = block_in_place(|| check(input, &collection, share_captures))?;
     let request = Import { parts: send(cloud, region, input, size).await?, overwrite };
     Ok((size.rows, waiting("encoding and publishing", commit(cloud, region, &request)).await?))
 }
@@ -97,11 +112,12 @@ async fn preview(
     cloud: &Client,
     region: &str,
     input: &Arc<Input>,
-    overwrite: bool,
+    Consent { overwrite, share_captures }: Consent,
 ) -> Result<String> {
     let collection = ask(cloud.collection()).await?;
-    let size = block_in_place(|| check(input, &collection))?;
-    let Row { id, vector, payload, .. } = input.rows()?.next().context("it has no rows")??;
+    let size = block_in_place(|| check(input, &collection, share_captures))?;
+    let Row { number, id, vector, payload, .. } =
+        input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
         Err(error) if error.status().is_some_and(|status| status == 404) => false,
         outcome => outcome?.count > 0 || has_had_captures(cloud, region).await?,
@@ -120,7 +136,7 @@ async fn preview(
     );
     let payload = if payload.is_empty() { "null" } else { &payload };
     Ok(format!(
-        "row 0 has the id {id:?}, {} values and the payload {payload}\n\
+        "row {number} has the id {id:?}, {} values and the payload {payload}\n\
          an import into {region} would add {counts}",
         vector.len()
     ))
@@ -141,7 +157,8 @@ struct Size {
 }
 
 /// Reads every row before any is sent, because the first part fixes a new collection's `dim`.
-fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
+/// Later readings leave out the captures that have lost to another of their id.
+fn check(input: &Input, collection: &CollectionSettings, share_captures: bool) -> Result<Size> {
     let within_limit = |rows: u64| {
         let most = ImportPart::MAX_RECORDS;
         ensure!(rows <= most as u64, "it has over {most} rows, the most for one import: split it");
@@ -150,7 +167,7 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
     within_limit(input.count().unwrap_or(0))?;
     let progress = Progress::counting("checking", "rows", input.count());
     let (mut space, mut size, mut seen) = (None, Size::default(), HashSet::new());
-    let mut has_noted_feed = false;
+    let mut winners = Winners::default();
     let mut has_noted_text = false;
     for row in input.rows()? {
         let row = row?;
@@ -173,20 +190,31 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
                  --text-fields payload keeps such payloads as text"
             ));
         }
-        if row.is_from_feed && !mem::replace(&mut has_noted_feed, true) {
-            note(format!(
-                "row {number} is read as a capture from the feed, so its `time` is left out"
-            ));
-        }
+        ensure!(
+            row.capture.is_none() || share_captures,
+            "row {number} is a tablet's capture, which may have been deleted or never reviewed, and \
+             an import would give it to every tablet of the region. `promote` shares held captures. \
+             To import every capture of this file, give --share-captures"
+        );
         row.check(space)?;
-        if row.id_source != IdSource::RowNumber && !seen.insert(xxh3_128(id.as_bytes())) {
+        let order = row.capture.as_ref().and_then(|capture| capture.order.as_deref());
+        let is_rival = order.map_or(Ok(false), |order| winners.add(&row, order))?;
+        if !is_rival
+            && row.id_source != IdSource::RowNumber
+            && !seen.insert(xxh3_128(id.as_bytes()))
+        {
             bail!("row {number}: the id {id:?} is an earlier row's too");
         }
-        size.rows += 1;
+        size.rows += u64::from(!is_rival);
         size.bytes += id.len() + row.payload.len() + size_of_val(&row.vector[..]);
-        within_limit(size.rows)?;
+        within_limit(number + 1)?;
         progress.advance(1);
     }
+    let losers = winners.into_losers();
+    if !losers.is_empty() {
+        note(format!("{} rows are left out: each id keeps its highest `order`", losers.len()));
+    }
+    input.leave_out(losers);
     Ok(size)
 }
 

@@ -16,7 +16,7 @@ def main(rig, _):
         [id_] = tablet.add(vectors(1, seed=seed + 1), key=key, payload={"take": seed})
         tablet.sync()
     rig.cli("export", "--region", "r", "--captures", rig.dir / "feed.jsonl")
-    status, said = attempt(rig, "import", "--region", "copy", "feed.jsonl")
+    status, said = attempt(rig, "import", "--region", "copy", "feed.jsonl", "--share-captures")
     print(last_line(said))
     return (
         status != 0 or node.call("GET", f"/v1/regions/copy/records/{id_}")["payload"]["take"] != 1

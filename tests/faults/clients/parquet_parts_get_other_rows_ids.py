@@ -28,7 +28,7 @@ def main(rig, _):
     ds.write_dataset(
         pa.table({"embedding": list(photos)}), rig.dir / "photos", format="parquet", **cut
     )
-    (rig.dir / "ids.txt").write_text("".join(f"photo-{row}\n" for row in range(ROWS)))
+    (rig.dir / "ids.txt").write_text("id\n" + "".join(f"photo-{row}\n" for row in range(ROWS)))
     (rig.dir / "payloads.jsonl").write_text("".join(f'{{"asset": {row}}}\n' for row in range(ROWS)))
     code, said = attempt(
         rig, "import", "--region", "r", "photos", "--ids", "ids.txt", "--payloads", "payloads.jsonl"

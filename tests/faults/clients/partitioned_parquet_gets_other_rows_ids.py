@@ -26,7 +26,7 @@ def main(rig, _):
     table = pa.table({"embedding": list(photos), "kind": ["note", "photo"] * (ROWS // 2)})
     by = None if os.environ.get("CONTROL") else ["kind"]
     pq.write_to_dataset(table, rig.dir / "photos", partition_cols=by)
-    (rig.dir / "ids.txt").write_text("".join(f"photo-{row}\n" for row in range(ROWS)))
+    (rig.dir / "ids.txt").write_text("id\n" + "".join(f"photo-{row}\n" for row in range(ROWS)))
     code, said = attempt(rig, "import", "--region", "r", "photos", "--ids", "ids.txt")
     if code:
         assert code == 1, said

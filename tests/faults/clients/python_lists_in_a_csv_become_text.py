@@ -5,8 +5,8 @@ pandas writes a list as Python prints it. `[{'part': 'seal', 'ok': 0}]` is impor
 `{'ok': False}` is refused. But `[{'part': 'seal', 'ok': False}]` is imported as a string, with no
 note, so filters find nothing in it.
 
-Right: each column is read as lists, or the file is refused. With CONTROL=1 the lists have only
-strings and plain numbers.
+Right: each column that --list-fields names is read as lists, or the file is refused. With CONTROL=1
+the lists have only strings and plain numbers.
 """
 
 import os
@@ -29,7 +29,7 @@ def main(rig, _):
         cell = control if CONTROL else cell
         rows = [f'p{row},"{vector.tolist()}","{cell}"\n' for row, vector in enumerate(photos)]
         (rig.dir / "in.csv").write_text("id,vector,x\n" + "".join(rows))
-        code, said = attempt(rig, "import", "--region", f"r{at}", "in.csv")
+        code, said = attempt(rig, "import", "--region", f"r{at}", "in.csv", "--list-fields", "x")
         if code:
             assert code == 1, said
             assert '"x"' in said, said

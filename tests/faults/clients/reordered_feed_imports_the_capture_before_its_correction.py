@@ -3,8 +3,8 @@
 The export is sorted newest first, and saved with times as pandas writes them: whole milliseconds in
 JSON, or with no zone in CSV. The import can't read those, so it doesn't check their order.
 
-Right: a file whose times run backwards is refused (docs/import.md), as every such file was in
-0.3.0, or the correction is imported. With CONTROL=1 the times keep the export's spelling.
+Right: the file is refused, as every such file was in 0.3.0,
+or the correction is imported. With CONTROL=1 the times keep the export's spelling.
 """
 
 import json
@@ -31,7 +31,9 @@ def main(rig, _):
     frame.to_json(rig.dir / "sorted.jsonl", orient="records", lines=True)
     frame.to_csv(rig.dir / "sorted.csv", index=False)
     for region in ("jsonl", "csv"):
-        status, said = attempt(rig, "import", "--region", region, f"sorted.{region}")
+        status, said = attempt(
+            rig, "import", "--region", region, f"sorted.{region}", "--share-captures"
+        )
         print(last_line(said))
         if status == 0:
             payload = node.call("GET", f"/v1/regions/{region}/records/t%2Fa")["payload"]

@@ -33,7 +33,7 @@ def main(rig, _):
         add(tablet, "k", note)
         tablet.sync()
     rig.cli("export", "--region", "r", "--captures", rig.dir / "feed.jsonl")
-    status, said = attempt(rig, "import", "--region", "copy", "feed.jsonl")
+    status, said = attempt(rig, "import", "--region", "copy", "feed.jsonl", "--share-captures")
     print(last_line(said))
     if status:
         return True

@@ -7,6 +7,7 @@ on a tag finds nothing. - Firmware `1.1` and `1.10` become the same number, so a
 finds both.
 
 Right: "the command doesn't guess". It reads each as it was meant, or refuses the file and says why.
+Only JSON is a list unless a flag says otherwise, so --list-fields names the column of tags.
 """
 
 import os
@@ -35,7 +36,8 @@ def main(rig, _):
             ["b", '"[0.7, 0.2, 0.4]"', cells[1]],
         ]
         (rig.dir / "rows.csv").write_text("".join(delimiter.join(row) + "\n" for row in rows))
-        code, said = attempt(rig, "import", "--region", name, "rows.csv")
+        lists = ["--list-fields", name] if name == "tags" else []
+        code, said = attempt(rig, "import", "--region", name, "rows.csv", *lists)
         assert not (code and CONTROL), said
 
         def hits(**more):

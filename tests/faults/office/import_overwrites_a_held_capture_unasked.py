@@ -31,8 +31,10 @@ def main(rig, _):
     rig.cli("export", "--region", "r", "--captures", rig.dir / "feed.jsonl")
     tablet.call("POST", "/v1/delete", {"ids": ["t/k"]})
     capture("cracked")
-    _, preview = attempt(rig, "import", "--region", "r", "--dry-run", "feed.jsonl")
-    code, _ = attempt(rig, "import", "--region", "r", "feed.jsonl")
+    _, preview = attempt(
+        rig, "import", "--region", "r", "--dry-run", "feed.jsonl", "--share-captures"
+    )
+    code, _ = attempt(rig, "import", "--region", "r", "feed.jsonl", "--share-captures")
     tablet.sync()
     note = tablet.search(photo, 1)["hits"][0]["payload"]["note"]
     print(

@@ -23,7 +23,9 @@ def main(rig, _):
     node.upsert("r", ["mistake"], vectors(1, seed=2))
     if not os.environ.get("CONTROL"):
         rig.cli("export", "--region", "r", "--captures", rig.dir / "feed.jsonl")
-        rig.cli("import", "--region", "r", "--overwrite", rig.dir / "feed.jsonl")
+        rig.cli(
+            "import", "--region", "r", "--overwrite", "--share-captures", rig.dir / "feed.jsonl"
+        )
     rig.cli("rollback", "--region", "r", good)
     status = tablet.sync()
     found = len(set(ids) & set(tablet.ids(photos[0], 1000)))

@@ -88,7 +88,7 @@ async fn export_feed(
 }
 
 async fn export_tablet(dir: PathBuf, out: &Path) -> Result<()> {
-    let (mut file, format) = create(out, Columns::Records)?;
+    let (mut file, format) = create(out, Columns::Feed)?;
     let export = move || {
         let exported = Engine::export(&Host::real(), &dir, &mut file);
         let exported = exported.with_context(|| format!("cannot export {}", dir.display()))?;

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::Origin;
 use super::fields::LEAVE_OUT;
-use super::two_readings::{Brackets, Points, is_grouped_by_points};
+use super::two_readings::{Points, is_grouped_by_points};
 
 /// How R, pandas, databases and spreadsheets write a number that JSON doesn't have.
 const MISSING: [&str; 9] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n", "inf", "-inf"];
@@ -66,10 +66,7 @@ impl CellType {
                     _ => CellType::Signed,
                 }
             }
-            [b'[' | b'{', ..] if is_json(&with_nulls(cell)) || from_python(cell).is_some() => {
-                CellType::Json
-            }
-            [b'[' | b'{', b'\'', ..] => CellType::Json,
+            [b'[' | b'{', ..] if is_json(&with_nulls(cell)) => CellType::Json,
             _ if is_any(&["true", "false"]) => CellType::Boolean,
             _ if is_any(&MISSING) => CellType::Missing,
             _ => CellType::Text,
@@ -89,13 +86,8 @@ impl CellType {
             CellType::Boolean => RawJson::of(&value.eq_ignore_ascii_case("true"))?,
             CellType::Number | CellType::Json => {
                 let as_number = || RawJson::parse(&respelled(value)?).ok();
-                parse_json(value)
-                    .ok()
-                    .or_else(as_number)
-                    .or_else(|| from_python(value))
-                    .with_context(|| {
-                        format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}")
-                    })?
+                let json = parse_json(value).ok().or_else(as_number);
+                json.with_context(|| format!("{value:.40} is not JSON: {LEAVE_OUT}"))?
             }
         })
     }
@@ -115,16 +107,12 @@ pub(super) struct Tally {
     has_codes: bool,
     first_text: Option<(Origin, String)>,
     points: Points,
-    brackets: Brackets,
 }
 
 impl Tally {
     pub fn add(&mut self, cell: &str, origin: &Origin) {
         let (cell, kind) = (cell.trim(), CellType::of(cell.trim()));
         self.kind = self.kind.with(kind);
-        if kind != CellType::Missing {
-            self.brackets.add(cell, kind == CellType::Json, origin);
-        }
         if matches!(kind, CellType::Number | CellType::Signed) {
             self.points.add(cell, origin);
         }
@@ -156,6 +144,12 @@ impl Tally {
         self.kind
     }
 
+    /// The first cell that makes the column text, if it is in brackets as a list would be.
+    pub fn first_text_in_brackets(&self) -> Option<&str> {
+        let (_, cell) = self.first_text.as_ref()?;
+        (cell.starts_with(['[', '{']) && cell.ends_with([']', '}'])).then_some(cell)
+    }
+
     /// Whether cells that differ may be the same number.
     pub fn may_merge(&self) -> bool {
         self.kind == CellType::Number && self.points.may_merge()
@@ -168,7 +162,7 @@ impl Tally {
         {
             bail!(
                 "it is mostly lists or objects, but {origin} has {cell:.40?}: write that as JSON, \
-                 or give --text-fields to keep the column as text"
+                 give --list-fields if Python wrote it, or --text-fields to keep the column as text"
             );
         }
         match &self.first_text {
@@ -177,7 +171,6 @@ impl Tally {
                  with a decimal point, or give --text-fields to keep the column as text"
             ),
             _ if self.kind == CellType::Number => self.points.check(delimiter),
-            _ if self.kind == CellType::Text => self.brackets.check(),
             _ => Ok(()),
         }
     }
@@ -218,6 +211,21 @@ fn respelled(cell: &str) -> Option<String> {
     let point = if fraction.is_empty() { "" } else { "." };
     let number = format!("{sign}{zero}{whole}{point}{fraction}{exponent}");
     (cell.parse::<f64>().is_ok() && is_json(&number)).then_some(number)
+}
+
+/// A cell of a column that `--list-fields` names.
+pub fn list_json(cell: &str) -> Result<RawJson<'static>> {
+    let cell = cell.trim();
+    match CellType::of(cell) {
+        CellType::Missing => Ok(RawJson::NULL),
+        CellType::Json => parse_json(cell),
+        _ => from_python(cell).filter(|_| has_brackets(cell)).with_context(|| {
+            format!(
+                "{cell:.40?} is neither JSON nor Python's list or dict of plain strings and \
+                 numbers: write it with json.dumps or to_json"
+            )
+        }),
+    }
 }
 
 /// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.

@@ -8,12 +8,15 @@ use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
 use csv::StringRecord;
 
-use super::cells::{CellType, IdTally, Tally, has_brackets, list_len, parse_float, parse_list};
+use super::cells::{
+    CellType, IdTally, Tally, has_brackets, list_json, list_len, parse_float, parse_list,
+};
 use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::quotes::{SEVERAL_ROWS, lines_of};
 use super::two_readings::Spellings;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
+use crate::console::note;
 
 pub const DELIMITERS: &[u8] = b",|;\t";
 /// The first line's start shows the delimiter.
@@ -47,6 +50,7 @@ struct Column {
 enum Holds {
     Ids(IdTally),
     Text,
+    Lists,
     /// An index with no name that gives no ids. Whole numbers there only count rows, and are left out.
     Labels {
         are_whole: bool,
@@ -59,7 +63,7 @@ impl Column {
         let cell = &row[self.position];
         match &mut self.holds {
             Holds::Ids(tally) => tally.add(cell),
-            Holds::Text => {}
+            Holds::Text | Holds::Lists => {}
             Holds::Labels { are_whole } => {
                 *are_whole &= cell.trim().bytes().all(|it| it.is_ascii_digit())
             }
@@ -72,6 +76,7 @@ impl Column {
         let json = match &self.holds {
             Holds::Ids(tally) => Ok(RawJson::of(&tally.id(cell)?)?),
             Holds::Text | Holds::Labels { .. } => CellType::Text.json(cell),
+            Holds::Lists => list_json(cell),
             Holds::Values(tally) => tally.kind().json(cell),
         };
         json.with_context(|| format!("the column {:?}", self.name))
@@ -134,13 +139,21 @@ impl Csv {
         if let Some(name) = fields.text_fields().find(|name| !names.contains(name)) {
             bail!("it has no column {name:?}, which --text-fields names");
         }
+        if let Some(name) = fields.list_fields().find(|name| !names.contains(name)) {
+            bail!("it has no column {name:?}, which --list-fields names");
+        }
+        if let Some(name) = fields.list_fields().find(|&it| fields.text_fields().any(|t| t == it)) {
+            bail!("both --list-fields and --text-fields name the column {name:?}");
+        }
         self.vector =
             fields.vector_columns(names).context("the first line must name the columns")?;
         let takes_index = fields.takes_index(names.iter().copied());
+        let has_captures = fields.are_of_captures(names);
         for (position, &name) in names.iter().enumerate() {
             // pandas and R write the index first, with no name. Read back, it gets this one.
             let is_index = position == 0 && ["", "Unnamed: 0"].contains(&name);
             let name = if is_index { UNNAMED_INDEX } else { name };
+            let is_order = name == "order" && fields.named_for_payload().all(|it| it != name);
             let column = |holds| Column { position, name: name.to_owned(), holds };
             if self.vector.contains(&position) {
                 continue;
@@ -150,8 +163,13 @@ impl Csv {
                 self.columns.push(column(Holds::Text));
             } else if fields.may_be_id(name) {
                 self.columns.push(column(Holds::Ids(IdTally::default())));
+            } else if fields.wants(name) && fields.list_fields().any(|list| list == name) {
+                self.columns.push(column(Holds::Lists));
             } else if fields.wants(name) && is_index {
                 self.columns.push(column(Holds::Labels { are_whole: true }));
+            } else if has_captures && !is_index && (is_order || !fields.wants(name)) {
+                // An `order` sorts as text, though it may be all digits.
+                self.columns.push(column(Holds::Text));
             } else if fields.wants(name) {
                 self.columns.push(column(Holds::Values(Box::default())));
             }
@@ -214,6 +232,12 @@ impl Csv {
         for Column { name, holds, .. } in &self.columns {
             if let Holds::Values(tally) = holds {
                 tally.check(self.delimiter).with_context(|| format!("the column {name:?}"))?;
+                if let Some(cell) = tally.first_text_in_brackets() {
+                    note(format!(
+                        "the column {name:?} is read as text, since {cell:.40?} is not JSON: \
+                         --list-fields reads Python's lists"
+                    ));
+                }
             }
         }
         self.columns.retain(|column| !column.name.is_empty());

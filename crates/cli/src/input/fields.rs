@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
-use cellsync_protocol::{may_be_object_as_text, split_capture_id};
+use cellsync_protocol::may_be_object_as_text;
 use cellsync_server::Payload;
 use serde::Deserialize;
 
 use super::IdSource;
+use super::captures::{CAPTURE_FIELDS, Capture, are_fields_of_a_capture};
 use super::cells::{list_len, whole_number};
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
@@ -17,12 +18,21 @@ const COMMENT_MARKS: [char; 4] = ['#', '%', '/', '!'];
 const IMPLIED_ID: &str = "_id";
 /// What pandas calls an index that has no name, in Parquet.
 pub const UNNAMED_INDEX: &str = "__index_level_0__";
+/// That, and what it is called in a CSV file, before and after pandas has read it back.
+const INDEX_NAMES: [&str; 3] = [UNNAMED_INDEX, "", "Unnamed: 0"];
 const INDEX_GIVES_IDS: &str =
     "the data frame's index gives the ids, unless --id-field or --first-id is given";
 pub const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 /// A row's fields, each as JSON text.
 pub type Object = BTreeMap<String, RawJson<'static>>;
+
+/// A row's fields, by what they mean.
+pub struct Sorted {
+    pub id: Option<(String, IdSource)>,
+    pub capture: Option<Capture>,
+    pub for_payload: Object,
+}
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Fields {
@@ -39,6 +49,10 @@ pub struct Fields {
     /// format, to keep a payload that is text from being read as an object
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     text_fields: Vec<String>,
+    /// Columns of a CSV file with lists or objects as Python or NumPy prints them, such as ['a'] or
+    /// [1 2]. In other columns only JSON is a list
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    list_fields: Vec<String>,
     /// Whether the usual names will do for a row that lacks `vector_field`.
     #[arg(skip)]
     or_usual: bool,
@@ -76,6 +90,11 @@ impl Fields {
     /// What `--text-fields` names.
     pub fn text_fields(&self) -> impl Iterator<Item = &str> {
         self.text_fields.iter().map(String::as_str)
+    }
+
+    /// What `--list-fields` names.
+    pub fn list_fields(&self) -> impl Iterator<Item = &str> {
+        self.list_fields.iter().map(String::as_str)
     }
 
     /// The vector's field, among `names`.
@@ -138,7 +157,8 @@ impl Fields {
             self.may_be_id(name)
                 || name == "payload"
                 || self.vector_field.as_deref() == Some(name)
-                || self.named_for_payload().chain(&self.text_fields).any(|named| named == name)
+                || self.named_for_payload().any(|named| named == name)
+                || self.text_fields().chain(self.list_fields()).any(|named| named == name)
         };
         let is_vector = self.vector_columns(&bare).is_ok_and(|columns| columns.contains(&0));
         let is_another = names.iter().any(|other| other.eq_ignore_ascii_case(name));
@@ -149,6 +169,16 @@ impl Fields {
     pub fn wants(&self, name: &str) -> bool {
         self.may_be_id(name)
             || self.payload_fields.as_ref().is_none_or(|kept| kept.iter().any(|k| k == name))
+    }
+
+    /// Whether a table's columns are those of an export of captures. Its rows are then told from
+    /// records by these fields, so all are read, whatever `--payload-fields` says.
+    pub fn are_of_captures(&self, names: &[&str]) -> bool {
+        let vector = self.vector(names.iter().copied()).ok();
+        let is_other = |name: &&str| {
+            Some(*name) != vector && !self.may_be_id(name) && !INDEX_NAMES.contains(name)
+        };
+        are_fields_of_a_capture(names.iter().copied().filter(is_other))
     }
 
     pub fn is_id(&self, name: &str) -> bool {
@@ -171,12 +201,8 @@ impl Fields {
         named.or_else(|| names.find(|name| self.may_be_id(name)))
     }
 
-    /// A row's id, if it has one, and the fields of its payload. `fields` are all but its vector.
-    pub fn id_and_others(
-        &self,
-        mut fields: Object,
-        index: Option<RawJson<'static>>,
-    ) -> Result<(Option<(String, IdSource)>, Object)> {
+    /// Sorts a row's `fields`, which are all but its vector.
+    pub fn sort(&self, mut fields: Object, index: Option<RawJson<'static>>) -> Result<Sorted> {
         let id_name = self.id(fields.keys().map(String::as_str)).map(String::from);
         if let (Some(name), None) = (&self.id_field, &id_name) {
             bail!("it has no field {name:?}");
@@ -188,19 +214,19 @@ impl Fields {
             (None, Some(label)) => Some(id_text(&label.0).context(INDEX_GIVES_IDS)?),
             (None, None) => None,
         };
+        let id_field = id_name.and_then(|name| fields.remove_entry(&name));
+        let capture = id.as_ref().and_then(|id| Capture::of(id, &fields));
         match &self.payload_fields {
-            Some(kept) => fields.retain(|name, _| kept.contains(name)),
-            None => fields.retain(|name, _| Some(name) != id_name.as_ref()),
+            Some(kept) => {
+                fields.extend(id_field);
+                fields.retain(|name, _| kept.contains(name));
+            }
+            None if capture.is_some() => {
+                fields.retain(|name, _| !CAPTURE_FIELDS.contains(&&name[..]));
+            }
+            None => {}
         }
-        Ok((id.map(|id| (id, source)), fields))
-    }
-
-    /// Takes `time` from an entry of the feed, as an upsert does, and says whether the row is one.
-    pub fn drop_feed_time(&self, id: &str, fields: &mut Object) -> bool {
-        self.payload_fields.is_none()
-            && split_capture_id(id).is_some()
-            && fields.keys().eq(["payload", "time"])
-            && fields.remove("time").is_some()
+        Ok(Sorted { id: id.map(|id| (id, source)), capture, for_payload: fields })
     }
 
     /// The payload that `fields` make up, and whether it is an object that they hold as text.

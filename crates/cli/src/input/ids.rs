@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::StringRecord;
 
 use super::cells::IdTally;
 use super::fields::id_text;
@@ -30,17 +29,15 @@ pub struct Layout {
 }
 
 impl Ids {
-    pub fn open(path: &Path) -> Result<Ids> {
+    pub fn open(path: &Path, has_header: bool) -> Result<Ids> {
         match Format::by_content(path)? {
             Some(Format::Npy) => return Ok(Ids::Array(Array::open(seekable(path)?)?)),
             Some(_) => bail!("ids must be in a text, CSV or .npy file"),
             None => {}
         }
         let text = Text::open(path)?;
-        let layout = Layout::of(&text, ["csv", "tsv"].contains(&&extension(path)[..]))?;
-        if !layout.has_header {
-            check_gaps(&text)?;
-        }
+        let is_csv = ["csv", "tsv"].contains(&&extension(path)[..]);
+        let layout = Layout::of(&text, is_csv, has_header)?;
         let mut tally = IdTally::default();
         for cell in layout.cells(&text)? {
             tally.add(&cell?.1);
@@ -63,7 +60,7 @@ impl Ids {
 }
 
 impl Layout {
-    fn of(text: &Text, is_csv: bool) -> Result<Layout> {
+    fn of(text: &Text, is_csv: bool, has_header: bool) -> Result<Layout> {
         let lines = text.lines()?.take(SAMPLE_LINES).map(|line| Ok(line?.1));
         let lines = lines.collect::<Result<Vec<_>>>()?;
         let Some(first) = lines.first() else { return Ok(Layout::default()) };
@@ -80,24 +77,12 @@ impl Layout {
         let is_quoted = lines.iter().any(|line| line.starts_with('"') && line.ends_with('"'));
         let single = (is_csv || is_quoted).then_some(b',');
         let Some(delimiter) = b"\t,;".iter().copied().find(is_in_all).or(single) else {
-            return Ok(Layout { has_header: is_header(first), ..Layout::default() });
+            id_column(&[first], has_header)?;
+            return Ok(Layout { has_header, ..Layout::default() });
         };
 
-        let rows = text.records(delimiter)?.take(SAMPLE_LINES).map(|row| Ok(row?.1));
-        let rows = rows.collect::<Result<Vec<_>>>()?;
-        let header = rows.first().context("it has no ids")?;
-        let (column, has_header) = match (header.iter().position(is_header), header.len()) {
-            (Some(column), _) => (column, true),
-            (None, 1) => (0, false),
-            // pandas writes a series as its index and its values. The index has no name.
-            (None, 2) if header[0].is_empty() => (1, true),
-            (None, 2) if is_counted(&rows) => (1, false),
-            (None, columns) => bail!(
-                "it has {columns} columns: name the ids' column `id` in a first line, or put each \
-                 id in quotes if the {:?} is part of it",
-                char::from(delimiter)
-            ),
-        };
+        let (_, header) = text.records(delimiter)?.next().context("it has no ids")??;
+        let column = id_column(&Vec::from_iter(&header), has_header)?;
         Ok(Layout { delimiter: Some(delimiter), columns: header.len(), column, has_header })
     }
 
@@ -115,33 +100,21 @@ impl Layout {
     }
 }
 
-/// Refuses a blank line that may be a missing id. The count of ids would show that, unless a heading
-/// that is taken for an id makes up for it, and then each id above it goes to the next row.
-fn check_gaps(text: &Text) -> Result<()> {
-    let has_digits = |line: Result<(_, String)>| Ok(line?.1.contains(|c: char| c.is_ascii_digit()));
-    let starts = text.lines()?.take(2).map(has_digits).collect::<Result<Vec<_>>>()?;
-    let (mut has_begun, mut gap) = (false, None);
-    for line in text.all_lines()? {
-        let (origin, line) = line?;
-        let is_blank = line.chars().all(|c| c.is_whitespace() || "\",;".contains(c));
-        has_begun |= !is_blank;
-        gap = gap.or((has_begun && is_blank).then_some(origin));
-        // Editors leave empty lines at the end, so those count only if the first line stands out.
-        if let Some(origin) = gap.as_ref().filter(|_| !line.is_empty() || starts == [false, true]) {
-            bail!(
-                "{origin} has no id, and other rows' ids depend on whether it is a row: fill it in \
-                 or remove it. If the first line is a heading, make it `id`"
-            );
-        }
+/// Which of the `first` line's cells heads the ids, or is one.
+fn id_column(first: &[&str], has_header: bool) -> Result<usize> {
+    let is_header = |cell: &&str| HEADERS.iter().any(|name| name.eq_ignore_ascii_case(cell.trim()));
+    match (first.iter().position(is_header), has_header, first.len()) {
+        (Some(column), true, _) => Ok(column),
+        (None, false, 1) => Ok(0),
+        (Some(_), false, _) => bail!("its first line is a heading: leave out --no-ids-heading"),
+        (None, true, 1) => bail!(
+            "it starts with {:.40?}: make its first line `id`, or give --no-ids-heading if that is \
+             the first id",
+            first[0]
+        ),
+        (None, _, columns) => bail!(
+            "it has {columns} columns: name the ids' column `id` in a first line, or put each id in \
+             quotes if the delimiter is part of it"
+        ),
     }
-    Ok(())
-}
-
-fn is_header(cell: &str) -> bool {
-    HEADERS.iter().any(|name| name.eq_ignore_ascii_case(cell.trim()))
-}
-
-/// Whether the first column just numbers the rows.
-fn is_counted(rows: &[StringRecord]) -> bool {
-    rows.iter().enumerate().all(|(number, row)| row[0] == number.to_string())
 }

@@ -3,6 +3,7 @@
 //! Each format's reader gives [`Entry`]s: a vector, and the row's other fields as JSON. What those
 //! fields mean is decided in one place, [`Fields`], so that all formats agree.
 
+mod captures;
 mod cells;
 mod csv;
 mod fields;
@@ -20,9 +21,9 @@ mod totals;
 mod two_readings;
 mod vecs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, iter};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -31,7 +32,9 @@ use cellsync_index::RawJson;
 use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
 
-use fields::{Fields, Object};
+use captures::Capture;
+pub use captures::Winners;
+use fields::{Fields, Object, Sorted};
 pub use format::{Format, extension};
 use ids::Ids;
 pub use jsonl::JsonValues;
@@ -47,9 +50,14 @@ pub struct InputOptions {
     /// The file's format [default: by its first bytes, or else its extension]
     #[arg(long, value_enum)]
     format: Option<Format>,
-    /// A text, CSV or .npy file with one id a row, for a file that has none
+    /// A text or CSV file with the heading `id`, or a .npy file: the ids for a file that has none
     #[arg(long, value_name = "FILE")]
     ids: Option<PathBuf>,
+    /// The first line of --ids is an id, and not a heading
+    // Off by default, as a heading that passes for an id gives every vector its neighbour's. It
+    // gains no speed. Turn it on for a bare list of ids. See journal/bugs/heading-like-an-id.md.
+    #[arg(long, requires = "ids")]
+    no_ids_heading: bool,
     /// A JSON Lines file with one payload a line, for a file that has none
     #[arg(long, value_name = "FILE")]
     payloads: Option<PathBuf>,
@@ -78,8 +86,8 @@ pub struct Row {
     pub payload: String,
     /// Whether the file has that object as text.
     pub was_payload_text: bool,
-    /// Whether it is an entry of the feed, whose `time` was left out.
-    pub is_from_feed: bool,
+    /// There is one if the row is from an export of captures.
+    pub capture: Option<Capture>,
     pub vector: Vec<f32>,
 }
 
@@ -162,14 +170,18 @@ pub struct Input {
     ids: Option<Ids>,
     payloads: Option<JsonValues>,
     first_id: Option<u64>,
+    /// The numbers of the rows that readings pass over.
+    left_out: OnceLock<HashSet<u64>>,
 }
 
 impl Input {
     pub fn open(path: &Path, options: &InputOptions) -> Result<Input> {
-        let InputOptions { format, ids, payloads, first_id, fields } = options;
+        let InputOptions { format, ids, no_ids_heading, payloads, first_id, fields } = options;
         let fields = fields.clone().with_implied_ids(ids.is_none() && first_id.is_none());
         let beside = |path: &Path| format!("cannot read {}", path.display());
-        let ids = ids.as_deref().map(|path| Ids::open(path).with_context(|| beside(path)));
+        let ids = ids
+            .as_deref()
+            .map(|path| Ids::open(path, !no_ids_heading).with_context(|| beside(path)));
         let payloads =
             payloads.as_deref().map(|path| JsonValues::open(path).with_context(|| beside(path)));
         Ok(Input {
@@ -178,6 +190,7 @@ impl Input {
             ids: ids.transpose()?,
             payloads: payloads.transpose()?,
             first_id: first_id.map(u64::from),
+            left_out: OnceLock::new(),
         })
     }
 
@@ -198,7 +211,15 @@ impl Input {
             is_numbered: None,
             number: 0,
         };
-        Ok(iter::from_fn(move || reading.next().transpose()))
+        let is_left_out =
+            |row: &Row| self.left_out.get().is_some_and(|it| it.contains(&row.number));
+        let rows = iter::from_fn(move || reading.next().transpose());
+        Ok(rows.filter(move |row| !row.as_ref().is_ok_and(is_left_out)))
+    }
+
+    /// Has every later reading pass over the rows with these numbers. Only the first call counts.
+    pub fn leave_out(&self, numbers: HashSet<u64>) {
+        self.left_out.get_or_init(|| numbers);
     }
 }
 
@@ -231,10 +252,8 @@ impl Reading<'_> {
     fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
         self.unseen_fields.retain(|name| !fields.contains_key(name));
         self.input.fields.check_longer_rival(vector.len(), &fields)?;
-        let (mut id, mut fields) = self.input.fields.id_and_others(fields, index)?;
-        let is_from_feed =
-            id.as_ref().is_some_and(|(id, _)| self.input.fields.drop_feed_time(id, &mut fields));
-        let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
+        let Sorted { mut id, capture, for_payload } = self.input.fields.sort(fields, index)?;
+        let (mut payload, was_payload_text) = self.input.fields.payload(for_payload)?;
         if id.is_none() && self.input.fields.needs_ids() || self.payloads.is_some() {
             self.input.source.check_order(self.ids.is_some() || self.payloads.is_some())?;
         }
@@ -256,15 +275,8 @@ impl Reading<'_> {
         let (id, id_source) = id.unwrap_or_else(|| {
             ((first_id.unwrap_or(0) + self.number).to_string(), IdSource::RowNumber)
         });
-        let row = Row {
-            number: self.number,
-            id,
-            id_source,
-            payload,
-            was_payload_text,
-            is_from_feed,
-            vector,
-        };
+        let row =
+            Row { number: self.number, id, id_source, payload, was_payload_text, capture, vector };
         self.totals.as_mut().map_or(Ok(()), |totals| totals.add(&row))?;
         Ok(row)
     }

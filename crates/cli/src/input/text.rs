@@ -43,7 +43,7 @@ impl Text {
     }
 
     /// Every line, trimmed.
-    pub(super) fn all_lines(&self) -> Result<Stream<'static, (Origin, String)>> {
+    fn all_lines(&self) -> Result<Stream<'static, (Origin, String)>> {
         let (mut reader, mut line, mut number) = (self.read()?, String::new(), 0);
         let mut next = move || {
             line.clear();

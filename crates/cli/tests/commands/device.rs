@@ -151,7 +151,7 @@ fn pending_captures_are_listed_and_can_be_exported_into_a_cloud() {
     drop(tablet);
 
     site.run("export --device t rescued.jsonl");
-    site.run("import --region north rescued.jsonl");
+    site.run("import --region north rescued.jsonl --share-captures");
     let rescued = site.cloud().get("/v1/regions/north/records/t%2F2");
     assert_eq!(
         (floats(&rescued["vector"]), &rescued["payload"]),

@@ -98,10 +98,13 @@ fn read(site: &Site, name: &str) -> Records {
         id: String,
         vector: Vec<f32>,
         payload: Payload,
+        /// A tablet's export has it.
+        #[serde(default, rename = "time")]
+        _time: (),
     }
     let text = fs::read_to_string(site.path(name)).unwrap();
     let lines = text.split_terminator(['\n', '\r']).map(|line| serde_json::from_str(line).unwrap());
-    lines.map(|Line { id, vector, payload }| (id, record(&vector, &payload.0))).collect()
+    lines.map(|Line { id, vector, payload, .. }| (id, record(&vector, &payload.0))).collect()
 }
 
 /// A site whose tablet `t`, in the folder `t`, writes to the region `north`.
@@ -163,7 +166,14 @@ fn whatever_an_add_or_an_upsert_accepts_comes_back_from_its_export() {
             let (first, copy) = (format!("first.{extension}"), format!("{extension}-{number}"));
             site.run(&format!("export {source} {first}"));
             assert!(fs::read(site.path(&first)).unwrap().starts_with(start), "{source} {first}");
-            site.run(&format!("import --region {copy} {first}"));
+            let mut import = format!("import --region {copy} {first}");
+            if source != "--region north" {
+                for options in ["", "--dry-run", "--payload-fields", "--payload-fields payload"] {
+                    site.refuses(&format!("{import} {options}"), &["--share-captures"]);
+                }
+                import += " --share-captures";
+            }
+            site.run(&import);
             site.run(&format!("export --region {copy} second.jsonl"));
             assert_has_given("second.jsonl");
         }
@@ -207,7 +217,6 @@ fn an_export_of_the_feed_prints_the_cursor_that_the_next_starts_after() {
 }
 
 #[test]
-#[should_panic(expected = "is an earlier row's too")]
 fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
     let (site, device) = site_with_tablet();
     for (key, value) in [("a", 1.0), ("b", 2.0), ("a", 3.0), ("a", 4.0)] {
@@ -220,7 +229,7 @@ fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
     site.run("export --region north north.jsonl");
     for format in ["jsonl", "parquet"] {
         site.run(&format!("export --region north --captures feed.{format}"));
-        site.run(&format!("import --region {format} feed.{format}"));
+        site.run(&format!("import --region {format} feed.{format} --share-captures"));
         let compared =
             site.run(&format!("import --region {format} north.jsonl --overwrite --dry-run"));
         assert!(compared.contains("add 0 records, change 0 and leave 2"), "{compared}");
@@ -228,14 +237,48 @@ fn an_export_of_the_feed_imports_with_each_captures_last_correction() {
 }
 
 #[test]
-fn a_reordered_export_of_the_feed_with_a_correction_is_refused() {
+fn each_ids_capture_with_the_highest_order_is_imported_however_the_rows_are_sorted() {
+    let site = Site::with_cloud();
+    // Their times run the other way, and 010 would be no number.
+    let captures = [("t/a", "009", 3), ("t/a", "010", 2), ("t/a", "100", 1), ("t/b", "001", 4)];
+    let line = |&(id, order, n): &(&str, &str, u8)| {
+        let time = format!("2025-03-15T08:00:0{n}Z");
+        json!({"id": id, "vector": [1, n], "payload": n, "time": time, "order": order}).to_string()
+    };
+    let row = |&(id, order, n): &(&str, &str, u8)| format!("{id};[1, {n}];{n};;{order}");
+    let expected = [("t/a", 1), ("t/b", 4)]
+        .map(|(id, n)| (id.into(), record(&[1.0, n as f32], &n.to_string())));
+    for (number, places) in [[0, 1, 2, 3, 3], [2, 3, 1, 0, 2], [1, 2, 0, 3, 1]].iter().enumerate() {
+        let sorted = places.map(|place| &captures[place]);
+        site.write("feed.jsonl", sorted.map(line).join("\n"));
+        site.write(
+            "feed.csv",
+            format!("id;vector;payload;time;order\n{}", sorted.map(row).join("\n")),
+        );
+        for format in ["jsonl", "csv"] {
+            let import = format!("import --region {format}{number} feed.{format}");
+            site.refuses(&format!("{import} --payload-fields"), &["--share-captures"]);
+            assert!(site.run(&format!("{import} --share-captures")).starts_with("imported 2 "));
+            site.run(&format!("export --region {format}{number} out.jsonl"));
+            assert_eq!(read(&site, "out.jsonl"), Records::from(expected.clone()));
+        }
+    }
+    site.write("tied.jsonl", [("t/a", "1", 1), ("t/a", "1", 2)].each_ref().map(line).join("\n"));
+    site.refuses("import --region tied tied.jsonl --share-captures", &["row 1", "other content"]);
+}
+
+#[test]
+fn a_correction_in_an_export_with_no_order_is_refused() {
     let site = Site::with_cloud();
     let entry = |time| json!({"id": "t/a", "vector": vec![1; DIM], "payload": null, "time": time});
     let [early, late] = ["2025-03-15T08:00:00Z", "2025-03-15T08:00:00.250Z"].map(entry);
     let [zoneless, before] = ["2025-03-15 08:00:01", "2025-03-15 08:00:00"].map(entry);
     for (first, second) in [(&late, &early), (&zoneless, &before), (&late, &late)] {
         site.write("sorted.jsonl", format!("{first}\n{second}\n"));
-        site.refuses("import --region other sorted.jsonl", &["row 1", "t/a", "earlier row"]);
+        site.refuses(
+            "import --region other sorted.jsonl --share-captures",
+            &["row 1", "t/a", "earlier row"],
+        );
     }
 }
 

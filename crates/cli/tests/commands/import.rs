@@ -60,6 +60,8 @@ fn a_bad_file_is_explained_and_changes_nothing() {
     site.refuses("import --region north absent.npy", &["absent.npy", "No such file"]);
     site.refuses("import --region ../north good.npy", &["../north"]);
     site.write("ids.txt", "a\nb\n");
+    site.refuses("import --region north good.npy --ids ids.txt", &["`id`", "--no-ids-heading"]);
+    site.write("ids.txt", "id\na\nb\n");
     site.refuses("import --region north good.npy --ids ids.txt", &["row 2", "too few lines"]);
     let import = "import --region north good.npy";
     fails(site.command(import).env("CELLSYNC_ADMIN_KEY", "wrong"), &["key", "401"]);
@@ -202,7 +204,9 @@ fn an_export_imports_as_it_was() {
     site.write("rows.npy", npy(&vectors(3, 1)));
     site.write("ids.txt", "\u{feff}valve 1\r\npump/é\r\n7\r\n");
     site.write("payloads.jsonl", "{\"depth\": 1.50}\nnull\n\"text\"\n");
-    site.run("import --region north rows.npy --ids ids.txt --payloads payloads.jsonl");
+    site.run(
+        "import --region north rows.npy --ids ids.txt --no-ids-heading --payloads payloads.jsonl",
+    );
     let record = site.cloud().get("/v1/regions/north/records/valve%201");
     assert_eq!(record["payload"], json!({"depth": 1.5}));
 

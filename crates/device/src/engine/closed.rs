@@ -93,6 +93,9 @@ struct Line {
     vector: Vec<f32>,
     #[serde(with = "crate::answers::json_text")]
     payload: Option<String>,
+    /// The feed's field, by which an import tells a capture from a record. It is null, as only the
+    /// cloud knows when it logged a capture.
+    time: (),
 }
 
 /// Writes each capture whose original the folder has, and which wasn't deleted, as a line of JSON.
@@ -144,6 +147,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
 fn write_line(device: &str, original: Original, out: &mut dyn Write) -> io::Result<()> {
     let Original { key, payload, vector } = original;
     let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
-    serde_json::to_writer(&mut *out, &Line { id: capture_id(device, &key), vector, payload })?;
+    let line = Line { id: capture_id(device, &key), vector, payload, time: () };
+    serde_json::to_writer(&mut *out, &line)?;
     out.write_all(b"\n")
 }

@@ -14,8 +14,13 @@ use cellsync_index::RawJson;
 use super::values::item_of;
 use crate::input::fields::LEAVE_OUT;
 
-/// RFC 3339 with 0, 3, 6 and 9 decimals.
-const FORMS: [&str; 4] = ["%FT%TZ", "%FT%T%.3fZ", "%FT%T%.6fZ", "%FT%T%.9fZ"];
+/// ISO 8601 with 0, 3, 6 and 9 decimals.
+const FORMS: [&str; 4] = ["%FT%T", "%FT%T%.3f", "%FT%T%.6f", "%FT%T%.9f"];
+
+/// What follows a time. One with a zone is in UTC, and one without is a clock's reading somewhere.
+fn suffix(has_zone: bool) -> &'static str {
+    if has_zone { "Z" } else { "" }
+}
 
 /// How many decimals of a second a unit has.
 pub fn decimals_of(unit: TimeUnit) -> u32 {
@@ -52,7 +57,7 @@ pub fn decimals_needed(array: &dyn Array) -> Result<u32> {
     Ok((0..most).step_by(3).find(keeps).unwrap_or(most))
 }
 
-/// Arrow keeps instants in UTC, and one with no zone is taken to be so too.
+/// One timestamp of an array.
 pub fn json<T: ArrowTimestampType>(
     array: &dyn Array,
     row: usize,
@@ -60,7 +65,8 @@ pub fn json<T: ArrowTimestampType>(
 ) -> Result<RawJson<'static>> {
     let time = array.as_primitive::<T>().value_as_datetime(row);
     let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
-    Ok(RawJson::of(&time.format(FORMS[decimals as usize / 3]).to_string())?)
+    let zone = suffix(matches!(array.data_type(), DataType::Timestamp(_, Some(_))));
+    Ok(RawJson::of(&format!("{}{zone}", time.format(FORMS[decimals as usize / 3])))?)
 }
 
 /// The timestamps that folders are named by, if all the `names` are such, or empty for a null.
@@ -74,14 +80,18 @@ pub fn in_names<'a>(
     let parse = |name: &str| match name.as_bytes().get(10) {
         None if name.is_empty() => Some(None),
         Some(&mark) if mark == b' ' || is_known => {
-            string_to_datetime(&utc, name).ok().map(|time| Some(time.naive_utc()))
+            let has_zone = name.bytes().skip(11).any(|it| !matches!(it, b'0'..=b'9' | b':' | b'.'));
+            string_to_datetime(&utc, name)
+                .ok()
+                .map(|time| Some((time.naive_utc(), suffix(has_zone))))
         }
         _ => None,
     };
     let Some(all) = names.map(parse).collect::<Option<Vec<_>>>() else { return Ok(None) };
-    let nanos = || all.iter().flatten().map(|time| time.and_utc().timestamp_subsec_nanos());
+    let nanos = || all.iter().flatten().map(|(time, _)| time.and_utc().timestamp_subsec_nanos());
     let keeps = |decimals: &u32| nanos().all(|nanos| nanos % 10u32.pow(9 - decimals) == 0);
     let form = FORMS[(0..9).step_by(3).find(keeps).unwrap_or(9) as usize / 3];
-    let texts = all.iter().map(|time| time.map(|time| time.format(form).to_string()));
+    let texts =
+        all.iter().map(|time| time.map(|(time, zone)| format!("{}{zone}", time.format(form))));
     Ok(Some(texts.map(|text| RawJson::of(&text)).collect::<Result<_, _>>()?))
 }

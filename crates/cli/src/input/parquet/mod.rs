@@ -204,8 +204,10 @@ impl Table {
         let range = index.as_ref().map(|index| index.as_field(fields, takes_index)).transpose()?;
         // A named index that gives the ids stays in the payload too, unless there is a whole one.
         let left_out = index.as_ref().filter(|_| takes_index && names().any(|n| n == "payload"));
+        let has_captures = fields.are_of_captures(&Vec::from_iter(names()));
         let wants = |name: &str| {
-            fields.is_id(name) || fields.wants(name) && Some(name) != left_out.and_then(Index::name)
+            let is_wanted = has_captures || fields.wants(name);
+            fields.is_id(name) || is_wanted && Some(name) != left_out.and_then(Index::name)
         };
         // An index of several levels gives no ids, and each level is a field.
         let levels = Some(Index::levels(&schema)?).filter(|levels| levels.len() > 1);

@@ -155,6 +155,10 @@ paths:
           in: header
           schema: {type: string}
           description: With any value, the page ends before an id's second capture.
+        - name: cellsync-orders
+          in: header
+          schema: {type: string}
+          description: With any value, each capture has its `order`.
       responses:
         "200":
           description: At the end, an empty list and the same cursor.
@@ -177,6 +181,9 @@ paths:
                           anyOf: [{$ref: "#/components/schemas/Vector"}, {type: string, contentEncoding: base64}]
                         payload: {}
                         time: {type: string, format: date-time, description: When the cloud logged it.}
+                        order:
+                          type: string
+                          description: Names it among its id's captures. The one whose text sorts last beats the others.
                   next: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/captures/ack:
@@ -196,6 +203,67 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/captures/lookup:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: What has become of some ids, with every write confirmed so far
+      security: [{key: [read_only]}]
+      parameters:
+        - {name: encoding, in: query, schema: {enum: [float, base64], default: float}, description: As for the feed.}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ids]
+              properties:
+                ids: {type: array, maxItems: 10000, items: {type: string}}
+                writes:
+                  type: boolean
+                  default: false
+                  description: >-
+                    Lists each id's kept writes too. The call is refused if there are more than 1,000 in all, plus 4 for each id.
+            example: {ids: [t/photo-17, a], writes: true}
+      responses:
+        "200":
+          description: Each id once, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, ids]
+                properties:
+                  version: {type: integer, description: The answer covers every write up to this version.}
+                  ids:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, state, order, vector, payload]
+                      properties:
+                        id: {type: string}
+                        state:
+                          enum: [held, record, deleted, unknown]
+                          description: An unknown id has expired or has not arrived. That is no sign of a delete.
+                        order: {type: [string, "null"], description: That of a held capture.}
+                        vector: {$ref: "#/components/schemas/VectorIfAny"}
+                        payload: {}
+                        writes:
+                          type: array
+                          description: Each comes before those that beat it. Only an `add` has an order and content.
+                          items:
+                            type: object
+                            additionalProperties: false
+                            required: [kind, time, order, vector, payload]
+                            properties:
+                              kind: {enum: [add, delete, office_upsert, office_delete]}
+                              time: {type: string, format: date-time, description: When the cloud logged it.}
+                              order: {type: [string, "null"]}
+                              vector: {$ref: "#/components/schemas/VectorIfAny"}
+                              payload: {}
+        default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/promote:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
@@ -207,18 +275,27 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [ids]
+              oneOf: [{required: [captures]}, {required: [ids]}]
               properties:
+                captures:
+                  type: array
+                  maxItems: 10000
+                  description: Each becomes a record if it is live, and no other capture of its id does.
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [id, order]
+                    properties: {id: {type: string}, order: {type: string, description: As the feed gave it.}}
                 ids: {type: array, maxItems: 10000, items: {type: string}}
                 cursor:
                   type: string
                   description: >-
-                    How far the feed has been read. Each id means its last capture before that. Without it, the call skips
+                    With `ids`, how far the feed has been read. Each id means its last capture before that. Without it, the call skips
                     any id that has more than one capture in the feed.
-            example: {ids: [tablet-1/photo-17]}
+            example: {captures: [{id: tablet-1/photo-17, order: 0006a1f0c2d40000-1c9e44b07a3d52f8-00000011}]}
       responses:
         "200":
-          description: An id is skipped if it is deleted, expired, unknown or a record already.
+          description: An id is skipped if it is deleted, expired, unknown or a record already, or if another of its captures is live.
           content:
             application/json:
               schema:
@@ -851,6 +928,9 @@ components:
         vector: {$ref: "#/components/schemas/Vector"}
         payload: {description: "Any JSON of up to 4,096 bytes."}
         time: {type: string, format: date-time, description: "Ignored, so that an entry of the feed can be upserted as it is."}
+        order: {type: string, description: Ignored too.}
+    VectorIfAny:
+      anyOf: [{$ref: "#/components/schemas/Vector"}, {type: string, contentEncoding: base64}, {type: "null"}]
     Status:
       type: object
       additionalProperties: false

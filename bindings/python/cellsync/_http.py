@@ -35,6 +35,7 @@ _ECHOED = {"metric", "captures", "regions", "wipe"}
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
 _CHECKED_END = "cellsync-checked-end"
 _DISTINCT_IDS = "cellsync-distinct-ids"
+_ORDERS = "cellsync-orders"
 _END_MARK = b"cellsync-end"
 # A bundle's bytes differ between releases. A request with this header promises to check for that.
 LAYOUT = "cellsync-layout"
@@ -133,7 +134,7 @@ class Connection:
     ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
         headers = self._headers | {"Idempotency-Key": request_key or uuid.uuid4().hex}
-        headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1"}
+        headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1", _ORDERS: "1"}
         if body:
             headers["Content-Length"] = str(len(body))
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]

@@ -49,6 +49,33 @@ class Capture(Original):
 
     time: datetime
     """When the cloud logged it."""
+    order: str | None
+    """Names it among its id's captures, of which the highest wins. A node of 0.4.0 gives none."""
+
+
+class KeptWrite(NamedTuple):
+    """A write to an id. Only an add has an order, a vector and a payload."""
+
+    kind: Literal["add", "delete", "office_upsert", "office_delete"]
+    time: datetime
+    """When the cloud logged it."""
+    order: str | None
+    vector: NDArray[np.float32] | None
+    payload: Any
+
+
+class IdReport(NamedTuple):
+    """What has become of an id. A held capture or a record has a vector and a payload."""
+
+    id: str
+    state: Literal["held", "record", "deleted", "unknown"]
+    """An unknown id has expired or has not arrived. That is no sign of a delete."""
+    order: str | None
+    """That of a held capture."""
+    vector: NDArray[np.float32] | None
+    payload: Any
+    writes: list[KeptWrite] | None
+    """If they were asked for, each before those that beat it."""
 
 
 class _ThisThread(threading.local):
@@ -66,7 +93,7 @@ class Promoted(NamedTuple):
     version: int
     promoted: list[str]
     skipped: list[str]
-    """Those that are deleted, expired, unknown or records already."""
+    """Those that are deleted, expired, unknown or records already, or have another live capture."""
 
 
 class AuditPage(NamedTuple):
@@ -233,9 +260,9 @@ class Cloud:
         )
         return self._http.call_for("hits", "POST", _path("search"), **fields)
 
-    # `read_ahead`: Off by default, as a page that a loop never gets counts as read, which changes
-    # what a `promote` with no cursor takes. It about doubles a promoting job's speed on a bucket.
-    # Turn it on in a job that passes cursors. See journal/the-promotion-job.md.
+    # `read_ahead`: Off by default, as it costs a thread, and a page that a loop may never get. It
+    # about doubles a promoting job's speed on a bucket. Turn it on in a job that reads a long feed.
+    # See journal/the-promotion-job.md.
     def captures(
         self,
         region: str,
@@ -249,7 +276,7 @@ class Cloud:
         The loop ends however busy the feed is: it may leave out what comes after its first round.
         No page has an id twice, so that an id names one capture while a loop is at its page.
         Reading lets nothing expire: `ack` does. With `read_ahead`, another thread fetches the
-        next page meanwhile, so give each `promote` its cursor.
+        next page meanwhile.
         """
         pages = self._pages(region, after, limit)
         for captures, end in _one_ahead(pages) if read_ahead else pages:
@@ -279,22 +306,59 @@ class Cloud:
                 return
 
     def promote(
-        self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
+        self,
+        region: str,
+        ids: str | Capture | Iterable[str] | Iterable[Capture | tuple[str, str]],
+        *,
+        cursor: str | None = None,
     ) -> Promoted:
         """Make records of up to 10,000 held captures, except those that were deleted meanwhile.
 
-        Given the `cursor` that the feed was read up to, it skips captures that came after it.
-        For ids of the page that this thread's loop over `captures` is at, that is the page's end.
-        With no cursor, it skips an id that has had more than one capture.
+        Give captures of the feed, or pairs of an id and an order: each is promoted or skipped.
+        Bare ids of the page that this thread's loop over `captures` is at mean that page's
+        captures. Other bare ids mean their last captures before the `cursor`. With no cursor, it
+        skips an id that has had more than one capture.
         """
-        ids, open_pages = as_names(ids), _this_thread.open_pages.copy()
-        pages = [page for loop, page in open_pages.items() if loop[:2] == (self, region)]
-        ends = {page.next for page in pages if {one.id for one in page.captures}.issuperset(ids)}
-        if cursor is None and len(ends) == 1:
-            cursor = ends.pop()
-        bound = {} if cursor is None else {"cursor": cursor}
-        answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
+        ids, orders = _ids_and_orders(ids)
+        if orders:
+            return self._promote(region, captures=_named(ids, orders))
+        page = self._open_page(region, ids, cursor)
+        if page is None:
+            return self._promote(region, ids=ids, **({} if cursor is None else {"cursor": cursor}))
+        on_page = {capture.id: capture.order for capture in page.captures}
+        if all(on_page.values()):
+            try:
+                return self._promote(region, captures=_named(ids, map(on_page.get, ids)))
+            except InvalidError as error:
+                # During an upgrade, the region's writer may be a node of 0.4.0.
+                if "unknown field `captures`" not in str(error):
+                    raise
+        return self._promote(region, ids=ids, cursor=page.next)
+
+    def _open_page(self, region: str, ids: list[str], cursor: str | None) -> Page | None:
+        """The one page that this thread's loops are at, with these ids and any such cursor."""
+        pages = {
+            page.next: page
+            for loop, page in _this_thread.open_pages.copy().items()
+            if loop[:2] == (self, region)
+            and cursor in (None, page.next)
+            and {capture.id for capture in page.captures}.issuperset(ids)
+        }
+        return pages.popitem()[1] if len(pages) == 1 else None
+
+    def _promote(self, region: str, **fields: object) -> Promoted:
+        answer = self._http.call("POST", _path("regions", region, "promote"), **fields)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
+
+    # `writes`: Off by default, as it searches all of the kept log, where a state needs only the
+    # newest write. Turn it on to see the captures that have lost. See journal/naming-a-capture.md.
+    def lookup(
+        self, region: str, ids: str | Iterable[str], *, writes: bool = False
+    ) -> list[IdReport]:
+        """What has become of up to 10,000 ids, each once and in order. A read-only key will do."""
+        path = _path("regions", region, "captures", "lookup") + "?encoding=base64"
+        answer = self._http.call_for("ids", "POST", path, ids=as_names(ids), writes=writes)
+        return [_id_report(fields) for fields in answer["ids"]]
 
     def ack(self, region: str, cursor: str) -> None:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
@@ -507,11 +571,43 @@ def _fetch_next(pages: Iterator[_RawPage]) -> Future[_RawPage | None]:
     return coming
 
 
+def _ids_and_orders(given: str | Iterable[Any]) -> tuple[list[str], list[str]]:
+    """The ids that are to be promoted, and an order for each or for none."""
+    items: list[Any] = [given] if isinstance(given, Capture) else as_names(given)
+    pairs = [(item.id, item.order) if isinstance(item, Capture) else item for item in items]
+    pairs = [pair if isinstance(pair, tuple) and len(pair) == 2 else (pair, None) for pair in pairs]
+    orders = [order for _, order in pairs if order is not None]
+    if 0 < len(orders) < len(pairs):
+        raise InvalidError("give an order for each id, or for none")
+    return [id for id, _ in pairs], orders
+
+
+def _named(ids: list[str], orders: Iterable[str | None]) -> list[dict[str, str | None]]:
+    return [{"id": id, "order": order} for id, order in zip(ids, orders, strict=True)]
+
+
 def _capture(fields: Mapping[str, Any]) -> Capture:
-    vector = np.frombuffer(base64.b64decode(fields["vector"]), "<f4").astype(np.float32)
-    capture = Capture(fields["id"], vector, fields["payload"])
-    capture.time = _time(fields["time"])
+    capture = Capture(fields["id"], _vector(fields["vector"]), fields["payload"])
+    capture.time, capture.order = _time(fields["time"]), fields.get("order")
     return capture
+
+
+def _id_report(fields: Mapping[str, Any]) -> IdReport:
+    writes = [*map(_kept_write, fields["writes"])] if "writes" in fields else None
+    return IdReport(fields["id"], fields["state"], *_content(fields), writes)
+
+
+def _kept_write(fields: Mapping[str, Any]) -> KeptWrite:
+    return KeptWrite(fields["kind"], _time(fields["time"]), *_content(fields))
+
+
+def _content(fields: Mapping[str, Any]) -> tuple[str | None, NDArray[np.float32] | None, Any]:
+    vector = None if fields["vector"] is None else _vector(fields["vector"])
+    return fields["order"], vector, fields["payload"]
+
+
+def _vector(text: str) -> NDArray[np.float32]:
+    return np.frombuffer(base64.b64decode(text), "<f4").astype(np.float32)
 
 
 def _time(text: str) -> datetime:

@@ -190,3 +190,63 @@ def test_a_parquet_export_has_no_bounds_of_payloads_to_cut(cloud: Cloud) -> None
     cloud.upsert("north", ["a"], ONE, [{"note": "é" * 40}])
     run("export --region north a.parquet")
     assert not pq.read_metadata("a.parquet").row_group(0).column(2).is_stats_set
+
+
+def correct(tablet: Device, key: str, payload: object) -> None:
+    tablet.delete([f"t/{key}"])
+    tablet.add(ONE, keys=[key], payloads=[payload])
+    tablet.sync()
+
+
+def test_a_capture_of_the_feed_is_promoted_itself_or_skipped(cloud: Cloud, tablet: Device) -> None:
+    cloud.set_region("north", "hold")
+    for key, payload in [("a", "old"), ("a", "new"), ("b", "old"), ("b", "new")]:
+        correct(tablet, key, payload)
+    _, old_a, new_a, old_b, new_b = [c for page in cloud.captures("north") for c in page.captures]
+    assert cloud.promote("north", [old_a, new_b])[1:] == (["t/b"], ["t/a"])
+    with pytest.raises(InvalidError, match="each id"):
+        cloud.promote("north", [new_a, "t/b"])  # type: ignore[arg-type]
+    (held,) = cloud.lookup("north", "t/a")
+    assert held.order is not None
+    assert held.order == new_a.order
+    assert cloud.promote("north", [(held.id, held.order)]).promoted == ["t/a"]
+    assert cloud.promote("north", old_b).skipped == ["t/b"]
+
+
+@pytest.mark.parametrize("is_writer_old", [False, True])
+def test_a_pages_ids_are_promoted_by_order_unless_the_writer_knows_none(
+    cloud: Cloud, tablet: Device, monkeypatch: pytest.MonkeyPatch, is_writer_old: bool
+) -> None:
+    cloud.set_region("north", "hold")
+    correct(tablet, "a", "held")
+    call, asked = cloud._http.call, []
+
+    def answer(method: str, path: str, /, **fields: object) -> object:
+        asked.extend(fields)
+        if is_writer_old and "captures" in fields:
+            raise InvalidError("captures: unknown field `captures`, expected `ids` or `cursor`")
+        return call(method, path, **fields)
+
+    monkeypatch.setattr(cloud._http, "call", answer)
+    for page in cloud.captures("north"):
+        assert cloud.promote("north", "t/a", cursor=page.next).promoted == ["t/a"]
+    assert asked == (["captures", "ids", "cursor"] if is_writer_old else ["captures"])
+
+
+def test_a_read_only_key_looks_up_states_and_the_captures_that_lost(
+    cloud: Cloud, tablet: Device
+) -> None:
+    cloud.set_region("north", "hold")
+    for key, payload in [("fixed", "old"), ("fixed", "new"), ("gone", None)]:
+        correct(tablet, key, payload)
+    tablet.delete(["t/gone"])
+    tablet.sync()
+    reader = Cloud(cloud.url, cloud.create_key(read_only=True))
+    found = reader.lookup("north", ["t/fixed", "a", "t/gone", "t/never", "a"])
+    assert [one.state for one in found] == ["held", "record", "deleted", "unknown"]
+    assert [one.payload for one in found] == ["new", None, None, None]
+    assert [np.array_equal(ONE[0], one.vector) for one in found if one.vector is not None] == [1, 1]
+    assert found[0].writes is None
+    (fixed,) = reader.lookup("north", "t/fixed", writes=True)
+    writes = [(write.kind, write.payload) for write in fixed.writes or []]
+    assert writes[-3:] == [("add", "old"), ("delete", None), ("add", "new")]

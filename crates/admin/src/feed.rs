@@ -5,6 +5,10 @@ use cellsync_server::{Payload, Vector};
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
+/// A request for the feed with this header, of any value, gets each [`Capture::order`].
+/// Clients of 0.4.0 would refuse the field.
+pub const ORDERS_HEADER: &str = "cellsync-orders";
+
 /// A device's add, as the cloud confirmed it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,6 +22,10 @@ pub struct Capture<V = Vector> {
     pub payload: Payload,
     /// When the cloud logged it.
     pub time: Option<DateTime<Utc>>,
+    /// Names it among its id's captures, of which the one whose text sorts last beats the others.
+    /// A node of 0.4.0 gives none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<String>,
 }
 
 /// A page of a region's confirmed adds, in order.
@@ -32,11 +40,12 @@ pub struct Captures<V = Vector> {
 impl<V> Captures<V> {
     /// The same page, with its vectors in another encoding.
     pub fn map<W>(self, encode: impl Fn(V) -> W) -> Captures<W> {
-        let capture = |Capture { id, vector, payload, time }| Capture {
+        let capture = |Capture { id, vector, payload, time, order }| Capture {
             id,
             vector: encode(vector),
             payload,
             time,
+            order,
         };
         Captures { captures: self.captures.into_iter().map(capture).collect(), next: self.next }
     }
@@ -50,17 +59,38 @@ pub struct Acknowledgement {
     pub cursor: String,
 }
 
-/// Makes records of held captures.
+/// One capture of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct CaptureName {
+    /// Its [`Capture::id`].
+    pub id: String,
+    /// Its [`Capture::order`].
+    pub order: String,
+}
+
+/// Makes records of held captures. It has either `captures` or `ids`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Promote {
-    /// Their ids, as the feed gives them.
-    #[serde(deserialize_with = "cellsync_server::counted")]
-    pub ids: Vec<String>,
-    /// How far the feed has been read. A later capture with one of the ids is skipped. Without
-    /// it, an id that may mean more than one capture is refused.
+    /// Each becomes a record if it is live. No other capture of its id does.
+    #[serde(default, deserialize_with = "some_counted", skip_serializing_if = "Option::is_none")]
+    pub captures: Option<Vec<CaptureName>>,
+    /// Only their ids.
+    #[serde(default, deserialize_with = "some_counted", skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
+    /// How far the feed has been read. Each of `ids` means its last capture before that. Without
+    /// it, an id that may mean more than one capture is skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
+}
+
+fn some_counted<'de, D, T>(deserializer: D) -> Result<Option<Vec<T>>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    cellsync_server::counted(deserializer).map(Some)
 }
 
 /// The answer to a [`Promote`]. Each id is in one of the lists.
@@ -71,7 +101,7 @@ pub struct Promoted {
     /// The ids that became records.
     pub promoted: Vec<String>,
     /// Those that are no live held capture: deleted, expired, unknown or a record already. Or
-    /// else it has a newer capture, which has not been read.
+    /// else its live capture is not the one that was meant.
     pub skipped: Vec<String>,
 }
 

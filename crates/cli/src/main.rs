@@ -61,6 +61,8 @@ enum Command {
     Captures(records::Captures),
     /// Make records of held captures
     Promote(records::Promote),
+    /// Say whether captures are held, records or deleted by now
+    Lookup(records::Lookup),
     /// Let the captures before a cursor expire
     Ack(records::Ack),
     /// Enrol a device and print its token, or enrol all those of a CSV file
@@ -115,6 +117,7 @@ impl Command {
             Command::Rollback(args) => run(args.run()),
             Command::Captures(args) => run(args.run()),
             Command::Promote(args) => run(args.run()),
+            Command::Lookup(args) => run(args.run()),
             Command::Ack(args) => run(args.run()),
             Command::Audit(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),

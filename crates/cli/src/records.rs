@@ -1,12 +1,15 @@
-//! The back office's commands: the captures feed, promotion, patches and rollback.
+//! The back office's commands: the captures feed, promotion, lookups, patches and rollback.
 
 use std::io::{self, BufWriter, Write};
 use std::mem;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cellsync_cloud::Client;
-use cellsync_cloud::api::{self, Changes};
+use cellsync_cloud::api::{self, CaptureName, Changes};
+use cellsync_server::MAX_RECORDS;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::connect::{Connection, ask};
 use crate::console::{escape_controls, note, print, print_json, waiting};
@@ -110,16 +113,22 @@ impl Ack {
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A capture that was deleted, or is a record already, is skipped. An id that has \
-                        had several captures may need --cursor."
+    after_help = "A capture that was deleted, or is a record already, is skipped. So is an id \
+                        that has had several captures, unless --file, --order or --cursor says which."
 )]
 pub struct Promote {
     /// The region
     #[arg(long, value_name = "R")]
     region: String,
     /// The captures' ids, up to 10,000
-    #[arg(value_name = "ID", required = true)]
+    #[arg(value_name = "ID", required_unless_present = "file")]
     ids: Vec<String>,
+    /// The `order` that the feed gave the capture; give one for each id
+    #[arg(long = "order", value_name = "ORDER", conflicts_with = "cursor")]
+    orders: Vec<String>,
+    /// The chosen lines of `cellsync captures`, or any JSON Lines with `id` and `order`
+    #[arg(long, conflicts_with_all = ["ids", "orders", "cursor"])]
+    file: Option<PathBuf>,
     /// How far the feed has been read; each id means its last capture before that
     #[arg(long)]
     cursor: Option<String>,
@@ -129,10 +138,74 @@ pub struct Promote {
 
 impl Promote {
     pub async fn run(self) -> Result<()> {
-        let (client, asked) =
-            (self.cloud.client()?, api::Promote { ids: self.ids, cursor: self.cursor });
-        print_json(&waiting("promoting", client.promote_with(&self.region, &asked)).await?)
+        #[derive(Deserialize)]
+        struct Line {
+            id: String,
+            order: String,
+        }
+        let Promote { region, ids, orders, file, cursor, cloud } = self;
+        let named = |captures| api::Promote { captures: Some(captures), ..api::Promote::default() };
+        let asked = if let Some(file) = file {
+            let lines = read_lines(&file)?.into_iter();
+            named(lines.map(|Line { id, order }| CaptureName { id, order }).collect())
+        } else if orders.is_empty() {
+            api::Promote { captures: None, ids: Some(ids), cursor }
+        } else {
+            anyhow::ensure!(orders.len() == ids.len(), "give one --order for each id");
+            named(
+                ids.into_iter().zip(orders).map(|(id, order)| CaptureName { id, order }).collect(),
+            )
+        };
+        print_json(&waiting("promoting", cloud.client()?.promote_with(&region, &asked)).await?)
     }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "It prints a JSON line for each id. Its state is held, record, deleted or \
+                        unknown. An unknown id has expired or has not arrived.")]
+pub struct Lookup {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// The ids
+    #[arg(value_name = "ID", required_unless_present = "file")]
+    ids: Vec<String>,
+    /// Lines of `cellsync captures`, or any JSON Lines with `id`
+    #[arg(long, conflicts_with = "ids")]
+    file: Option<PathBuf>,
+    /// List each id's kept writes too, with the captures that have lost
+    // Off by default: see `api::Lookup::writes`.
+    #[arg(long)]
+    writes: bool,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Lookup {
+    pub async fn run(self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Line {
+            id: String,
+        }
+        let ids = match &self.file {
+            Some(file) => read_lines(file)?.into_iter().map(|Line { id }| id).collect(),
+            None => self.ids,
+        };
+        let (cloud, mut out) = (self.cloud.client()?, BufWriter::new(io::stdout()));
+        for ids in ids.chunks(MAX_RECORDS) {
+            let asked = api::Lookup { ids: ids.into(), writes: self.writes };
+            for report in ask(cloud.lookup(&self.region, &asked)).await?.ids {
+                writeln!(out, "{}", escape_controls(&serde_json::to_string(&report)?))?;
+            }
+        }
+        Ok(out.flush()?)
+    }
+}
+
+fn read_lines<T: DeserializeOwned + 'static>(path: &Path) -> Result<Vec<T>> {
+    JsonValues::open(path)
+        .and_then(|file| file.read()?.collect())
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 #[derive(clap::Args)]
@@ -149,9 +222,7 @@ pub struct Patch {
 
 impl Patch {
     pub async fn run(self) -> Result<()> {
-        let patch: Vec<api::Patch> = JsonValues::open(&self.file)
-            .and_then(|file| file.read()?.collect())
-            .with_context(|| format!("cannot read {}", self.file.display()))?;
+        let patch: Vec<api::Patch> = read_lines(&self.file)?;
         anyhow::ensure!(!patch.is_empty(), "{} has no patches", self.file.display());
         let (count, changes) = (patch.len(), Changes { patch, ..Changes::default() });
         let version = ask(self.cloud.client()?.change(&self.region, &changes)).await?;

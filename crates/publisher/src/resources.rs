@@ -311,6 +311,15 @@ impl Publication {
         self.reading(0, |snapshot| async move { self.record_in(&snapshot, id).await }).await
     }
 
+    /// The records that have these `ids`, as they were given, at `version` or later.
+    pub async fn records_among(&self, version: u64, ids: &[String]) -> Result<Vec<RawRecord>> {
+        let hashes = &Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| IdHash::of(id).0)));
+        let read =
+            |snapshot: Latest| async move { snapshot.originals_of(&self.blobs, hashes).await };
+        let originals = self.reading(version, read).await?;
+        originals.values().map(|original| Ok(decode::<Original>(original)?.into())).collect()
+    }
+
     pub(super) async fn record_in(&self, snapshot: &Latest, id: &str) -> Result<Option<RawRecord>> {
         let found = snapshot.originals_of(&self.blobs, &[IdHash::of(id).0]).await?;
         let original = found.into_values().next();

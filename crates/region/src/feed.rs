@@ -7,16 +7,18 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
+use cellsync_protocol::v2::WriteId;
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::entry::Entry;
+use super::entry::{Entry, LoggedUpload, Op, Run};
+use super::frames::first_frame;
 use super::replay::captures;
 use super::retention::overtaken;
-use super::{Head, Region, Replay};
+use super::{Head, Order, Region, Replay};
 use crate::history::RawRecord;
 
 /// The most vector values in a page, whatever its limit.
@@ -30,6 +32,7 @@ type Slots = Vec<Arc<Slot<Entry>>>;
 pub struct FeedEntry {
     /// When the cloud confirmed it, by the clock of the node that logged it.
     pub logged_unix_ms: u64,
+    pub order: Order,
     pub record: RawRecord,
 }
 
@@ -243,7 +246,7 @@ impl Replay {
             let end = start + run.adds();
             let pick = wanted.start.max(start)..wanted.end.min(end);
             if !pick.is_empty() {
-                picks.push((at, pick.start - start..pick.end - start));
+                picks.push((at, start, pick.start - start..pick.end - start));
                 sources.push(source);
             }
             start = end;
@@ -251,13 +254,16 @@ impl Replay {
         let bodies = self.region.bodies(&slot, &sources).await?;
         let collection = self.collection.clone();
         let decode = move || {
-            let (runs, mut found): (Vec<_>, _) =
-                (slot.entry.runs_with_frames().collect(), Vec::new());
-            for ((at, pick), frames) in picks.into_iter().zip(bodies) {
-                found.extend(captures(runs[at].0, runs[at].1, &frames, pick, &collection)?);
+            let (runs, mut found) = (runs_with_uploads(&slot.entry), Vec::new());
+            let entry = |(order, record)| FeedEntry { logged_unix_ms: slot.unix_ms, order, record };
+            for ((at, start, pick), frames) in picks.into_iter().zip(bodies) {
+                let run = &runs[at];
+                let orders = run.orders(&frames, start, pick.end)?;
+                let orders = orders.into_iter().skip(pick.start as usize);
+                let records = captures(&run.upload.device, run.run, &frames, pick, &collection)?;
+                found.extend(orders.zip(records).map(entry));
             }
-            let entry = |record| FeedEntry { logged_unix_ms: slot.unix_ms, record };
-            Ok(found.into_iter().map(entry).collect())
+            Ok(found)
         };
         self.region.context.host.offload(decode).await
     }
@@ -278,6 +284,47 @@ impl Region {
 
     pub(super) async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
         Ok(self.log.read(number, number).await?.remove(0))
+    }
+}
+
+struct UploadedRun<'a> {
+    upload: &'a LoggedUpload,
+    run: &'a Run,
+    /// See [`Order::of`].
+    is_whole: bool,
+}
+
+/// The same runs as [`Entry::runs_with_frames`].
+fn runs_with_uploads(entry: &Entry) -> Vec<UploadedRun<'_>> {
+    let uploads =
+        entry.ops.iter().filter_map(|op| Some((op.upload()?, !matches!(op, Op::Carried(_)))));
+    let runs = uploads.flat_map(|(upload, is_whole)| {
+        upload.runs.iter().map(move |run| UploadedRun { upload, run, is_whole })
+    });
+    runs.filter(|it| it.run.frames.is_some()).collect()
+}
+
+impl UploadedRun<'_> {
+    /// Those of at least its first `count` adds, which come after `passed` captures of the feed.
+    fn orders(&self, mut frames: &[u8], passed: u64, count: u64) -> Result<Vec<Order>> {
+        let (&UploadedRun { upload, run, is_whole }, mut orders) = (self, Vec::new());
+        while (orders.len() as u64) < count {
+            let (frame, len) = first_frame(frames)?;
+            frames = &frames[len..];
+            for (seq, write) in (frame.first.seq..).zip(&frame.writes) {
+                if seq >= run.first && write.payload.is_some() {
+                    let (name, place) =
+                        (WriteId { stream: run.stream, seq }, passed + orders.len() as u64);
+                    orders.push(Order::of(
+                        upload.timestamp(run, write.time),
+                        name,
+                        place,
+                        is_whole,
+                    ));
+                }
+            }
+        }
+        Ok(orders)
     }
 }
 

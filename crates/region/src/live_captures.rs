@@ -21,7 +21,7 @@ use super::carried::{Carried, Effect, Writer};
 use super::entry::{Entry, Op, Run};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id};
-use super::{Cursor, Head, Replay, Timestamps, Undone};
+use super::{Cursor, Head, Order, Replay, Timestamps, Undone};
 
 /// How far into the feed a capture may lie, to count as live.
 #[derive(Clone, Copy)]
@@ -49,6 +49,8 @@ pub(super) struct Found {
     pub imports: Vec<u64>,
     /// The version of the newest rollback.
     pub last_rollback: Option<u64>,
+    /// The ids to which an add before the slots may be higher than all that they have.
+    pub unsettled: BTreeSet<String>,
     /// For each id, the place in the feed of its last add within reach.
     last_read: BTreeMap<String, u64>,
 }
@@ -67,6 +69,7 @@ pub(super) struct Held {
     pub version: u64,
     /// The captures before it in the feed.
     pub place: u64,
+    pub order: Order,
 }
 
 impl Found {
@@ -166,7 +169,8 @@ impl Replay {
                             && let Some(held) = first_modes.remove(&(id.clone(), name))
                         {
                             let held = held.filter(|_| place < reach.captures);
-                            write.held = held.map(|record| Held { record, version, place });
+                            let order = Order::of(write.timestamp, name, place, true);
+                            write.held = held.map(|record| Held { record, version, place, order });
                         }
                         bounds.push((id.clone(), Timestamp::of_cloud(earlier_adds_up_to)));
                         found.add_earlier(id, write);
@@ -184,7 +188,7 @@ impl Replay {
                 }
             }
         }
-        Ok(found)
+        Ok(Found { unsettled: missing, ..found })
     }
 
     /// Those of a slot, in order, each with its version.
@@ -314,7 +318,8 @@ impl Wanted {
             if is_first_mode {
                 return Event::FirstMode { id, name, held };
             }
-            let held = held.map(|record| Held { record, version, place });
+            let order = Order::of(write.timestamp, name, place, true);
+            let held = held.map(|record| Held { record, version, place, order });
             Event::Write {
                 id,
                 write: Highest { timestamp: write.timestamp, held },

@@ -18,10 +18,26 @@ use super::history::RawRecord;
 use super::id_index::is_capture_id;
 use super::live_captures::{Found, Held, Reach};
 use super::retention::overtaken;
-use super::{Batch, Cursor, Head, Replay, Ticket, Write};
+use super::{Batch, Cursor, Head, Order, Replay, Ticket, Write};
 
 /// How many ids one search looks for. It holds their vectors.
 const IDS_AT_ONCE: usize = 10_000;
+
+/// Which capture each id of a promotion means.
+pub enum Choice {
+    /// Those with these ids and orders.
+    Named(BTreeSet<(String, Order)>),
+    /// Its last before the cursor.
+    Before(Cursor),
+    /// Its only one. An id that [has had several](super::replaced) is skipped.
+    Sole,
+}
+
+impl Choice {
+    fn cursor(&self) -> Option<Cursor> {
+        if let Choice::Before(cursor) = self { Some(*cursor) } else { None }
+    }
+}
 
 /// What a promotion did. Each id that was asked for is in one of the lists, once.
 #[derive(Debug)]
@@ -90,27 +106,25 @@ impl PendingPromotion {
 }
 
 impl Replay {
-    /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
-    /// been read only up to a `cursor`, each id means its last capture before that. Otherwise it leaves
-    /// out the ids that [have had several](super::replaced).
+    /// Makes records of those of `ids` that are live held captures and fit the `choice`, as one version.
     ///
     /// The region's head must have been read since the request arrived.
     pub async fn promote(
         &self,
         ticket: Ticket,
         ids: Vec<String>,
-        cursor: Option<Cursor>,
+        choice: Choice,
         published: &Arc<impl PublishedIds>,
     ) -> Result<Promotion> {
-        let wanted = capture_ids(&ids);
+        let (wanted, cursor) = (capture_ids(&ids), choice.cursor());
         let head = self.region.seen().await?;
         // That refuses a cursor of another history.
         let check_cursor = OptionFuture::from(cursor.map(|_| self.resume(&head, cursor)));
         let look_up = async {
-            match self.look_up(head.clone(), &wanted, cursor).await {
+            match self.look_up(head.clone(), &wanted, &choice).await {
                 // A collection overtook the search.
                 Err(Error::Gone(_)) => {
-                    self.look_up(self.region.head().await?, &wanted, cursor).await
+                    self.look_up(self.region.head().await?, &wanted, &choice).await
                 }
                 found => found,
             }
@@ -186,13 +200,17 @@ impl Replay {
         &self,
         head: Head,
         ids: &BTreeSet<String>,
-        cursor: Option<Cursor>,
+        choice: &Choice,
     ) -> Result<(Head, Found)> {
-        let (reach, slots) = (Reach::of(&head, cursor), head.state.deleted_slot..=head.slot);
+        let (reach, slots) =
+            (Reach::of(&head, choice.cursor()), head.state.deleted_slot..=head.slot);
         let mut found = self.find_captures(ids, reach, slots).await?;
-        match cursor {
-            Some(_) => found.drop_followed(),
-            None => self.drop_replacements(&head, &mut found).await?,
+        match choice {
+            Choice::Named(named) => found.highest.retain(|id, write| {
+                write.held.as_ref().is_some_and(|held| named.contains(&(id.clone(), held.order)))
+            }),
+            Choice::Before(_) => found.drop_followed(),
+            Choice::Sole => self.drop_replacements(&head, &mut found).await?,
         }
         Ok((head, found))
     }
@@ -200,7 +218,7 @@ impl Replay {
 
 /// Takes those captures out of `found` that an import has overwritten, or that lose to a write which
 /// was logged before them.
-async fn drop_beaten(
+pub(super) async fn drop_beaten(
     head: &Head,
     found: &mut Found,
     published: &Arc<impl PublishedIds>,
@@ -227,7 +245,7 @@ async fn drop_beaten(
     Ok(())
 }
 
-fn capture_ids(ids: &[String]) -> BTreeSet<String> {
+pub(super) fn capture_ids(ids: &[String]) -> BTreeSet<String> {
     ids.iter().filter(|id| is_capture_id(id)).cloned().collect()
 }
 

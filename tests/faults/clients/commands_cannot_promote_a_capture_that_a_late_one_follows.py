@@ -1,13 +1,14 @@
 """`cellsync promote` can't promote a live capture once a lost tablet's older one has followed it.
 
 A mislaid tablet and its replacement both capture `pole-17`, and the older capture arrives last.
-The operator reads both with `cellsync captures`, and wants the id shared. That command gives only
-the feed's last cursor, with which the id is skipped, as it is with none.
+The operator reads both with `cellsync captures`, and wants the id shared. With the feed's last
+cursor the id is skipped, as it is with none.
 
-Right: `promote` takes a live held capture that it names, by a cursor that the commands give, or by
-none. With CONTROL=1 the older capture arrives first.
+Right: `promote` takes a live held capture that it names by what the commands give, and skips the
+other. With CONTROL=1 the older capture arrives first.
 """
 
+import json
 import os
 import time
 
@@ -41,12 +42,15 @@ def main(rig, _):
 
     status, said = attempt(rig, "captures", "--region", "r")
     assert (status, said.count("t/pole-17")) == (0, 2), said
-    pages = [node.call("GET", f"/v1/regions/r/captures?limit={limit}") for limit in (1, 2)]
-    cursors = [page["next"] for page in pages if page["next"] in said]
-    assert cursors, said
-    for flags in [[], *(["--cursor", cursor] for cursor in cursors)]:
-        print(flags, attempt(rig, "promote", "--region", "r", "t/pole-17", *flags))
-    return status_of(lambda: node.call("GET", "/v1/regions/r/records/t%2Fpole-17")) != 200
+    lines = [line for line in said.splitlines() if line.startswith("{")]
+    by_note = {json.loads(line)["payload"]: line for line in lines}
+    record = "/v1/regions/r/records/t%2Fpole-17"
+    for note, status in [("older", 404), ("newer", 200)]:
+        (rig.dir / "chosen.jsonl").write_text(by_note[note])
+        print(note, attempt(rig, "promote", "--region", "r", "--file", rig.dir / "chosen.jsonl"))
+        if status_of(lambda: node.call("GET", record)) != status:
+            return True
+    return node.call("GET", record)["payload"] != "newer"
 
 
 staged(main)

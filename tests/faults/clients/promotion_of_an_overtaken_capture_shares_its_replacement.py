@@ -2,12 +2,13 @@
 
 A tablet of 0.2.0 captures a key. A snapshot from before is put back, and a replacement captures the
 key there. `restore --lost-store` then adds the first capture to the end of the feed. A job that
-chooses it, and promotes with its page's cursor, shares the replacement's, which it had rejected.
+chooses it must not share the replacement's, which it had rejected. The cloud gave both one time.
 
-Right: an id means its last capture before the cursor, so the id is skipped. With CONTROL=1 the
-tablets are of this release.
+Right: the chosen capture's order sorts lower, and promoting it is skipped. The replacement's own
+order promotes that. With CONTROL=1 the tablets are of this release.
 """
 
+import json
 import os
 import shutil
 import time
@@ -47,17 +48,18 @@ def main(rig, _):
     rig.cli("restore", "--store", snapshot, "--lost-store", live)
     node.start()
 
-    after = ""
-    for note in ("rejected", "chosen"):
-        page = node.call("GET", f"/v1/regions/r/captures?limit=1{after}")
-        assert page["captures"][0]["payload"] == note, page
-        after = f"&after={page['next']}"
-    asked = {"ids": ["t/pole-17"], "cursor": page["next"]}
-    if not node.call("POST", "/v1/regions/r/promote", asked)["promoted"]:
-        return False
-    payload = node.call("GET", "/v1/regions/r/records/t%2Fpole-17")["payload"]
-    print(f"the job chose 'chosen', and the record has {payload!r}")
-    return payload != "chosen"
+    rejected, chosen = map(json.loads, rig.cli("captures", "--region", "r").splitlines())
+    assert [rejected["payload"], chosen["payload"]] == ["rejected", "chosen"]
+
+    def promote(entry):
+        said = rig.cli("promote", "--region", "r", entry["id"], "--order", entry["order"])
+        print(entry["payload"], entry["order"], said)
+        return json.loads(said)["promoted"]
+
+    found = json.loads(rig.cli("lookup", "--region", "r", "t/pole-17", "--writes"))
+    orders = [write["order"] for write in found["writes"] if write["kind"] == "add"]
+    assert orders == [chosen["order"], rejected["order"]] == sorted(orders), found
+    return bool(promote(chosen)) or not promote(rejected)
 
 
 staged(main)

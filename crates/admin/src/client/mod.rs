@@ -27,7 +27,7 @@ use serde_json::Map;
 use tokio::time::timeout;
 use url::Url;
 
-use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
+use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, ORDERS_HEADER, PREFER, RESPOND_ASYNC};
 
 const NOT_A_NODE: &str = "what answered is not a cellsync node";
 /// An answer that only says that a write is done is empty, or has one of these fields.
@@ -145,7 +145,7 @@ impl Client {
             let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
-            let request = request.header(CHECKED_END_HEADER, "1");
+            let request = request.header(CHECKED_END_HEADER, "1").header(ORDERS_HEADER, "1");
             async move {
                 if !patience::is_long(path) {
                     return sending::send_while_moving(

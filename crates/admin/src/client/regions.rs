@@ -66,12 +66,17 @@ impl Client {
 
     /// Makes records of those of `ids` that are held captures and have not been deleted.
     pub async fn promote(&self, region: &str, ids: Vec<String>) -> Result<Promoted> {
-        self.promote_with(region, &Promote { ids, cursor: None }).await
+        self.promote_with(region, &Promote { ids: Some(ids), ..Promote::default() }).await
     }
 
-    /// The same, with the cursor that the feed has been read up to.
+    /// The same, for captures that are named by their orders or by a cursor.
     pub async fn promote_with(&self, region: &str, asked: &Promote) -> Result<Promoted> {
         self.post(&region_path(region, "/promote"), asked).await
+    }
+
+    /// What has become of some ids.
+    pub async fn lookup(&self, region: &str, asked: &Lookup) -> Result<LookedUp> {
+        self.post(&region_path(region, "/captures/lookup"), asked).await
     }
 
     /// Deletes a region that has no devices, and no held captures that are not acknowledged.

@@ -29,7 +29,7 @@ const ROW_GROUP_BYTES: usize = 32 << 20;
 pub enum Columns {
     /// `id`, `vector` and `payload`.
     Records,
-    /// Those and `time`.
+    /// Those, `time` and `order`.
     Feed,
 }
 
@@ -48,7 +48,7 @@ impl ParquetFile {
             .set_key_value_metadata(Some(vec![mark]))
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None);
-        for name in ["id", "payload", "time"] {
+        for name in ["id", "payload", "time", "order"] {
             properties = properties.set_column_compression(name.into(), Compression::SNAPPY);
         }
         // Not for payloads: the library may cut a JSON column's bounds in the middle of a character.
@@ -124,6 +124,8 @@ fn batch(rows: &[Capture], columns: Columns) -> Result<RecordBatch> {
         let times = rows.iter().map(|row| row.time.map(|time| time.timestamp_millis()));
         arrays.push(Arc::new(TimestampMillisecondArray::from_iter(times).with_timezone("UTC")));
         fields.push(field("time", &arrays[3]));
+        arrays.push(Arc::new(StringArray::from_iter(rows.iter().map(|row| row.order.as_deref()))));
+        fields.push(field("order", &arrays[4]));
     }
     Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)?)
 }

@@ -80,3 +80,118 @@ fn verify_names_a_backup_that_was_interrupted_before_its_first_copy() {
     site.write("copy/unfinished-backup", "");
     site.refuses("verify copy", &["backup", "interrupted"]);
 }
+
+/// Captures `t/KEY` in place of any that the tablet has.
+fn capture(tablet: &Server, key: &str, payload: &str) {
+    tablet.call("POST /v1/delete", json!({"ids": [format!("t/{key}")]}));
+    let record = json!({"key": key, "vector": vectors(1, 2)[0], "payload": payload});
+    tablet.call("POST /v1/add", json!({"records": [record]}));
+    tablet.sync();
+}
+
+fn promoted(site: &Site, flags: &str) -> Value {
+    let answer = site.run(&format!("promote --region north {flags}"));
+    serde_json::from_str::<Value>(&answer).unwrap()["promoted"].take()
+}
+
+#[test]
+fn a_promotion_by_order_takes_that_capture_or_none() {
+    let (site, tablet) = site_with_tablet();
+    for (key, payload) in [("a", "first"), ("a", "second"), ("b", "first"), ("b", "second")] {
+        capture(&tablet, key, payload);
+    }
+    let feed = json_lines(&site.run("captures --region north"));
+    let order = |at: usize| feed[at]["order"].as_str().unwrap();
+    assert!(order(0) < order(1) && order(2) < order(3));
+    // A client of 0.4.0 would refuse the field.
+    assert_eq!(site.cloud().get("/v1/regions/north/captures")["captures"][0].get("order"), None);
+    site.run("export --region north --captures feed.jsonl");
+    let exported = json_lines(&std::fs::read_to_string(site.path("feed.jsonl")).unwrap());
+    assert!(exported.iter().map(|it| &it["order"]).eq(feed.iter().map(|it| &it["order"])));
+
+    assert_eq!(promoted(&site, &format!("t/a --order {}", order(0))), json!([]));
+    assert_eq!(promoted(&site, &format!("t/a --order {}", order(3))), json!([]));
+    assert_eq!(promoted(&site, &format!("t/a --order {}", order(1))), json!(["t/a"]));
+    site.write("chosen.jsonl", String::from_iter(feed.iter().rev().map(|it| format!("{it}\n"))));
+    assert_eq!(promoted(&site, "--file chosen.jsonl"), json!(["t/b"]));
+    assert_eq!(site.cloud().get("/v1/regions/north/records/t%2Fb")["payload"], "second");
+    site.cloud().call("POST /v1/regions/north/changes", json!({"upsert": [feed[0]]}));
+
+    site.refuses("promote --region north t/a --order 1-2-3", &["t/a", "order must be"]);
+    site.refuses(&format!("promote --region north t/a t/b --order {}", order(0)), &["each id"]);
+    site.write("bare.jsonl", "{\"id\": \"t/a\"}");
+    site.refuses("promote --region north --file bare.jsonl", &["line 1", "order"]);
+    for body in [json!({}), json!({"ids": [], "captures": []})] {
+        site.cloud().refuses("POST /v1/regions/north/promote", body, 400, &["either"]);
+    }
+}
+
+#[test]
+fn a_lookup_follows_captures_through_promotions_deletes_and_a_rollback() {
+    let (site, tablet) = site_with_tablet();
+    let key = site.run("keys create --read-only");
+    let look_up = |flags: &str| {
+        let mut command = site.command(&format!("lookup --region north {flags}"));
+        json_lines(&succeeds(command.env("CELLSYNC_ADMIN_KEY", &key)))
+    };
+    let states = || {
+        let found = look_up("t/held t/shared t/fixed t/withdrawn t/struck t/absent absent");
+        json!(Vec::from_iter(found.iter().map(|it| [&it["state"], &it["payload"]])))
+    };
+    let kinds = |id: &str| {
+        let writes = look_up(&format!("{id} --writes"))[0]["writes"].take();
+        let writes = writes.as_array().unwrap().iter();
+        // The first delete of each id had nothing to end.
+        let writes = writes.skip_while(|it| it["kind"] == "delete");
+        json!(Vec::from_iter(writes.map(|it| [&it["kind"], &it["payload"]])))
+    };
+    for key in ["held", "shared", "fixed", "withdrawn", "struck"] {
+        capture(&tablet, key, key);
+    }
+    let before = site.cloud().get("/v1/regions/north")["version"].take();
+    promoted(&site, "t/shared t/fixed");
+    site.cloud().call("POST /v1/regions/north/changes", json!({"delete": ["t/struck"]}));
+    tablet.call("POST /v1/delete", json!({"ids": ["t/withdrawn"]}));
+    capture(&tablet, "fixed", "correction");
+
+    let [held, fixed] = [json!(["held", "held"]), json!(["held", "correction"])];
+    let [deleted, unknown] = [json!(["deleted", null]), json!(["unknown", null])];
+    let shared = ["record", "shared"];
+    assert_eq!(states(), json!([held, shared, fixed, deleted, deleted, unknown, unknown]));
+    assert_eq!(
+        kinds("t/fixed"),
+        json!([["add", "fixed"], ["office_upsert", null], ["delete", null], ["add", "correction"]])
+    );
+    assert_eq!(kinds("t/struck"), json!([["add", "struck"], ["office_delete", null]]));
+
+    site.run(&format!("rollback --region north {before}"));
+    let [shared, struck] = [["held", "shared"], ["held", "struck"]];
+    assert_eq!(states(), json!([held, shared, fixed, deleted, struck, unknown, unknown]));
+    assert_eq!(kinds("t/struck"), json!([["add", "struck"]]));
+
+    // The feed, the state and the list of writes agree on a capture's name and content.
+    let last = json_lines(&site.run("captures --region north")).pop().unwrap();
+    site.write("last.jsonl", last.to_string());
+    let found = look_up("--file last.jsonl --writes").remove(0);
+    let winner = found["writes"].as_array().unwrap().last().unwrap();
+    for field in ["order", "vector", "payload"] {
+        assert_eq!([&found[field], &winner[field]], [&last[field]; 2]);
+    }
+    site.refuses("lookup --region North t/held", &["no region North"]);
+}
+
+#[test]
+fn a_lookup_takes_ten_thousand_of_the_longest_ids_and_no_more() {
+    let (site, _tablet) = site_with_tablet();
+    let ids = Vec::from_iter((0..10_001).map(|number| format!("t/{number:0126}")));
+    let route = "POST /v1/regions/north/captures/lookup";
+    let answer = site.cloud().call(route, json!({"ids": ids[1..], "writes": true}));
+    assert_eq!(answer["ids"].as_array().unwrap().len(), 10_000);
+    site.cloud().refuses(route, json!({"ids": ids}), 413, &["10000"]);
+    site.cloud().refuses(route, json!({"ids": [""]}), 400, &["ids[0]"]);
+    site.write(
+        "ids.jsonl",
+        String::from_iter(ids.iter().map(|id| format!("{}\n", json!({"id": id})))),
+    );
+    assert_eq!(site.run("lookup --region north --file ids.jsonl").lines().count(), 10_001);
+}

@@ -1,16 +1,18 @@
 //! The captures feed, and what the back office does with the captures in it.
 
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use cellsync_admin::{
-    Acknowledgement, Action, Base64, Capture, Captures, Promote, Promoted, Record,
+    Acknowledgement, Action, Base64, Capture, Captures, ORDERS_HEADER, Promote, Promoted, Record,
 };
 use cellsync_protocol::check_id;
-use cellsync_region::{Cursor, FeedEntry, Promotion, fault};
-use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, check_count, parse, read_body};
+use cellsync_region::{Choice, Cursor, FeedEntry, Promotion, fault};
+use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, parse, read_body};
 use chrono::DateTime;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,8 +25,8 @@ use crate::Error;
 use crate::requests::{Attempt, Scope};
 
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.
-const VALUE_BYTES: usize = 16;
-const OTHER_BYTES: usize = 5 << 10;
+pub(super) const VALUE_BYTES: usize = 16;
+pub(super) const OTHER_BYTES: usize = 5 << 10;
 /// Asks for a page with no id twice.
 const DISTINCT_HEADER: &str = "cellsync-distinct-ids";
 
@@ -41,7 +43,7 @@ pub(super) struct Page {
 
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Encoding {
+pub(super) enum Encoding {
     #[default]
     Float,
     Base64,
@@ -56,6 +58,7 @@ pub(super) async fn captures(
     headers: HeaderMap,
 ) -> Answer<Response> {
     let distinct_ids = headers.contains_key(DISTINCT_HEADER);
+    let has_orders = headers.contains_key(ORDERS_HEADER);
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
@@ -86,13 +89,14 @@ pub(super) async fn captures(
         }
         None => (Vec::new(), after.unwrap_or_default()),
     };
-    let capture = |FeedEntry { logged_unix_ms, record }| {
+    let capture = |FeedEntry { logged_unix_ms, order, record }| {
         let Record { id, vector, payload } = record.into();
         Capture {
             id,
             vector,
             payload,
             time: DateTime::from_timestamp_millis(logged_unix_ms as i64),
+            order: has_orders.then(|| order.to_string()),
         }
     };
     let captures =
@@ -134,12 +138,7 @@ pub(super) async fn promote(
     body: Body,
 ) -> Answer<Json<Promoted>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    let Promote { ids, cursor } = parse(&body)?;
-    let cursor = cursor.as_deref().map(parse_cursor).transpose()?;
-    check_count(ids.len())?;
-    for (at, id) in ids.iter().enumerate() {
-        check_id(id).map_err(|cause| fault("ids", at, id, cause))?;
-    }
+    let (ids, choice) = chosen(parse(&body)?)?;
     let promote = async |Attempt { ticket, earlier, .. }| {
         // The request's claim has just read the head.
         let is_named = access.control().regions.contains(&region);
@@ -159,13 +158,43 @@ pub(super) async fn promote(
                 Box::pin(served.check_end(&region)).await?;
                 served.note_skipped_rollbacks(0).await?;
                 let (count, write) =
-                    (ids.len(), Box::pin(served.replay.promote(ticket, ids, cursor, &served)));
+                    (ids.len(), Box::pin(served.replay.promote(ticket, ids, choice, &served)));
                 served.in_turn(count, write, |it| Some((it.version, it.promoted.len()))).await?
             }
         };
         Ok(Promoted { version, promoted, skipped })
     };
     Ok(Json(cloud.once(repeats.of_records(Action::Promote, &region, &body), promote).await?))
+}
+
+/// The ids of a promotion, and which capture each means.
+fn chosen(asked: Promote) -> Answer<(Vec<String>, Choice)> {
+    match asked {
+        Promote { captures: None, ids: Some(ids), cursor } => {
+            let cursor = cursor.as_deref().map(parse_cursor).transpose()?;
+            check_ids("ids", &ids)?;
+            Ok((ids, cursor.map_or(Choice::Sole, Choice::Before)))
+        }
+        Promote { captures: Some(captures), ids: None, cursor: None } => {
+            let ids = Vec::from_iter(captures.iter().map(|capture| capture.id.clone()));
+            check_ids("captures", &ids)?;
+            let mut named = BTreeSet::new();
+            for (at, it) in captures.into_iter().enumerate() {
+                let order =
+                    it.order.parse().map_err(|cause| fault("captures", at, &it.id, cause))?;
+                named.insert((it.id, order));
+            }
+            Ok((ids, Choice::Named(named)))
+        }
+        _ => Err(ApiError::invalid("give either `captures`, or `ids` with or without a `cursor`")),
+    }
+}
+
+pub(super) fn check_ids(list: &str, ids: &[String]) -> Answer<()> {
+    for (at, id) in ids.iter().enumerate() {
+        check_id(id).map_err(|cause| fault(list, at, id, cause))?;
+    }
+    Ok(())
 }
 
 fn parse_cursor(text: &str) -> Answer<Cursor> {

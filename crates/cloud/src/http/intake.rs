@@ -16,6 +16,7 @@ use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, bearer, read_body_while}
 
 use super::auth::{Access, Need, busy, revoked};
 use super::hold::{MAX_HELD_POLLS, asked_hold};
+use super::lookup::MAX_LOOKUP_BYTES;
 use super::relay::{MAX_SYNC_BYTES, no_room};
 use super::{Answer, refuse};
 use crate::admission::{ConcurrencyLimit, Exchange, Reservation};
@@ -143,6 +144,7 @@ fn body_terms(need: Need, path: &str) -> (usize, String) {
             if path.ends_with("/parts") { ImportPart::MAX_BYTES } else { MAX_BODY_BYTES },
             region.unwrap_or_default().into(),
         ),
+        Need::Role(_) if path.ends_with("/captures/lookup") => (MAX_LOOKUP_BYTES, String::new()),
         Need::Role(_) => (MAX_SEARCH_BYTES, String::new()),
         Need::Token | Need::Peer => (MAX_SYNC_BYTES, String::new()),
     }

@@ -14,6 +14,7 @@ mod intake;
 mod jobs;
 mod keys;
 mod leaving;
+mod lookup;
 mod operate;
 mod page;
 mod regions;
@@ -96,7 +97,7 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
         if let Some(error) = refusal {
             return refuse(request, error).await;
         }
-        let is_read = request.method().is_safe() || route.ends_with("/search");
+        let is_read = request.method().is_safe() || is_query(&route);
         let response = next.run(request).await;
         let has_failed = response.status() == StatusCode::INTERNAL_SERVER_ERROR;
         match has_failed && is_read && !is_sync && cloud.has_blobs_to_repair() {
@@ -201,6 +202,11 @@ async fn refuse(request: Request, error: ApiError) -> Response {
 fn request_id(cloud: &Cloud, headers: &HeaderMap, uri: &Uri, body: &[u8]) -> Digest {
     let (key, idempotency_key) = (bearer(headers).ok(), relay::idempotency_key(cloud, headers));
     Digest::of_value(&(key, idempotency_key.as_bytes(), uri.to_string(), Digest::of(body)))
+}
+
+/// Whether a POST to this path only reads.
+fn is_query(path: &str) -> bool {
+    path.ends_with("/search") || path.ends_with("/captures/lookup")
 }
 
 /// The checked `limit` of a request for a page.

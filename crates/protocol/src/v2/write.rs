@@ -49,6 +49,11 @@ impl Timestamp {
         Timestamp { time, tie_breaker: u64::MAX }
     }
 
+    /// What orders it among those of its time. A device's is below 2^63.
+    pub fn tie_breaker(self) -> u64 {
+        self.tie_breaker
+    }
+
     /// Whether [`Timestamp::of_cloud`] made it.
     pub fn is_of_cloud(self) -> bool {
         self == Timestamp::of_cloud(self.time)

@@ -21,7 +21,7 @@ use super::auth::{self, Need};
 use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::replies::{self, ReplyRoom};
-use super::{Answer, RegionName, refuse, relay};
+use super::{Answer, RegionName, is_query, refuse, relay};
 use crate::admission::Budget;
 use crate::node::Cloud;
 
@@ -54,8 +54,8 @@ async fn take_in_with_key(
     request: Request,
     next: Next,
 ) -> Answer<Response> {
-    let is_search = request.method() == Method::POST && request.uri().path().ends_with("/search");
-    let need = if request.method().is_safe() || is_search { READ } else { ADMIN };
+    let is_query = request.method() == Method::POST && is_query(request.uri().path());
+    let need = if request.method().is_safe() || is_query { READ } else { ADMIN };
     intake::take_in(State((intake, need)), request, next).await
 }
 

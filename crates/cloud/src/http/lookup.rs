@@ -1,0 +1,100 @@
+//! What has become of some captures.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use cellsync_admin::{Base64, IdReport, IdState, IdWrite, LookedUp, Lookup};
+use cellsync_region::history::RawRecord;
+use cellsync_region::{KeptWrite, Standing};
+use cellsync_server::{Json, Payload, Query, Vector, parse, read_body};
+use chrono::DateTime;
+use serde::Deserialize;
+
+use super::auth::Access;
+use super::feed::{Encoding, OTHER_BYTES, VALUE_BYTES, check_ids};
+use super::regions::caught_up;
+use super::{Answer, RegionName, Shared};
+
+/// Enough for 10,000 of the longest ids, with every letter escaped.
+pub(super) const MAX_LOOKUP_BYTES: usize = 8 << 20;
+/// A lookup lists up to this many writes, and some more for each id.
+const FIRST_WRITES: usize = 1000;
+const WRITES_PER_ID: usize = 4;
+
+#[derive(Deserialize)]
+pub(super) struct Encoded {
+    #[serde(default)]
+    encoding: Encoding,
+}
+
+struct Findings {
+    version: u64,
+    standings: BTreeMap<String, Standing>,
+    writes: BTreeMap<String, Vec<KeptWrite>>,
+}
+
+pub(super) async fn look_up(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    Query(Encoded { encoding }): Query<Encoded>,
+    body: Body,
+) -> Answer<Response> {
+    let mut asked: Lookup = parse(&read_body(body, MAX_LOOKUP_BYTES).await?)?;
+    check_ids("ids", &asked.ids)?;
+    let mut seen = BTreeSet::new();
+    asked.ids.retain(|id| seen.insert(id.clone()));
+    let ids = &asked.ids;
+
+    let most_writes = if asked.writes { FIRST_WRITES + WRITES_PER_ID * ids.len() } else { 0 };
+    let dim = access.control().collection().map_or(0, |collection| collection.dim);
+    let bytes = (ids.len() + most_writes) * (dim * VALUE_BYTES + OTHER_BYTES);
+    let room = cloud.work.reserve(&access.account(), &region, bytes).await;
+
+    let (head, published) = caught_up(&cloud, access.control(), &region).await?;
+    let version = head.state.version;
+    let mut found = Findings { version, standings: BTreeMap::new(), writes: BTreeMap::new() };
+    if let Some((served, _)) = published {
+        served.note_skipped_rollbacks(version).await?;
+        let records = served.publication.records_among(version, ids);
+        found.standings = Box::pin(served.replay.standings(ids, &head, &served, records)).await?;
+        if asked.writes {
+            found.writes = Box::pin(served.replay.kept_writes(ids, &head, most_writes)).await?;
+        }
+    }
+    let encode = move || {
+        let _room = room;
+        match encoding {
+            Encoding::Float => Json(found.answer(asked, |vector| vector)).into_response(),
+            Encoding::Base64 => Json(found.answer(asked, Base64)).into_response(),
+        }
+    };
+    Ok(cloud.compute(encode).await)
+}
+
+impl Findings {
+    fn answer<V>(mut self, asked: Lookup, encode: impl Fn(Vector) -> V) -> LookedUp<V> {
+        let split = |content: Option<RawRecord>| match content {
+            Some(it) => (Some(encode(Vector(it.vector))), Payload(it.payload)),
+            None => (None, Payload::default()),
+        };
+        let listed = |KeptWrite { kind, logged_unix_ms, capture, .. }| {
+            let (order, content) = capture.map(|(order, it)| (order.to_string(), it)).unzip();
+            let (vector, payload) = split(content);
+            let time = DateTime::from_timestamp_millis(logged_unix_ms as i64);
+            IdWrite { kind, time, order, vector, payload }
+        };
+        let report = |id: String| {
+            let unknown = Standing { state: IdState::Unknown, content: None, order: None };
+            let Standing { state, content, order } = self.standings.remove(&id).unwrap_or(unknown);
+            let writes = self.writes.remove(&id).unwrap_or_default();
+            let writes = asked.writes.then(|| writes.into_iter().map(&listed).collect());
+            let ((vector, payload), order) = (split(content), order.map(|it| it.to_string()));
+            IdReport { id, state, order, vector, payload, writes }
+        };
+        LookedUp { version: self.version, ids: asked.ids.into_iter().map(report).collect() }
+    }
+}

@@ -35,7 +35,6 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [Recall is low where a huge value marks missing readings](bugs/open-marks-of-missing-values.md)
 - [A move in two steps stops deletes behind a node of 0.3.0](bugs/open-move-behind-an-old-node.md)
 - [The cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](bugs/open-old-tablets-resends.md)
-- [Promoting a capture that a restore carried over shares its replacement](bugs/open-promotion-of-an-overtaken-capture.md)
 - [Python aborts at its exit inside a finalizer](bugs/open-python-aborts-at-exit-in-a-finalizer.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](bugs/open-repeated-wipes.md)
 - [A restore puts the erasure of a deleted record off](bugs/open-restore-puts-erasure-off.md)
@@ -57,7 +56,6 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 Options were weighed on paper at most.
 
 - [A closed cloud's revocation misses nodes that can't be asked](bugs/open-closed-clouds-revocation-misses-absent-nodes.md)
-- [The commands can't promote a capture that a late one follows](bugs/open-commands-cannot-promote-a-followed-capture.md)
 - [A correction loses once a fast store's times have come](bugs/open-fast-stores-times-have-come.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/open-full-disk-drops-an-ended-capture.md)
 - [One damaged edition and a kill during a rollback stop a region](bugs/open-killed-rollback-to-a-damaged-edition.md)

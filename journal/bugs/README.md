@@ -682,6 +682,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`cellsync search --after` couldn't be run past about 6,100 hits](long-cursor-fitted-no-argument.md)
 - [A lost edition forked a tablet whose region had been made again](lost-edition-forked-a-tablet-of-a-remade-region.md)
 - [Python took masked values if the vector was in a list](masked-values-in-a-list.md)
+- [Python saved masked rows that were in a `UserList`](masked-rows-in-other-sequences.md)
+- [An import shared captures that were unreviewed or deleted](imported-captures-skipped-review.md)
+- [A CSV column of words such as `[REDACTED]` was refused](brackets-were-taken-for-lists.md)
+- [Parquet's local times were taken for UTC](local-times-were-taken-for-utc.md)
+- [`enroll --region North`, typed for `north`, made a region that shares](region-in-another-case-shared-captures.md)
 - [A closed cloud's revocation misses nodes that can't be asked](open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
 - [Open: after a lossy restore, a token can share in a region that was set to hold](open-false-resend-is-shared.md)

@@ -25,7 +25,6 @@ The README's known issues list them. Most have a file of their own here, whose n
 - `BREAKER-7613` gets no bonus as a rare code for `BREAKER 7613`.
 - A command's seven retries count over its whole run, so one import gave up at its eighth scattered 502. About 2% of kills of an import left a rerun with 409.
 - Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.
-- NumPy's lists of booleans become text in a CSV file, and Python saves masked rows that are in a `UserList`.
 - 503s whose messages differ still back off for each region alone. A gateway's 403 with a page of 200 KB costs 117 MB a day.
 - A rollback gets 500 in place of 410 after a lost edition. A restore that 0.3.0 began and 0.4.0 finished may lose entries of the audit.
 - A slot of settings or upkeep can hide [the loss of published slots](writes-after-a-lost-published-slot.md) from `verify`.
@@ -38,6 +37,6 @@ Two limits on the codes that are scanned, in `crates/index/tests/search/{main,dr
 The simulator's workload accepts a `Conflict` that 0.3.0's didn't, if the tablet has had the record's receipt. [Four of its checks](simulator-excuses.md) were widened because they failed right answers, and an independent reader found two of those wider than their reasons.
 It counts a capture's retention from its first upload, as 0.3.0's did, which could excuse a loss. [The simulator's note](../simulator.md) lists its other allowances.
 
-`95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a known issue](open-commands-cannot-promote-a-followed-capture.md).
+`95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a limit of cursors](open-commands-cannot-promote-a-followed-capture.md).
 The tests of a slow node keep the store's time right. With an outage of 70 s, a lost tablet that is seconds off still wins on real nodes. The control of `untouched_feed_export_is_refused_as_reordered.py` fails too, as any repeated id is refused.
 No one test shows that a node frees the place of [a stalled export](paused-reader-lost-its-export.md). Two show its halves, and an independent test saw it on real nodes.

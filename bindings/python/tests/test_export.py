@@ -32,4 +32,4 @@ def test_pandas_and_pyarrow_read_a_parquet_export(
     assert [None if pd.isna(text) else json.loads(text) for text in frame["payload"]] == PAYLOADS
     others = [(field.name, str(field.type)) for field in pq.read_schema(tmp_path / "out.parquet")]
     of_feed = [("time", "timestamp[ms, tz=UTC]"), ("order", "string")]
-    assert others[3:] == (of_feed if "--captures" in source else [])
+    assert others[3:] == (of_feed if source != "--region north" else [])

@@ -1,11 +1,13 @@
-# An old snapshot's failed pages make a sound index pass for damaged
+# An old snapshot's failed pages made a sound index pass for damaged
 
-**Found by** the simulator's seed 411429, on b21ae87a. Seed 410477 looks the same, but its trace doesn't confirm the cause.
+**Found by** the simulator's seed 411429, on b21ae87a.
 
-**How it shows.** Mapped pages fail once during a download. The tablet reads them again and answers as complete. It then says `complete: false` with no new fault, until upkeep has run a repair that it doesn't need. Its counts are right meanwhile.
+**How it showed.** Mapped pages failed once during a download. The tablet read them again and answered as complete. It then said `complete: false` with no new fault, until upkeep had run a repair that it didn't need.
 
-**Cause.** The download holds a snapshot from before the failure, whose pages stay zeros. `Index::read_again` gives only the newest snapshot new mappings, and both still share `Records::is_damaged`. When the download reads its zeros, it sets that flag for both. A debugger showed that call in `Placement::new`, after a clean scrub.
+**Cause.** The download held a snapshot from before the failure, whose pages stay zeros. `Index::read_again` gives only the newest snapshot new mappings, but both share `Records::is_damaged`. When the download read its zeros, it set that flag for both.
 
-**Lead.** `read_again` could give the newest snapshot a flag of its own whenever it has mapped a file anew. No fix has been tried. The flag is also how real damage that a search meets gets repaired, so a mistake there would be worse than this bug, which errs on the safe side.
+**Fix.** `note_damage` does nothing in a snapshot that has lost pages. That snapshot counts as damaged anyway, and `read_again` checks every blob of the failed files. The first idea, a new flag for the newest snapshot, would have lost what older snapshots rightly report.
 
-**Test.** `zeros_that_only_an_old_snapshot_has_leave_the_newest_one_sound`, which is expected to fail.
+**Test.** `zeros_that_only_an_old_snapshot_has_leave_the_newest_one_sound`.
+
+**Cost.** Real damage in another file, which only such a snapshot meets, waits for the next read or scrub that meets it.

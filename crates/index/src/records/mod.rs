@@ -210,9 +210,12 @@ impl Records {
         if self.is_distrusted { Trust::NONE } else { Trust::after(self.page_watch.count()) }
     }
 
-    /// Calls for a repair.
+    /// Calls for a repair, unless it may have read the zeros of failed pages. A later snapshot
+    /// shares the call but not those zeros, and the writer checks their files when it maps them anew.
     pub fn note_damage(&self) {
-        self.is_damaged.store(true, Ordering::Relaxed);
+        if !self.page_watch.has_lost_pages() {
+            self.is_damaged.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Whether a checksum or a page has failed. Ask it after reading, to know if that can be trusted.

@@ -113,9 +113,7 @@ fn a_filter_that_passes_nothing_survives_the_loss_of_the_last_liveness_bits() {
     assert_eq!(found.hits.len(), 10);
 }
 
-/// See journal/bugs/open-old-snapshot-marks-damage.md.
 #[test]
-#[should_panic(expected = "the newest snapshot passes for damaged")]
 fn zeros_that_only_an_old_snapshot_has_leave_the_newest_one_sound() {
     let (disk, _) = used_disk(2300);
     let mut index = open(&disk);

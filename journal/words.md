@@ -108,6 +108,8 @@ That job asks for no text, so the further reads are a cost to plain searches und
 the regions searched and the tablet's own captures. A filter doesn't change the weights. A word counts once however often a record has it, and of two
 records with the same words the shorter comes first. Of a long text, the 12 rarest words count, and up to 100 rare codes.
 
+**Typos.** Beside a vector or other words, [only four hits](bugs/guessed-codes-crowded-out-the-hits.md) come first for a corrected code.
+
 **With a vector.** The nearest record has a *nearness* of 1, and the tenth nearest a quarter. Common words [shorten a record's distance](bugs/twins-and-bursts-upset-common-words.md).
 A record that must have a rare word gains up to 1.1 more, at any distance.
 

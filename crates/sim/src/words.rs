@@ -11,12 +11,16 @@ use crate::world::EVERYTHING;
 
 /// A code that more records have is not rare, and so may come after a vector's nearest.
 const MOST_RARE_RECORDS: usize = 100;
+/// Beside a vector, only so many hits come first for a typo.
+const MOST_GUESSED_HITS: usize = 4;
 
 /// A search, and the records that must be its first hits. A payload's day serves as its code.
 pub(crate) struct WordSearch<'a> {
     pub request: Value,
     all: &'a [Hit],
     first: Vec<&'a Hit>,
+    /// How many of those must come before any other.
+    places: usize,
     /// How many hits it must have in all, if that is known.
     count: Option<usize>,
 }
@@ -45,16 +49,22 @@ impl<'a> WordSearch<'a> {
             _ => (json!({"text": typo, "vector": beside}), beside.map(|_| all.len()), of_day),
         };
         request["k"] = EVERYTHING.into();
-        WordSearch { request, all, first, count }
+        let is_limited = request["text"] == typo && beside.is_some();
+        let places = if is_limited { first.len().min(MOST_GUESSED_HITS) } else { first.len() };
+        WordSearch { request, all, first, places, count }
     }
 
     pub fn check(&self, hits: &[Hit]) -> Result<()> {
         let (request, found) = (&self.request, records(hits));
         let is_whole = self.count.is_none_or(|count| count == hits.len());
         let are_live = found.len() == hits.len() && found.is_subset(&records(self.all));
+        let (first, wanted) =
+            (records(hits.iter().take(self.places)), records(self.first.iter().copied()));
         let is_in_order = (request["text"].is_null()
             || hits.is_sorted_by(|a, b| a.score >= b.score))
-            && records(hits.iter().take(self.first.len())) == records(self.first.iter().copied());
+            && first.len() == self.places
+            && first.is_subset(&wanted)
+            && wanted.is_subset(&found);
         ensure!(is_whole && are_live && is_in_order, "{request} finds {hits:?}");
         Ok(())
     }

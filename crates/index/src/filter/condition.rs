@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::times::{TimeRange, has_key, keys_of};
 use crate::records::field_index::{
-    Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Value, with_value,
+    Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Time, Value, with_value,
 };
+use crate::records::set_bits;
 use crate::words::AllWords;
 
 #[derive(Clone, Debug)]
@@ -18,8 +20,10 @@ pub(super) struct Condition {
 pub(super) enum Test {
     /// Each kind's keys rise.
     AnyOf(BTreeMap<Kind, Vec<Vec<u8>>>),
-    /// A range of numbers or of strings, or a prefix. A range of times may have gaps.
-    Within(Kind, Vec<Range<Vec<u8>>>),
+    /// A range of numbers or of strings, or a prefix.
+    Within(Kind, Range<Vec<u8>>),
+    AnyTime(Vec<Time>),
+    During(TimeRange),
     Near(Circle),
     /// The word index answers this one, and no column.
     Match(AllWords),
@@ -31,11 +35,12 @@ impl Test {
             (Test::AnyOf(keys), Value::Key(kind, key)) => keys
                 .get(&kind)
                 .is_some_and(|keys| keys.binary_search_by_key(&key, Vec::as_slice).is_ok()),
-            (Test::Within(wanted, ranges), Value::Key(kind, key)) => {
-                let has_key =
-                    |keys: &Range<Vec<u8>>| (&keys.start[..]..&keys.end[..]).contains(&key);
-                kind == *wanted && ranges.iter().any(has_key)
+            (Test::Within(wanted, keys), Value::Key(kind, key)) => {
+                kind == *wanted && has_key(keys, key)
             }
+            (Test::AnyTime(times), Value::Key(Kind::Text, text)) => Time::parse(text)
+                .is_some_and(|own| times.iter().any(|time| time.clock_in(own.zone) == own.clock)),
+            (Test::During(range), Value::Key(Kind::Text, text)) => range.contains(text),
             (Test::Near(circle), Value::Place(place)) => circle.contains(place),
             (Test::Match(words), Value::Key(Kind::Text, key)) => {
                 str::from_utf8(key).is_ok_and(|string| words.are_in(string))
@@ -58,7 +63,9 @@ impl Condition {
     pub fn fetch_tables(&self, shard: &Shard) {
         self.for_each_column(shard, |column| match column {
             Column::Keys(dictionary, _) => dictionary.fetch_tables(true),
-            Column::Range(dictionary, _) => dictionary.fetch_tables(false),
+            Column::Range(dictionary, _) | Column::WiderRange(dictionary, _) => {
+                dictionary.fetch_tables(false)
+            }
             Column::Places(places, _) => places.fetch_tables(),
         });
     }
@@ -67,7 +74,9 @@ impl Condition {
     pub fn fetch(&self, shard: &Shard) {
         self.for_each_column(shard, |column| match column {
             Column::Keys(dictionary, keys) => dictionary.fetch_keys(keys),
-            Column::Range(dictionary, keys) => dictionary.fetch_range(keys),
+            Column::Range(dictionary, keys) | Column::WiderRange(dictionary, keys) => {
+                dictionary.fetch_range(keys)
+            }
             Column::Places(places, circle) => places.fetch(circle),
         });
     }
@@ -77,23 +86,43 @@ impl Condition {
         self.for_each_column(shard, |column| match column {
             Column::Keys(dictionary, keys) => dictionary.mark_keys(keys, matches),
             Column::Range(dictionary, keys) => dictionary.mark_range(keys, matches),
+            Column::WiderRange(dictionary, keys) => {
+                let mut wider = Matches::default();
+                dictionary.mark_range(keys, &mut wider);
+                let rows = set_bits(wider.sure.iter().copied()).map(|row| row as u16);
+                matches.unsure.extend(rows.chain(wider.unsure.iter().copied()));
+            }
             Column::Places(places, circle) => places.mark(circle, matches),
         });
     }
 
-    fn for_each_column<'a>(&'a self, shard: &'a Shard, visit: impl FnMut(Column<'a>)) {
-        let dictionary = |kind: &Kind| shard.dictionary(*kind, &self.field);
+    fn for_each_column(&self, shard: &Shard, mut visit: impl FnMut(Column<'_>)) {
+        let dictionary = |kind| shard.dictionary(kind, &self.field);
         match &self.test {
             Test::AnyOf(kinds) => {
-                let column =
-                    |(kind, keys): (_, &'a Vec<_>)| Some(Column::Keys(dictionary(kind)?, keys));
-                kinds.iter().filter_map(column).for_each(visit);
+                for (&kind, keys) in kinds {
+                    dictionary(kind).inspect(|column| visit(Column::Keys(column, keys)));
+                }
             }
-            Test::Within(kind, ranges) => {
-                let column = |Range { start, end }: &'a Range<Vec<u8>>| {
-                    Some(Column::Range(dictionary(kind)?, start..end))
+            Test::Within(kind, Range { start, end }) => {
+                dictionary(*kind).inspect(|column| visit(Column::Range(column, start..end)));
+            }
+            Test::AnyTime(times) => {
+                let Some((column, zones)) = shard.times(&self.field) else { return };
+                zones.iter().for_each(|&zone| visit(Column::Keys(&column, &keys_of(times, zone))));
+            }
+            Test::During(range) => {
+                let Some((column, zones)) = shard.times(&self.field) else {
+                    let Range { start, end } = &range.as_text;
+                    dictionary(Kind::Text).inspect(|it| visit(Column::Range(it, start..end)));
+                    return;
                 };
-                ranges.iter().filter_map(column).for_each(visit);
+                for &zone in zones {
+                    visit(match &range.keys_in(zone) {
+                        (keys, true) => Column::Range(&column, &keys.start..&keys.end),
+                        (keys, false) => Column::WiderRange(&column, &keys.start..&keys.end),
+                    });
+                }
             }
             Test::Near(circle) => {
                 let places = shard.places(&self.field);
@@ -106,7 +135,9 @@ impl Condition {
 
 /// One of a shard's columns, and what a condition wants of it.
 enum Column<'a> {
-    Keys(Dictionary<'a>, &'a [Vec<u8>]),
-    Range(Dictionary<'a>, Range<&'a [u8]>),
+    Keys(&'a Dictionary<'a>, &'a [Vec<u8>]),
+    Range(&'a Dictionary<'a>, Range<&'a [u8]>),
+    /// Only the payloads can tell which of these keys are wanted.
+    WiderRange(&'a Dictionary<'a>, Range<&'a [u8]>),
     Places(Places<'a>, &'a Circle),
 }

@@ -5,7 +5,7 @@ mod exclusion;
 mod list;
 mod parse;
 mod selection;
-mod time;
+mod times;
 
 use cellsync_codec::Record;
 use serde::de::Error as _;
@@ -37,7 +37,7 @@ const EXPLAINED_BYTES: usize = 64 << 10;
 /// | `"$or": [FILTER, ...]`, `"$and": [FILTER, ...]`, `"$not": FILTER` | fields match so |
 ///
 /// A value is a string, a number, a boolean or null, and numbers are compared by value, so `1`
-/// equals `1.0`. So are the decimals of UTC times. A field that holds a list passes a test if one
+/// equals `1.0`. So are ISO times, in any spelling and zone. A field that holds a list passes a test if one
 /// of its items does. A payload that lacks the field passes none, not even for null.
 ///
 /// A field may be a path into nested objects, such as `at.lat`.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::iter::once;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
 use serde::Deserializer;
@@ -10,9 +10,9 @@ use serde::de::{MapAccess, Visitor};
 
 use super::Expression;
 use super::condition::{Condition, Test};
-use super::time::Time;
+use super::times::{TimeRange, after};
 use crate::RawJson;
-use crate::records::field_index::{Circle, Kind, Place, Value, with_value};
+use crate::records::field_index::{Circle, Kind, Place, Time, Value, with_value};
 use crate::words::AllWords;
 
 /// The most fields in one object of a filter.
@@ -152,13 +152,18 @@ impl Parser {
             "$not" => Expression::Not(Box::new(self.operand(json, depth)?)),
             _ => {
                 self.count_condition()?;
-                let test = parse_test(name, json).map_err(|error| match error {
+                let tests = parse_tests(name, json).map_err(|error| match error {
                     FilterError::NestedValue(name) if name.starts_with('$') => {
                         FilterError::UnknownOperator(name)
                     }
                     other => other,
                 })?;
-                Expression::Condition(Condition { field: name.to_owned(), test })
+                let condition =
+                    |test| Expression::Condition(Condition { field: name.to_owned(), test });
+                match <[Test; 1]>::try_from(tests) {
+                    Ok([test]) => condition(test),
+                    Err(tests) => Expression::Any(tests.into_iter().map(condition).collect()),
+                }
             }
         })
     }
@@ -183,30 +188,40 @@ impl Parser {
     }
 }
 
-fn parse_test(field: &str, json: &str) -> Result<Test> {
+/// A field must pass one of them.
+fn parse_tests(field: &str, json: &str) -> Result<Vec<Test>> {
     let values = match as_object(json)? {
         Some(object) if object.contains_key("near") || object.contains_key("km") => {
-            return parse_circle(&object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
+            let test = parse_circle(&object);
+            return Ok(vec![test.ok_or_else(|| FilterError::BadPlace(field.to_owned()))?]);
         }
         Some(object) if object.contains_key("match") => {
-            return parse_match(field, &object)
-                .ok_or_else(|| FilterError::BadMatch(field.to_owned()));
+            let test = parse_match(field, &object);
+            return Ok(vec![test.ok_or_else(|| FilterError::BadMatch(field.to_owned()))?]);
         }
-        Some(limits) => return parse_range(field, &limits),
+        Some(limits) => return Ok(vec![parse_range(field, &limits)?]),
         None => as_list(json).unwrap_or_else(|| vec![RawJson(json.into())]),
     };
     if values.len() > MAX_FILTER_VALUES {
         return Err(FilterError::TooManyValues(field.to_owned()));
     }
-    let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+    let (mut keys, mut times) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
     for value in &values {
         let (kind, key) =
             key_of(value).ok_or_else(|| FilterError::NestedValue(field.to_owned()))?;
-        let keys = keys.entry(kind).or_default();
-        keys.extend(Time::parse(&key).iter().flat_map(Time::spellings));
-        keys.insert(key);
+        match time_of(kind, &key) {
+            Some(time) => times.push(time),
+            None => _ = keys.entry(kind).or_default().insert(key),
+        }
     }
-    Ok(Test::AnyOf(keys.into_iter().map(|(kind, keys)| (kind, Vec::from_iter(keys))).collect()))
+    let keys =
+        BTreeMap::from_iter(keys.into_iter().map(|(kind, keys)| (kind, Vec::from_iter(keys))));
+    let of_keys = (!keys.is_empty() || times.is_empty()).then_some(Test::AnyOf(keys));
+    Ok(of_keys.into_iter().chain((!times.is_empty()).then_some(Test::AnyTime(times))).collect())
+}
+
+fn time_of(kind: Kind, key: &[u8]) -> Option<Time> {
+    Time::parse(key).filter(|_| kind == Kind::Text)
 }
 
 /// The key of anything but a list or an object. It is made as a payload's is, so the two agree.
@@ -224,51 +239,41 @@ fn key_of(RawJson(json): &RawJson<'_>) -> Option<(Kind, Vec<u8>)> {
 
 fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
     let bad_range = || FilterError::BadRange(field.to_owned());
-    let (mut ranges, mut kinds) =
-        (ranges_between([Vec::new(), ABOVE_ALL.to_vec()]), BTreeSet::new());
+    let all = Vec::new()..ABOVE_ALL.to_vec();
+    let mut range = TimeRange { as_text: all.clone(), other_limits: all, limits: Vec::new() };
+    let mut kinds = BTreeSet::new();
     for (name, json) in limits {
         if !["gt", "gte", "lt", "lte", "prefix"].contains(&&name[..]) {
             return Err(FilterError::UnknownOperator(name.clone()));
         }
         let (kind, key) = key_of(json).ok_or_else(bad_range)?;
-        let above = |edges: Vec<_>| ranges_between(edges.into_iter().chain([ABOVE_ALL.to_vec()]));
-        let below = |edges: Vec<_>| ranges_between(once(Vec::new()).chain(edges));
-        let allowed = match (&name[..], kind) {
+        let time = time_of(kind, &key);
+        let (keys, times) = match (&name[..], kind) {
             (_, Kind::Constant) | ("prefix", Kind::Number) => return Err(bad_range()),
-            ("gt", _) => above(edges(key, true)),
-            ("gte", _) => above(edges(key, false)),
-            ("lt", _) => below(edges(key, false)),
-            ("lte", _) => below(edges(key, true)),
+            ("gt", _) => (after(key)..ABOVE_ALL.into(), time.map(|it| (Excluded(it), Unbounded))),
+            ("gte", _) => (key..ABOVE_ALL.into(), time.map(|it| (Included(it), Unbounded))),
+            ("lt", _) => (Vec::new()..key, time.map(|it| (Unbounded, Excluded(it)))),
+            ("lte", _) => (Vec::new()..after(key), time.map(|it| (Unbounded, Included(it)))),
             // No text has the byte 0xff.
-            _ => ranges_between([key.clone(), [&key[..], &[0xff]].concat()]),
+            _ => (key.clone()..[&key[..], &[0xff]].concat(), None),
         };
-        ranges = intersect(&ranges, &allowed);
+        range.as_text = intersect(&range.as_text, &keys);
+        match times {
+            Some(times) => range.limits.push(times),
+            None => range.other_limits = intersect(&range.other_limits, &keys),
+        }
         kinds.insert(kind);
     }
     let kind = kinds.pop_first().filter(|_| kinds.is_empty()).ok_or_else(bad_range)?;
-    Ok(Test::Within(kind, ranges))
+    Ok(if range.limits.is_empty() {
+        Test::Within(kind, range.as_text)
+    } else {
+        Test::During(range)
+    })
 }
 
-/// Where keys turn from below `limit` to above it, and back. `is_below` is the limit's own side.
-fn edges(limit: Vec<u8>, is_below: bool) -> Vec<Vec<u8>> {
-    // No key lies between one and itself with a zero added.
-    let next = |key: &[u8]| [key, &[0]].concat();
-    let Some(time) = Time::parse(&limit) else {
-        return vec![if is_below { next(&limit) } else { limit }];
-    };
-    let gaps = BTreeSet::from_iter(time.truncations().chain(time.spellings().filter(|_| is_below)));
-    once(time.floor()).chain(gaps.iter().flat_map(|key| [key.clone(), next(key)])).collect()
-}
-
-fn ranges_between(edges: impl IntoIterator<Item = Vec<u8>>) -> Vec<Range<Vec<u8>>> {
-    let mut edges = edges.into_iter();
-    std::iter::from_fn(|| Some(edges.next()?..edges.next()?)).collect()
-}
-
-fn intersect(these: &[Range<Vec<u8>>], those: &[Range<Vec<u8>>]) -> Vec<Range<Vec<u8>>> {
-    let pairs = these.iter().flat_map(|one| those.iter().map(move |other| (one, other)));
-    let shared = pairs.map(|(a, b)| (&a.start).max(&b.start).clone()..(&a.end).min(&b.end).clone());
-    shared.filter(|keys| !keys.is_empty()).collect()
+fn intersect(a: &Range<Vec<u8>>, b: &Range<Vec<u8>>) -> Range<Vec<u8>> {
+    (&a.start).max(&b.start).clone()..(&a.end).min(&b.end).clone()
 }
 
 fn parse_match(field: &str, object: &Object<'_>) -> Option<Test> {

@@ -1,8 +1,8 @@
 //! Filling a page with hits, by as many plain searches as that takes.
 //!
 //! A round asks for the hits of the earlier pages again, and drops them. So a later page searches as
-//! deep as all the pages together, and finds what an earlier one missed. Only `group_by` takes a second
-//! round, whose filter leaves out the groups that are settled.
+//! deep as all the pages together, and finds what an earlier one missed. A second round is for `group_by`,
+//! with a filter that leaves out the groups that are settled, or for a typo with too many corrections.
 
 use std::sync::Arc;
 
@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::groups::{Group, groups_of};
 use super::name::Name;
 use super::{Candidate, Plan};
-use crate::Filter;
 use crate::records::field_index::Kind;
+use crate::words::may_rank_by_guess;
+use crate::{Filter, TextQuery};
 
 /// How many records a round asks for, for each group that it needs, until it knows better.
 const LEAST_RECORDS_PER_GROUP: usize = 3;
@@ -21,6 +22,8 @@ const LEAST_RECORDS_PER_GROUP: usize = 3;
 const MOST_RECORDS_PER_GROUP: usize = 200;
 /// The most records that a round asks for in search of groups, which bounds its memory.
 const MOST_ROUND_RECORDS: usize = 4096;
+/// Beside a vector or other words, only so many hits come first for a code that was guessed.
+const MOST_GUESSED_HITS: usize = 4;
 
 /// The answer to a search.
 #[derive(Debug, Default)]
@@ -39,6 +42,8 @@ pub struct Round {
     pub(super) narrowed: Option<Arc<Filter>>,
     /// The values of those groups.
     left_out: Arc<[GroupValue]>,
+    /// Whether guessed codes have had their places. No round with `text` is packed.
+    pub(super) doubts_guesses: bool,
 }
 
 type GroupValue = (Kind, Vec<u8>);
@@ -58,7 +63,7 @@ impl PackedRound {
             let filter = plan.filter.as_deref().cloned().unwrap_or_default();
             Arc::new(filter.without_values(field, left_out.iter().cloned()))
         });
-        Round { k, narrowed, left_out: left_out.into() }
+        Round { k, narrowed, left_out: left_out.into(), doubts_guesses: false }
     }
 }
 
@@ -95,6 +100,8 @@ pub struct Rounds<'a> {
     shown: Vec<Name>,
     /// The names of the groups that can have no further hit, and of the records met that have no group.
     settled: FxHashSet<Name>,
+    /// How many hits of this page and the earlier ones rank by a guessed code.
+    guessed: usize,
 }
 
 /// What a round's candidates have shown about the groups.
@@ -114,9 +121,10 @@ impl<'a> Rounds<'a> {
             None => wanted,
         };
         let k = records + plan.liked_in.len();
-        let next = Some(Round { k, narrowed: None, left_out: Arc::default() });
+        let next =
+            Some(Round { k, narrowed: None, left_out: Arc::default(), doubts_guesses: false });
         let (hits, shown) = (Vec::with_capacity(plan.k), Vec::with_capacity(plan.k));
-        Rounds { plan, next, hits, shown, settled: FxHashSet::default() }
+        Rounds { plan, next, hits, shown, settled: FxHashSet::default(), guessed: 0 }
     }
 
     /// The round to run now. There is none once the page is full, or no record is left.
@@ -138,7 +146,18 @@ impl<'a> Rounds<'a> {
     ) {
         let Some(round) = self.next.take() else { return };
         let (is_last, mut findings) = (candidates.len() < round.k, Findings::default());
+        let limits_guesses = !round.doubts_guesses
+            && self.plan.text.as_ref().is_some_and(TextQuery::has_more_than_a_guess);
         for candidate in candidates {
+            let is_guess = limits_guesses && may_rank_by_guess(candidate.rank.relevance);
+            if is_guess && self.guessed >= MOST_GUESSED_HITS {
+                let next = match self.plan.group_by {
+                    Some(_) => self.round_after(&round, findings, count),
+                    None => round,
+                };
+                self.next = Some(Round { doubts_guesses: true, ..next });
+                return;
+            }
             self.consider(candidate, &mut findings);
             if self.hits.len() == self.plan.k {
                 return;
@@ -148,7 +167,7 @@ impl<'a> Rounds<'a> {
     }
 
     fn consider(&mut self, candidate: Candidate, findings: &mut Findings) {
-        let Rounds { plan, hits, shown, settled, .. } = self;
+        let Rounds { plan, hits, shown, settled, guessed, .. } = self;
         if plan.is_liked(&candidate.region, &candidate.id) {
             findings.recurring += 1;
             return;
@@ -167,6 +186,8 @@ impl<'a> Rounds<'a> {
         } else {
             true
         };
+        let has_place = is_best_of_group || (was_shown && !groups.is_empty());
+        *guessed += usize::from(has_place && may_rank_by_guess(candidate.rank.relevance));
         findings.recurring += usize::from(groups.is_empty());
         if is_best_of_group && !was_shown {
             shown.extend(groups.iter().map(|group| group.name).chain([plan.name_of(&candidate)]));
@@ -194,7 +215,8 @@ impl<'a> Rounds<'a> {
             _ => LEAST_RECORDS_PER_GROUP,
         };
         let fresh = (wanted * records_per_group).min(MOST_ROUND_RECORDS);
-        Round { k: recurring + fresh.max(recurring / 4), narrowed: Some(narrowed.into()), left_out }
+        let k = recurring + fresh.max(recurring / 4);
+        Round { k, narrowed: Some(narrowed.into()), left_out, ..*last }
     }
 
     /// Has the cursor know a hit with an own id by its region too, if it `is_pinned`. No record of

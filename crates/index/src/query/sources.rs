@@ -30,10 +30,11 @@ impl Plan<'_> {
         mut unindexed: impl FnMut(VisitUnindexed<'_>),
     ) -> Rounds<'_> {
         let filter = self.filter.as_deref();
-        let ranker =
+        let mut ranker =
             self.text.as_ref().map(|text| text::weigh(text, indexes, filter, &mut unindexed));
         let mut rounds = Rounds::new(self);
         while let Some(round) = rounds.next_round() {
+            ranker.iter_mut().filter(|_| round.doubts_guesses).for_each(Ranker::doubt_guesses);
             let mut best = match &ranker {
                 Some(ranker) => self.most_relevant(round, indexes, ranker, &mut unindexed),
                 None => self.nearest_in(round, indexes),

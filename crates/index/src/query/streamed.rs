@@ -64,7 +64,9 @@ impl Plan<'_> {
 
     /// A round's candidates in one stretch, given the `survey` of the whole region.
     pub fn best_of(&self, round: &Round, survey: &Survey, stretch: Stretch<'_>) -> Vec<Candidate> {
-        let ranker = self.text.as_ref().map(|text| Ranker::new(text, &[], survey.counts.clone()));
+        let mut ranker =
+            self.text.as_ref().map(|text| Ranker::new(text, &[], survey.counts.clone()));
+        ranker.iter_mut().filter(|_| round.doubts_guesses).for_each(Ranker::doubt_guesses);
         if ranker.is_some() && self.point.is_some() {
             self.learn_scale(&survey.nearest);
         }

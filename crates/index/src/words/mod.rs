@@ -4,6 +4,7 @@
 //! index, among the records, says which rows have each term.
 
 mod all_words;
+mod base64;
 mod decimals;
 mod fold;
 mod nearness;
@@ -27,3 +28,4 @@ pub use rank::{Ranker, WordScore};
 pub(crate) use split::for_each_term;
 pub(crate) use strings::for_each_string;
 pub(crate) use term::{BREVITY_BITS, Term, brevity};
+pub(crate) use weights::may_rank_by_guess;

@@ -59,6 +59,7 @@ pub struct TextQuery {
     sources: Vec<Source>,
     suspects: Vec<Suspect>,
     runs: Vec<CodeRun>,
+    is_one_word: bool,
     pub(super) is_beside_vector: bool,
 }
 
@@ -107,8 +108,15 @@ impl TextQuery {
         };
         let (terms, (roles, sources)) = roles.into_iter().unzip();
         let (suspects, runs) = Default::default();
-        let mut query =
-            TextQuery { terms, roles, sources, suspects, runs, is_beside_vector: false };
+        let mut query = TextQuery {
+            terms,
+            roles,
+            sources,
+            suspects,
+            runs,
+            is_one_word: words.len() == 1,
+            is_beside_vector: false,
+        };
         let suspect = |(run, code): &(Range<usize>, Span<'_>)| {
             let around = wholes.iter().filter(|(it, _)| it.start <= run.start && run.end <= it.end);
             let exact = around.flat_map(|(_, code)| code.forms()).map(|term| query.clue_of(&term));
@@ -126,6 +134,16 @@ impl TextQuery {
         TextQuery { is_beside_vector, ..self }
     }
 
+    /// Whether it may have a typo, and the search has something else to go by.
+    pub(crate) fn has_more_than_a_guess(&self) -> bool {
+        !self.suspects.is_empty() && (self.is_beside_vector || !self.is_one_word)
+    }
+
+    /// Whether a clue is the corrections of a suspect.
+    pub(super) fn is_guess(&self, clue: usize) -> bool {
+        (self.terms.len()..self.terms.len() + self.suspects.len()).contains(&clue)
+    }
+
     fn run_of(&self, word: Word<'_>) -> Option<CodeRun> {
         let code = word.whole().filter(|&whole| is_code(whole))?;
         let pieces = Vec::from_iter(word.parts().map(Span::term));
@@ -133,7 +151,7 @@ impl TextQuery {
         (!pieces.is_empty()).then_some(CodeRun {
             pieces,
             forms,
-            may_be_prose: word.falls_apart_if_spaced(),
+            may_be_prose: word.is_prose_if_spaced(),
         })
     }
 

@@ -75,6 +75,11 @@ impl<'a> Ranker<'a> {
         Ranker { query, parts, weights: Weights::new(query, &counts) }
     }
 
+    /// From now on a record gets no bonus for a code that is one typo from the query's.
+    pub fn doubt_guesses(&mut self) {
+        self.weights.doubt_guesses(self.query);
+    }
+
     /// The rows of a part that pass the filter that it was made with.
     pub(crate) fn passing(&self, part: usize) -> Option<&Selection> {
         self.parts[part].passing.as_ref()

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 
+use super::base64::unbroken;
 use super::decimals::{is_decimal_point, is_leading_point, other_readings};
 use super::fold::{Class, Gap, ZERO_WIDTH_SPACE, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
@@ -44,7 +45,7 @@ pub(super) struct Split {
 impl Split {
     /// Splits `text` in memory that the thread reuses.
     pub fn with<T>(text: &str, read: impl FnOnce(&Split) -> T) -> T {
-        Split::with_plain(&without_accents(text), read)
+        Split::with_plain(&without_accents(&unbroken(text)), read)
     }
 
     /// Splits each reading of a payload's string. A zero-width space is read as a space and as
@@ -54,7 +55,8 @@ impl Split {
             Split::with_plain(plain, &mut read);
             other_readings(plain).for_each(|other| Split::with_plain(&other, &mut read));
         };
-        let plain = without_accents(text);
+        let text = unbroken(text);
+        let plain = without_accents(&text);
         if plain.contains(ZERO_WIDTH_SPACE) {
             [" ", ""].iter().for_each(|it| read_numbers(&plain.replace(ZERO_WIDTH_SPACE, it)));
         } else {
@@ -322,6 +324,12 @@ impl<'a> Word<'a> {
         let [label, number] = [label, number].map(|pieces| Word { pieces, ..self });
         self.pieces.iter().take(2).map(|piece| piece.class).eq([Class::Letter, Class::Digit])
             && !label.is_code_with(number)
+    }
+
+    /// Whether that is for a stop word, and not merely for a long label, as in `BREAKER-7613`.
+    pub fn is_prose_if_spaced(self) -> bool {
+        let first = self.span(&self.pieces[0], &self.pieces[0]);
+        self.falls_apart_if_spaced() && STOP_WORDS.contains(&first.text())
     }
 }
 

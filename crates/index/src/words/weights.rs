@@ -28,6 +28,11 @@ const CODE_BONUS: u32 = 16;
 const TYPO_BONUS: u32 = 4;
 const INNER_CODE_BONUS: u32 = 1;
 
+/// Whether a hit's `score` has a typo's bonus, as far as it shows, and none for a whole code.
+pub(crate) fn may_rank_by_guess(score: f32) -> bool {
+    (TYPO_BONUS as f32..CODE_BONUS as f32).contains(&score)
+}
+
 pub(super) struct Weights {
     /// What each clue adds to a [`super::WordScore`], and after those each bit of brevity.
     pub each: Vec<u32>,
@@ -54,6 +59,11 @@ impl Weights {
         weights.expect("the limits on words and codes leave room for the least weights")
     }
 
+    /// Takes the bonus from the corrections of typos, which leaves them the lightest of common words.
+    pub fn doubt_guesses(&mut self, query: &TextQuery) {
+        query.suspects().for_each(|(clue, _)| self.each[clue] %= self.unit);
+    }
+
     /// None if a record with all the `clues` would overflow its score, as in the longest texts.
     fn of(
         query: &TextQuery,
@@ -62,12 +72,16 @@ impl Weights {
         halvings: u32,
     ) -> Option<Weights> {
         let weight = |holders| (weight(holders, counts.records) >> halvings).max(1) << BREVITY_BITS;
-        let all_holders = clues.iter().map(|it| it.holders);
+        // A guess weighs as if all records had it, so only its bonus can bring a record in.
+        let holders = |it: &Held| if query.is_guess(it.clue) { counts.records } else { it.holders };
+        let all_holders = clues.iter().map(holders);
         let rare =
             most_rare_holders(counts).min(RARE_WORD_RECORDS.max(counts.records / RARE_WORD_ONE_IN));
-        let common = all_holders.clone().filter(|&holders| holders > rare).map(weight).sum();
+        let common = clues.iter().filter(|it| it.holders > rare || query.is_guess(it.clue));
+        let common = common.map(holders).map(weight).sum();
         let (mut each, mut unit) = (vec![0; query.clues()], 1u32 << BREVITY_BITS);
-        for &Held { clue, holders, bonus } in clues {
+        for held @ &Held { clue, bonus, .. } in clues {
+            let holders = holders(held);
             let outweighs_common = query.is_beside_vector && bonus == 0 && holders <= rare;
             each[clue] = weight(holders) + if outweighs_common { common } else { 0 };
             unit += each[clue];

@@ -163,6 +163,11 @@ fn check_text(index: &Index, records: &Records, sought: &[Thing], rng: &mut ChaC
     let (text, crews) = (spell(sought, &["-", "", "."], " besides ", rng), rng.random_range(1..=3));
     let hits = search(&[&index.snapshot()], &text, json!({"crew": {"lt": crews}}), 1000);
     assert!(hits.is_sorted_by(|a, b| a.1 >= b.1), "{text}");
+    // Beside other words, the typos' bonuses end with the fourth hit that ranks by them.
+    let guesses = hits.iter().enumerate().filter(|(_, hit)| (4.0..16.0).contains(&hit.1));
+    let fourth = guesses.map(|(at, _)| at).nth(3).filter(|_| sought.len() > 1);
+    let doubted = hits.iter().skip(fourth.map_or(hits.len(), |at| at + 1)).map(|hit| hit.0);
+    let doubted = BTreeSet::from_iter(doubted);
     let mut scores = BTreeMap::from_iter(hits);
     let searched = || records.iter().filter(|(_, record)| record.crew < crews);
     let is_found = |thing: &&Thing| searched().any(|(_, record)| record.any(|it| it.has(thing)));
@@ -175,8 +180,11 @@ fn check_text(index: &Index, records: &Records, sought: &[Thing], rng: &mut ChaC
                 + 4 * u32::from(is_typo)
                 + u32::from(record.any(|it| it != thing && it.has(thing)))
         };
-        let bonus: u32 = sought.iter().map(bonus).sum();
-        let must_hit = bonus > 0 || sought.iter().any(|thing| record.any(|it| it.has(thing)));
+        let bonuses = Vec::from_iter(sought.iter().map(bonus));
+        let must_hit = bonuses.iter().any(|&bonus| bonus > 0)
+            || sought.iter().any(|thing| record.any(|it| it.has(thing)));
+        let lost = if doubted.contains(number) { 4 } else { 0 };
+        let bonus: u32 = bonuses.iter().map(|bonus| bonus & !lost).sum();
         let may_hit = must_hit || sought.iter().any(|thing| record.any(|it| it.has_part_of(thing)));
         let score = scores.remove(number);
         let is_right = score.map_or(!must_hit, |score| may_hit && score as u32 == bonus);

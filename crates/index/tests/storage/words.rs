@@ -1,6 +1,6 @@
 //! What words and codes find, and that the word index agrees with reading the payloads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_codec::{Key, Record};
@@ -268,7 +268,7 @@ fn check(indexes: &[&Index], model: &[(usize, Value)], queries: usize, rng: &mut
         for ((_, json), payload) in model.iter().zip(&payloads) {
             counts.add_payload(&query, payload, || json["crew"].as_u64() < Some(crews));
         }
-        let ranker = Ranker::new(&query, &[], counts);
+        let mut ranker = Ranker::new(&query, &[], counts);
         let mut expected = Vec::new();
         for ((number, json), payload) in model.iter().zip(&payloads) {
             let score = ranker.score(payload);
@@ -277,11 +277,25 @@ fn check(indexes: &[&Index], model: &[(usize, Value)], queries: usize, rng: &mut
             }
         }
         expected.sort_by(|a, b| b.1.total_cmp(&a.1));
+        // From the fifth guess on, no record has a typo's bonus. Any of a tie may be that fifth.
+        let mut guesses = (0..expected.len()).filter(|&at| (4.0..16.0).contains(&expected[at].1));
+        let mut allowed = expected.clone();
+        if let Some(fifth) = guesses.nth(4).filter(|_| text.contains(' ')) {
+            ranker.doubt_guesses();
+            let payloads = BTreeMap::from_iter(model.iter().map(|it| it.0).zip(&payloads));
+            let last = expected[fifth].1;
+            for (at, hit) in expected.iter_mut().enumerate().filter(|(_, hit)| hit.1 <= last) {
+                let doubted = (hit.0, ranker.relevance(ranker.score(payloads[&hit.0]), None));
+                allowed.push(doubted);
+                *hit = if at < fifth { *hit } else { doubted };
+            }
+            expected.sort_by(|a, b| b.1.total_cmp(&a.1));
+        }
         let k = *[1, 10, 300].choose(rng).unwrap();
         let hits = search(&Vec::from_iter(&snapshots), &text, json!({"crew": {"lt": crews}}), k);
         let scores = |hits: &[(usize, f32)]| Vec::from_iter(hits.iter().take(k).map(|hit| hit.1));
         assert_eq!(scores(&hits), scores(&expected), "{text}");
-        assert!(hits.iter().all(|hit| expected.contains(hit)), "{text}");
+        assert!(hits.iter().all(|hit| allowed.contains(hit)), "{text}");
 
         let (field, text) = (*["note", "tags"].choose(rng).unwrap(), random_text(2, rng));
         let has_all = |string: &Value| {
@@ -647,6 +661,16 @@ fn a_code_is_no_typo_while_a_record_has_it_with_a_space() {
     for (spaced, other) in [("BREAKER 7613", "BREAKER-7614"), ("17424 580", "17424-581")] {
         assert_eq!(found(&notes(&[other, spaced]), &spaced.replace(' ', "-"))[0], 1, "{spaced}");
     }
+}
+
+#[test]
+fn a_code_with_a_long_label_and_a_space_comes_before_the_nearest_records() {
+    let snapshot = notes(&["7613 BREAKER", "BREAKER 7613", "since 7613"]).snapshot();
+    let with_bonus = |text| {
+        let hits = run(&[&snapshot], json!({"text": text, "vector": vec![1; space().dim()]}));
+        Vec::from_iter(hits.iter().filter(|hit| hit.1 >= 1.0).map(|hit| hit.0))
+    };
+    assert_eq!([with_bonus("BREAKER-7613"), with_bonus("SINCE-7613")], [vec![1], vec![]]);
 }
 
 #[test]

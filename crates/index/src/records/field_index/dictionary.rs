@@ -337,6 +337,11 @@ impl DictionaryWriter {
         size_of::<StoredKey>() + key.len()
     }
 
+    /// Each row and key, as they came.
+    pub fn pushed(&self) -> impl Iterator<Item = (u16, &[u8])> {
+        self.keys.iter().map(|stored| (stored.row, self.key(stored)))
+    }
+
     fn key(&self, stored: &StoredKey) -> &[u8] {
         &self.bytes[stored.offset as usize..][..stored.len.into()]
     }

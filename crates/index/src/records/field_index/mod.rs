@@ -12,6 +12,7 @@ mod places;
 mod postings;
 mod rare_paths;
 mod shard;
+mod time;
 mod value;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches, no_rows, set};
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
+pub(crate) use time::{Clock, DATE_BYTES, NO_TIME, Time, Zone};
 pub(crate) use value::{Kind, Place, Value, json_of_key, with_value};
 
 /// Shards start and end on words of the liveness bitmap.

@@ -2,9 +2,9 @@
 //!
 //! After a header comes the offset of each *column's* label, in order of kind and field. A label
 //! is that kind, that field and where the column's *sections* lie, in postcard. A column is a
-//! dictionary or places.
+//! dictionary, places or a list of zones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
@@ -20,13 +20,14 @@ use super::payload::Payload;
 use super::places::{Places, PlacesWriter};
 use super::postings::Matches;
 use super::rare_paths::{FREE_PATHS, RarePaths, hash_of};
+use super::time::{Time, Zone, zoned_key};
 use super::value::{Kind, Value, with_value};
 use crate::records::word_index::WordWriter;
 use crate::records::{Row, set_bits};
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
 /// their form changes, or the values or terms that a payload gives.
-const LAYOUT: u64 = 17;
+const LAYOUT: u64 = 18;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
@@ -112,6 +113,12 @@ impl Shard {
     /// A field's keys of one kind, if it has any.
     pub fn dictionary(&self, kind: Kind, field: &str) -> Option<Dictionary<'_>> {
         self.column(kind, field).map(Dictionary::new)
+    }
+
+    /// A field's strings by zone and clock, and those zones, if any string is a time.
+    pub fn times(&self, field: &str) -> Option<(Dictionary<'_>, &[Zone])> {
+        let (_, [zones, ..]) = self.column(Kind::Zones, field)?;
+        Some((self.dictionary(Kind::Time, field)?, values(zones)))
     }
 
     /// A field's places, if it has any.
@@ -245,6 +252,10 @@ impl ShardWriter {
         let (records, is_full) = (self.records, self.is_full().into());
         let mut columns = BTreeMap::new();
         for (field, FieldWriter { keys, places }) in std::mem::take(&mut self.fields) {
+            let times = keys.get(&Kind::Text).and_then(|it| columns_of_times(it, rows as usize));
+            for (kind, sections) in times.into_iter().flatten() {
+                columns.insert((kind, field.clone()), sections);
+            }
             for (kind, keys) in keys {
                 columns.insert((kind, field.clone()), keys.finish(rows as usize));
             }
@@ -270,6 +281,23 @@ impl ShardWriter {
         let directory = [bytemuck::bytes_of(&header), bytemuck::cast_slice(&offsets), &labels];
         Vec::from_iter(directory.into_iter().chain(sections.map(Vec::as_slice))).concat()
     }
+}
+
+/// What [`Shard::times`] reads.
+fn columns_of_times(
+    strings: &DictionaryWriter,
+    rows: usize,
+) -> Option<[(Kind, Sections<Vec<u8>>); 2]> {
+    strings.pushed().find_map(|(_, text)| Time::parse(text))?;
+    let (mut times, mut zones) = (DictionaryWriter::default(), BTreeSet::new());
+    for (row, text) in strings.pushed() {
+        let (zone, key) = zoned_key(text);
+        zones.insert(zone);
+        times.push(row, &key);
+    }
+    let mut list = Sections::<Vec<u8>>::default();
+    list.1[0].extend(zones.into_iter().flatten());
+    Some([(Kind::Time, times.finish(rows)), (Kind::Zones, list)])
 }
 
 pub(super) fn section<T: Pod>(values: &[T]) -> Vec<u8> {

@@ -16,6 +16,10 @@ pub(crate) enum Kind {
     Owner,
     /// The hash of a [rare path](super::rare_paths).
     RarePath,
+    /// The strings of a field again, if any is a [time](super::time).
+    Time,
+    /// The zones that those have, as a plain list.
+    Zones,
 }
 
 #[derive(Clone, Copy, Debug)]

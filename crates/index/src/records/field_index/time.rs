@@ -1,0 +1,137 @@
+//! ISO 8601 times, which as text are in order only if they have one spelling and one zone.
+//!
+//! A field with any time in a shard has a second column of its strings there, sorted by zone and
+//! then by the clock. So in each zone, a range of times is one range of keys.
+
+use chrono::{Datelike, NaiveDate, NaiveDateTime, TimeDelta, Timelike};
+
+/// The start of a time, which its key has too.
+pub(crate) const DATE_BYTES: usize = "2025-03-15".len();
+const NANOS_PER_SECOND: u32 = 1_000_000_000;
+
+/// What a key in a column of times starts with: an offset from UTC, or one of two marks.
+pub(crate) type Zone = [u8; 4];
+/// For a string that is no time. Its text follows.
+pub(crate) const NO_TIME: Zone = i32::MAX.to_be_bytes();
+const NO_ZONE: Zone = (i32::MAX - 1).to_be_bytes();
+
+/// What a clock shows. A leap second goes on counting the nanoseconds of the second before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Clock {
+    second: NaiveDateTime,
+    nanos: u32,
+}
+
+impl Clock {
+    /// Keys sort as clocks do.
+    pub fn key(self, zone: Zone) -> Vec<u8> {
+        let Clock { second, nanos } = self;
+        let mut key = Vec::with_capacity(24);
+        key.extend(zone);
+        // A limit may pass the years that a time can have, once it is in another zone.
+        let Ok(year @ ..=9999) = u32::try_from(second.year()) else {
+            key.extend((second.year() > 0).then_some(u8::MAX));
+            return key;
+        };
+        let digits = |number: u32| [number / 10, number % 10].map(|digit| b'0' + digit as u8);
+        let [[a, b], [c, d], [e, f], [g, h]] =
+            [year / 100, year % 100, second.month(), second.day()].map(digits);
+        key.extend([a, b, c, d, b'-', e, f, b'-', g, h]);
+        key.extend(&second.num_seconds_from_midnight().to_be_bytes()[1..]);
+        key.extend((nanos > 0).then_some(nanos.to_be_bytes()).into_iter().flatten());
+        key
+    }
+}
+
+/// Such as `2025-03-15T08:00:00.250Z`, `2025-03-15 08:00+0200` or `2025-03-15T08:00`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Time {
+    pub clock: Clock,
+    pub zone: Zone,
+}
+
+impl Time {
+    /// The libraries' parsers each take only some of the usual spellings.
+    pub fn parse(mut text: &[u8]) -> Option<Time> {
+        let rest = &mut text;
+        let year = take_number(rest, b"", 4)?;
+        let [month, day] = [take_number(rest, b"-", 2)?, take_number(rest, b"-", 2)?];
+        let [hour, minute] = [take_number(rest, b"Tt ", 2)?, take_number(rest, b":", 2)?];
+        let seconds = take_number(rest, b":", 2);
+        let nanos = seconds.and_then(|_| take_fraction(rest)).unwrap_or(0);
+        let (seconds, nanos) = match seconds.unwrap_or(0) {
+            60 => (59, NANOS_PER_SECOND + nanos),
+            seconds => (seconds, nanos),
+        };
+        let date = NaiveDate::from_ymd_opt(year as i32, month, day)?;
+        let clock = Clock { second: date.and_hms_opt(hour, minute, seconds)?, nanos };
+        let zone = if rest.is_empty() { NO_ZONE } else { parse_offset(rest)?.to_be_bytes() };
+        Some(Time { clock, zone })
+    }
+
+    /// What a clock in `zone` shows at this time. Nothing is converted unless both zones are known.
+    pub fn clock_in(self, zone: Zone) -> Clock {
+        if zone == self.zone || [zone, self.zone].contains(&NO_ZONE) {
+            return self.clock;
+        }
+        let [to, from] = [zone, self.zone].map(|zone| i64::from(i32::from_be_bytes(zone)));
+        Clock { second: self.clock.second + TimeDelta::seconds(to - from), ..self.clock }
+    }
+}
+
+/// A string's zone, and its key in a column of times.
+pub(super) fn zoned_key(text: &[u8]) -> (Zone, Vec<u8>) {
+    match Time::parse(text) {
+        Some(Time { clock, zone }) => (zone, clock.key(zone)),
+        None => (NO_TIME, [&NO_TIME, text].concat()),
+    }
+}
+
+/// Takes one of the `separators`, if any are given, and then so many digits. Or else takes nothing.
+fn take_number(text: &mut &[u8], separators: &[u8], len: usize) -> Option<u32> {
+    let rest = match separators {
+        [] => *text,
+        _ => text.split_first().filter(|(first, _)| separators.contains(first))?.1,
+    };
+    let (digits, rest) = rest.split_at_checked(len)?;
+    let add = |number, &digit| Some(10 * number + char::from(digit).to_digit(10)?);
+    digits.iter().try_fold(0, add).inspect(|_| *text = rest)
+}
+
+/// In whole nanoseconds.
+fn take_fraction(text: &mut &[u8]) -> Option<u32> {
+    let mut worth = NANOS_PER_SECOND / 10;
+    let mut nanos = worth * take_number(text, b".,", 1)?;
+    while let Some(digit) = take_number(text, b"", 1) {
+        worth /= 10;
+        nanos += worth * digit;
+    }
+    Some(nanos)
+}
+
+/// In seconds east of UTC.
+fn parse_offset(text: &[u8]) -> Option<i32> {
+    let text = text.strip_prefix(b" ").unwrap_or(text);
+    let (offset, name) = match text {
+        [b'Z' | b'z', name @ ..] | [b'U', b'T', b'C', name @ ..] => (0, name),
+        _ => {
+            let (sign, rest) = (if text.starts_with(b"-") { -1 } else { 1 }, &mut &*text);
+            let hours = take_number(rest, b"+-", 2).filter(|&hours| hours < 24)?;
+            let [minutes, seconds] = [(); 2].map(|()| {
+                take_number(rest, b":", 2).or_else(|| take_number(rest, b"", 2)).unwrap_or(0)
+            });
+            let size = (minutes.max(seconds) < 60).then_some(3600 * hours + 60 * minutes + seconds);
+            (sign * size? as i32, *rest)
+        }
+    };
+    // The zone's name adds nothing to its offset. Java writes `[Europe/Paris]`, and Go ` CET`.
+    let is_name = match name {
+        [] | [b'[', .., b']'] => true,
+        [b' ', short @ ..] => {
+            let fits = |byte: &u8| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'+' | b'-');
+            (3..=5).contains(&short.len()) && short.iter().all(fits)
+        }
+        _ => false,
+    };
+    is_name.then_some(offset)
+}

@@ -64,7 +64,6 @@ Options were weighed on paper at most.
 - [A lost newest edition forks a tablet of 0.2.0](bugs/open-lost-edition-forks-an-old-tablet.md)
 - [A lost newest floor stops the feed, promotions and backups](bugs/open-lost-floor.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
-- [An old snapshot's failed pages make a sound index pass for damaged](bugs/open-old-snapshot-marks-damage.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/open-older-checkpoint-hides-a-lost-edition.md)
 - [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](bugs/open-putting-back-beside-an-old-node.md)
 - [A receipt ends the held capture of another id with the same key](bugs/open-receipts-of-two-ids-with-one-key.md)

@@ -558,6 +558,10 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Very many unreadable pages ended the process](too-many-pages-of-zeros.md)
 - [A twin of the query, or a burst of frames, upset common words](twins-and-bursts-upset-common-words.md)
 - [Typos outranked a code once it was indexed](typos-outranked-an-indexed-code.md)
+- [Guessed codes crowded out the right hits](guessed-codes-crowded-out-the-hits.md)
+- [`BREAKER-7613` gave `BREAKER 7613` no bonus](long-label-with-a-space-got-no-bonus.md)
+- [A range of times depended on how they were spelled](times-were-compared-as-text.md)
+- [An old snapshot's failed pages made a sound index pass for damaged](open-old-snapshot-marks-damage.md)
 - [Sound captures stayed out of searches while a repair couldn't be written](unsaved-repair-hid-captures.md)
 - [A lossy restore made unsent and converted writes lose](unsent-writes-lost-to-a-restore.md)
 - [An update copied a damaged blob, and exited 0](update-took-a-damaged-blob.md)
@@ -722,7 +726,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Open: a correction loses once a fast store's times have come](open-fast-stores-times-have-come.md)
 - [An export of a feed with a corrected capture can't be imported](open-feed-export-with-a-correction.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
-- [An old snapshot's failed pages make a sound index pass for damaged](open-old-snapshot-marks-damage.md)
 - [Promoting a capture that a restore carried over shares its replacement](open-promotion-of-an-overtaken-capture.md)
 - [Open: resends can still undo a snapshot's own writes](open-resends-undo-a-snapshots-writes.md)
 - [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)

@@ -16,13 +16,11 @@ The README's known issues list them. Most have a file of their own here, whose n
 
 ## Leads
 
-- `poles 14,200 lean` and `poles 21,25 sag` are read as quantities, so `200` and `25` miss them.
 - In 155 random histories of restores, 174 of 13,950 keys differed from a tester's model, in 0.3.0 too. Four histories with wrong calendars differed where 0.3.0 didn't.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
 - Recall falls at the edges of float32: under l2 near 1e-24, for a saturated softmax, and for huge dimensions under dot.
-- `BREAKER-7613` gets no bonus as a rare code for `BREAKER 7613`.
 - A command's seven retries count over its whole run, so one import gave up at its eighth scattered 502. About 2% of kills of an import left a rerun with 409.
 - Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.
 - 503s whose messages differ still back off for each region alone. A gateway's 403 with a page of 200 KB costs 117 MB a day.

@@ -32,8 +32,8 @@ pub struct Core {
     /// Held to read from an add's choice of its region until it is in the table. Held to write by
     /// whatever no add may be under way for: a delete, a lift, or a change of the first region.
     pub writing: RwLock<()>,
-    /// The stream of this open's deletes.
-    pub delete_stream: Stream,
+    /// The stream of this open's deletes, since the last that failed.
+    pub delete_stream: Mutex<Stream>,
     pub table_upkeep: Mutex<TableUpkeep>,
     /// Held from taking a confirmation until it has been saved.
     pub confirming: Mutex<()>,

@@ -151,7 +151,7 @@ pub fn open(
         identity: Mutex::new((file, identity)),
         saved,
         writing: RwLock::default(),
-        delete_stream,
+        delete_stream: Mutex::new(delete_stream),
         confirming: Mutex::default(),
         told_awaited: Mutex::default(),
         seed_error: Mutex::default(),

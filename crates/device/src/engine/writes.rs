@@ -125,21 +125,24 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
         return Ok(());
     }
     let deletes = table.plan_deletes(&keys, context.read_clocks());
-    let entries = table.entries_of_deletes(core.delete_stream, &deletes);
+    let (stream, last) = (*core.delete_stream.lock(), table.last_delete());
+    let entries = table.entries_of_deletes(stream, &deletes);
     drop(table);
-    context.reserve.retry_borrowing(&lender, || {
+    let saved = context.reserve.retry_borrowing(&lender, || {
         // A snapshot between these two steps would leave the deletes out.
         let mut journal = context.journal.lock();
         let saved = journal.save(&context.table, &entries);
         let mut table = context.table.lock();
         if saved.is_ok() {
-            table.push_deletes(core.delete_stream, &deletes);
+            table.push_deletes(stream, &deletes);
             table.failed_deletes.clear();
         } else {
             table.failed_deletes.extend(keys.iter().map(|(key, _)| key));
         }
         saved
-    })?;
+    });
+    // A backup may have the failed deletes, so their write ids must name no others.
+    saved.inspect_err(|_| *core.delete_stream.lock() = stream.successor(last))?;
     core.show_news();
     context.upload_is_due.notify_one();
     Ok(())

@@ -20,7 +20,8 @@ pub struct Addition<'a> {
 }
 
 /// Appends calls to the newest segment. After any failure it takes no more until it is given a
-/// new one, whose first number cuts off whatever the failure left behind.
+/// new one, whose first number cuts off whatever the failure left behind. That begins a new stream,
+/// as a backup may have the failed call, whose write ids must name no other adds.
 #[derive(Debug)]
 pub struct Appender {
     stream: Stream,
@@ -72,6 +73,9 @@ impl Appender {
         self.file = None;
         let file = crate::files::open_or_create(&*log.disk, &log.path(segment, SEGMENT))?;
         log.disk.sync_dir(&log.dir)?;
+        if self.is_in_doubt {
+            self.stream = self.stream.successor(self.synced.number);
+        }
         self.synced.offset = 0;
         (self.file, self.is_in_doubt, self.written) = (Some(file), false, self.synced);
         Ok(segment)

@@ -76,6 +76,13 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// A new stream for the writes after `number`. Its id is as random as this one's, which only
+    /// one open ever writes to.
+    pub fn successor(self, number: u64) -> Stream {
+        let hash = xxhash_rust::xxh3::xxh3_128(&self.id.0).to_le_bytes();
+        Stream { id: StreamId(std::array::from_fn(|at| hash[at])), base: number }
+    }
+
     /// The stream in which the write with `number` has this id.
     pub fn naming(number: u64, id: WriteId) -> Stream {
         Stream { id: id.stream, base: number.wrapping_sub(id.seq) }

@@ -252,6 +252,7 @@ impl Tablet {
             process.spawn(loops.instrument(info_span!("", tablet = self.name)));
         }
         *self.observer.engine.lock() = Some(engine.clone());
+        self.observer.check_write_ids();
         Ok((engine, process))
     }
 
@@ -294,7 +295,9 @@ impl Tablet {
     /// does during the call excuses a failure.
     fn attempt<T>(&self, room: u64, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
         let (before, spare) = (self.disk.counters(), self.spare_bytes());
-        let Err(error) = write() else { return Ok(true) };
+        let outcome = write();
+        self.observer.check_write_ids();
+        let Err(error) = outcome else { return Ok(true) };
         self.world.sim.trace(format_args!("{} fails to write: {error}", self.name));
         let is_excused = match error.kind() {
             ErrorKind::Storage => {

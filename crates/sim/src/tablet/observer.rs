@@ -1,12 +1,13 @@
 //! What a tablet does between two checks of its view, as far as an app could see it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use anyhow::anyhow;
 use cellsync::Engine;
-use cellsync_protocol::v2::{PollReply, VectorHash, open};
+use cellsync_protocol::v2::{PollReply, VectorHash, WriteId, open};
 use cellsync_protocol::{Dtype, Next, Route, Step, routes};
 use parking_lot::Mutex;
 
@@ -24,6 +25,8 @@ pub(crate) struct LinkObserver {
     pub engine: Mutex<Option<Engine>>,
     /// The captures that it has sent.
     pub uploads: Mutex<BTreeSet<Tag>>,
+    /// What each write id has named, on any of its disks.
+    writes: Mutex<BTreeMap<WriteId, [u64; 2]>>,
     /// The 64-bit numbers in the cloud's replies, among which are the hashes in its receipts.
     heard: Mutex<BTreeSet<u64>>,
     /// The regions that it has left or lost to a wipe, and hasn't been seen to have again.
@@ -49,6 +52,7 @@ impl LinkObserver {
             name,
             engine,
             uploads,
+            writes: Mutex::default(),
             heard: Mutex::default(),
             departed,
             may_be_wiped,
@@ -66,6 +70,19 @@ impl LinkObserver {
         }
         for region in REGIONS.into_iter().filter(|_| !tags.is_empty()) {
             self.world.model(region).uploading(&self.name, &tags);
+        }
+    }
+
+    /// Checks that no write id names two writes. The cloud would confirm one for the other.
+    pub fn check_write_ids(&self) {
+        let Some(kept) = self.engine.lock().as_ref().map(Engine::kept_writes) else { return };
+        let mut writes = self.writes.lock();
+        for (id, write) in kept {
+            let first = *writes.entry(id).or_insert(write);
+            if first != write {
+                let name = &self.name;
+                self.world.sim.fail(anyhow!("{name}'s {id:?} names {first:?} and {write:?}"));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod keys;
 mod order;
 mod regions;
 mod resends;
+mod reused_ids;
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -22,7 +22,7 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 
 ## Seeds 6,000,000 to 6,019,999, on 388b816e
 
-Seven of the 20,000 failed. None is traced to its cause, and none has a direct test.
+Seven of the 20,000 failed. Only the last is fixed, and has a direct test.
 
 | Seed | What is seen |
 | --- | --- |
@@ -31,7 +31,7 @@ Seven of the 20,000 failed. None is traced to its cause, and none has a direct t
 | 6009808 | A restore reports that it can't carry a rollback over, which the check no longer excuses under a fresh backup. |
 | 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. |
 | 6019389 | An open is refused, as the disk reads neither file of the journal. That may be the price of [no longer guessing that one is unwritten](harmed-journal-passed-for-unwritten.md). |
-| 6019674 | After a restore, a tablet lacks one of its captures. It may be a real loss. |
+| 6019674 | After a restore, a tablet lacked one of its captures. That was [a failed write's id that was used again](failed-writes-id-was-reused.md), and is fixed. |
 
 ## Seeds 400,000 to about 411,500, in 0.4.0
 

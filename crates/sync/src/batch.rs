@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{Date, Question, Resent, SeqSet, UploadHead, WriteId, seal};
+use cellsync_protocol::v2::{Question, Resent, SeqSet, UploadHead, WriteId, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 
 use crate::inquiry::Inquiry;
@@ -104,8 +104,6 @@ pub struct BatchPlan {
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
-    /// See [`UploadHead::dates`].
-    pub dates: Vec<Date>,
     /// About how long it is.
     pub bytes: usize,
     pub frame_bytes: usize,
@@ -137,7 +135,6 @@ impl BatchPlan {
             asks_mode: Some(true),
             time_floor: Some(self.time_floor),
             announced: self.announced.iter().map(announce).collect(),
-            dates: (!self.dates.is_empty()).then(|| self.dates.clone()),
             ..UploadHead::default()
         };
         let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));

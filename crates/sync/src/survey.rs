@@ -21,8 +21,6 @@ use crate::{Findings, Syncer, Tablet};
 
 /// A store may go back and lose only writes to regions that the device no longer polls.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
-/// For this long after a survey, an upload needn't check that its dates still hold.
-const FRESH_FOR: Duration = Duration::from_secs(5);
 /// How many dates one request has, from what the poorest link carries to what a small budget allows.
 const FEWEST_DATES: usize = 16;
 const MOST_DATES: usize = 128;
@@ -136,17 +134,6 @@ impl<T: Tablet> Syncer<T> {
             }
         }
         Ok(())
-    }
-
-    /// The opens that a copy of the folder may have dated otherwise since the last survey, as the cloud
-    /// hasn't heard of their writes. A delete or a correction could then lose to what it replaces.
-    pub(crate) fn dates_to_check(&self, budget: &Budget) -> Vec<Date> {
-        let due = self.surveyed.lock().due;
-        if due.is_none_or(|due| Instant::now() + SURVEY_INTERVAL < due + FRESH_FOR) {
-            return Vec::new();
-        }
-        let fitting = budget.third_up_to(FEWEST_DATES * DATE_BYTES) / DATE_BYTES;
-        self.tablet.dates_to_ask(None).into_iter().take(fitting).collect()
     }
 
     /// Whether the calendar is well ahead of the only clock that a reply tells of. Which of the two is

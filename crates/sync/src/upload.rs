@@ -38,8 +38,6 @@ pub struct Uploads {
     pub backlog: Option<Backlog>,
     /// By stream, the last write that the cloud has heard of.
     announced: BTreeMap<StreamId, u64>,
-    /// Whether the cloud has logged an upload since the last survey, and with it the announcements.
-    has_announced: bool,
     /// As the last survey gave it.
     time_floor: u64,
     /// See [`BatchPlan`].
@@ -56,7 +54,7 @@ impl Uploads {
     pub fn start_from_survey(&mut self, Findings { standing, statuses, .. }: &Findings) {
         self.time_floor = standing.time_floor;
         self.note_highest(standing.highest_time);
-        (self.backlog, self.survey, self.has_announced) = (None, None, false);
+        (self.backlog, self.survey) = (None, None);
         self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
         self.note_arrivals(statuses);
     }
@@ -336,17 +334,10 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<bool> {
         uploads.pace.answered(self.link.logging_time());
         // The cloud logs nothing that was sent under an earlier floor.
-        // Nor does it if a copy of the folder has moved an open, whose date a survey then adopts.
-        let is_redated = answer.0.shifts.iter().flatten().any(|&shift| shift != 0);
-        if answer.0.standing.time_floor > uploads.time_floor || is_redated {
+        if answer.0.standing.time_floor > uploads.time_floor {
             self.tablet.settle_frames(false);
         }
-        if is_redated {
-            self.surveyed.lock().make_due();
-            return Ok(false);
-        }
         let (logged, all) = carried.logged_of_all(&answer.1);
-        uploads.has_announced |= logged > 0;
         let judged = if logged > 0 { carried.by_stream() } else { Vec::new() };
         let UploadReply { refused, damaged_regions, .. } = &answer.0;
         let is_explained = logged > 0 || refused.is_some() || !damaged_regions.is_empty();
@@ -407,7 +398,6 @@ impl<T: Tablet> Syncer<T> {
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let (streams, destination) = (self.tablet.streams(), queue.destination().clone());
         let (announced, _) = uploads.to_announce(&streams, budget);
-        let checks_dates = destination.is_none() && !uploads.has_announced;
         let plan = BatchPlan {
             nonce: self.host.random(),
             can_wait: goal.can_wait,
@@ -416,7 +406,6 @@ impl<T: Tablet> Syncer<T> {
             highest_heard: uploads.highest_heard,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
-            dates: if checks_dates { self.dates_to_check(budget) } else { Vec::new() },
             bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
             frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
             max_bytes,

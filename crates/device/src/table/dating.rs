@@ -1,7 +1,7 @@
 //! Finding out when an open really began, by measuring its clocks against the cloud's.
 //!
-//! A write has one time for good, in every copy of its folder. So the cloud records each date that
-//! moves writes, before any of them is sent. Writes that it has heard of with no date were never moved.
+//! A write has one time for good, in every copy of its folder. So the cloud records each open's date
+//! before any of its writes is sent. Writes that it has heard of with no date were never moved.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use super::{Reading, Reread, Table};
 const SECOND: u64 = 1000 * TIME_UNITS_PER_MS;
 /// The start of 2025. No right calendar is earlier than this code.
 pub(super) const EARLIEST_TIME: u64 = 1_735_689_600 * SECOND;
-/// A calendar that is off by no more than this isn't worth a record.
+/// A calendar that is off by no more than this is taken for right.
 const TOLERANCE: u64 = 2 * SECOND;
 /// A calendar that is off by no more than this still says roughly when something happened.
 pub(super) const SLACK: u64 = 60 * SECOND;
@@ -185,7 +185,9 @@ impl Dater<'_> {
         // A copy that never learnt of the date would take its writes for later than the cloud has them.
         let may_lead = if self.findings.dates.is_unsupported { u64::MAX } else { TOLERANCE };
         let near = earliest.max(date.saturating_sub(may_lag))..=date.saturating_add(may_lead);
-        if near.contains(&origin) { origin } else { date }
+        // The cloud keeps no shift of 0, so one unit stands for none. A node of 0.3.0 keeps none at all.
+        let unmoved = origin + u64::from(!self.findings.dates.is_unsupported);
+        if near.contains(&origin) { unmoved } else { date }
     }
 }
 

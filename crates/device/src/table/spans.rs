@@ -21,7 +21,7 @@ const STEP_MS: u64 = 1000;
 /// A stretch of the folder's time, which lasts until the next one starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Span {
-    /// It is 0 until the span is dated, and stays so under a right calendar.
+    /// It is 0 until the span is dated. A right calendar gives an open 1, or 0 in earlier releases.
     #[n(0)]
     pub shift: i64,
     /// The name under which the cloud keeps its date, if a copy of the folder may have it undated.

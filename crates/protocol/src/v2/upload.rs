@@ -75,7 +75,7 @@ pub struct Resent {
     pub were_shared: bool,
 }
 
-/// How far the writes that an open made before its survey were moved, since its calendar was wrong.
+/// How far the writes that an open made before its survey were moved. A right calendar's move by 1.
 ///
 /// The cloud keeps the first that it gets, so that every copy of the folder gives them the same times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

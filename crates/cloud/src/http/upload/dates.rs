@@ -1,4 +1,4 @@
-//! Keeping the dates of the opens whose calendars were wrong.
+//! Keeping the dates of the opens that wrote before their surveys.
 //!
 //! Each is an object that is created once, so copies of a folder agree on it whichever nodes they ask.
 //! Only a copy from before its open's first sync needs it, so one that is lost or damaged stops nothing.

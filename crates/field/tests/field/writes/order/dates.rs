@@ -126,8 +126,9 @@ async fn a_fast_tablet_that_has_lost_its_journal_still_hears_of_the_back_offices
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_cloud_keeps_a_date_only_for_writes_under_a_wrong_calendar() {
-    for (hours, writes_first, dates) in [(0, true, 0), (5, false, 0), (5, true, 1), (-5, true, 1)] {
+async fn the_cloud_keeps_a_date_only_for_an_open_that_writes_before_its_survey() {
+    let cases = [(0, false, 0), (0, true, 1), (5, false, 0), (5, true, 1), (-5, true, 1)];
+    for (hours, writes_first, dates) in cases {
         let site = Site::new("share").await;
         let tablet = with_calendar(site.tablet().await, hours);
         tablet.add(writes_first.then_some(100));
@@ -584,9 +585,7 @@ async fn a_copy_does_not_date_an_add_above_the_originals_final_delete() {
     }
 }
 
-/// An open bug: the original judges a download's receipts before it has heard of the copy's date.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted capture is back")]
 async fn an_add_that_a_copy_has_dated_later_stays_deleted_until_the_original_can_upload() {
     let site = Site::new("share").await;
     let (tablet, copy) = copied_with_an_add_that_cannot_be_sent(&site).await;

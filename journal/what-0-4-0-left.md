@@ -44,7 +44,6 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [A slow write that shows no progress times out](bugs/open-slow-write-that-shows-no-progress.md)
 - [A running node just behind two lost slots gives stale reads](bugs/open-stale-reads-behind-two-lost-slots.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](bugs/open-tls-at-twice-the-capacity.md)
-- [A folder downloads before it hears of its copy's date](bugs/open-two-copies-date-one-open.md)
 - [The unluckiest tablets miss their limits](bugs/open-unluckiest-tablets-miss-their-limits.md)
 - [A region whose log can't be read stops the erasure of all uploads](bugs/open-unreadable-log-stops-erasure-of-uploads.md)
 - [Recall is low along directions that are fifty times weaker than the rest](bugs/open-very-weak-directions.md)

@@ -613,7 +613,10 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
-- [A folder downloads before it hears of its copy's date](open-two-copies-date-one-open.md)
+- [A folder downloaded before it heard of its copy's date](open-two-copies-date-one-open.md)
+- [A failed write's id went to the next write](failed-writes-id-was-reused.md)
+- [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)
+- [An earlier open's unanswered correction undid a snapshot's delete](unanswered-correction-of-an-earlier-open.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Recall is low along directions that are fifty times weaker than the rest](open-very-weak-directions.md)
 - [A tablet's write hid another writer's record with the same key](own-write-hid-another-writers-record.md)

@@ -10,6 +10,12 @@ use tokio::time::{Instant, sleep};
 use super::{BEATS_TO_DEATH, Cluster, Peer};
 use crate::Result;
 
+impl Peer {
+    fn is_from_before_0_4(&self) -> bool {
+        ["0.1.", "0.2.", "0.3."].iter().any(|release| self.info.build.starts_with(release))
+    }
+}
+
 impl Cluster {
     /// The newest format that every live node reads, as far as this one knows.
     pub fn shared_format(&self) -> Format {
@@ -17,17 +23,17 @@ impl Cluster {
         alive.map(|peer| peer.format).min().unwrap_or(Format::NEWEST)
     }
 
-    /// Whether every live node is of this release, as far as this one knows.
+    /// Whether every live node is of 0.4.0 or later, as far as this one knows.
     pub fn is_of_one_release(&self) -> bool {
-        self.peers().iter().all(|peer| !peer.is_alive() || peer.info.build == self.info.build)
+        self.peers().iter().all(|peer| !peer.is_alive() || !peer.is_from_before_0_4())
     }
 
-    /// Waits until each heartbeat of another release has shown whether its node runs. One that came with
+    /// Waits until each heartbeat from before 0.4.0 has shown whether its node runs. One that came with
     /// a copy of the store passes for alive at first.
     pub async fn settle_other_releases(&self) {
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
         let is_in_doubt = |peer: &Arc<Peer>| {
-            peer.info.build != self.info.build && peer.is_alive() && !self.is_steady(peer)
+            peer.is_from_before_0_4() && peer.is_alive() && !self.is_steady(peer)
         };
         while self.peers().iter().any(is_in_doubt) && Instant::now() < deadline {
             sleep(self.beats(1)).await;

@@ -29,10 +29,19 @@ pub async fn backdate_last_slot_of(cluster: &Cluster, log: &str) {
 
 /// Writes heartbeats as a release that reads up to `format` does, until it is aborted.
 pub async fn start_old_node(cluster: &Cluster, format: u8, interval: Duration) -> JoinHandle<()> {
+    start_node_of(cluster, "0.1.0", format, interval).await
+}
+
+pub async fn start_node_of(
+    cluster: &Cluster,
+    build: &'static str,
+    format: u8,
+    interval: Duration,
+) -> JoinHandle<()> {
     let objects = cluster.objects.clone();
     let beats = tokio::spawn(async move {
         for beat in 0u64.. {
-            let card = (OLD_URL, "0.1.0", Digest::default());
+            let card = (OLD_URL, build, Digest::default());
             let mut value = postcard::to_stdvec(&(card, beat.to_le_bytes())).unwrap();
             value.extend((format > 1).then_some(format));
             let name = format!("nodes/old-{format}").into();

@@ -4,8 +4,10 @@
 
 **Cause.** Only nodes checked their bucket.
 
-**Fix.** `backup` makes the same checks of its target, unless it is given `--allow-versioning`. It does so after the copy, so a nightly job that nobody watches goes on making its backups.
+**Fix.** `backup` makes the same checks of its target, unless it is given `--allow-versioning`. It does so before it copies anything. A probe that a killed check leaves behind doesn't count as the target's contents.
+
+**A wrong guess.** At first it checked after the copy, so that a nightly job which nobody watches would go on making its backups. But by then the bucket had the records for good.
 
 **Test.** `tests/faults/restore/backup_keeps_erased_records_in_a_versioned_bucket.py`.
 
-**Cost.** Such a job exits with an error until it gets the option. Each run to a bucket makes a dozen more requests.
+**Cost.** Such a job makes no backup until it gets the option. Each run to a bucket makes a dozen more requests.

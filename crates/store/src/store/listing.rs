@@ -61,11 +61,13 @@ impl Store {
         Ok(names.filter(|name| !is_foreign(name)).map(String::from).collect())
     }
 
-    /// Whether a folder has no object, other than a command's claim.
+    /// Whether a folder has no object, other than a command's claim or a probe.
     pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
         let mut listing = self.objects.list(Some(folder));
         while let Some(object) = self.timed("list", listing.try_next()).await? {
-            if !is_claim(&object.location) && !self.is_stray(folder, &object).await? {
+            let is_passing =
+                is_claim(&object.location) || object.location.as_ref().starts_with("probes/");
+            if !is_passing && !self.is_stray(folder, &object).await? {
                 return Ok(false);
             }
         }

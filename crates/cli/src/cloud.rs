@@ -20,6 +20,11 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables
     #[arg(long, value_name = "DIR_OR_URL", default_value = "cellsync-store")]
     store: String,
+    /// Begin a cloud if the store has none; needed off loopback, and only at the very first start
+    // Off by default, as a volume that isn't mounted looks like a new store. Turn it on for a
+    // cloud's first start. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
+    #[arg(long)]
+    new_cloud: bool,
     /// HOST:PORT; port 0 takes any that is free
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7700")]
     listen: String,
@@ -120,6 +125,7 @@ impl Args {
             tuning: self.tuning(),
             store: self.store,
             instance_credentials: self.access.instance_credentials,
+            new_cloud: self.new_cloud,
             listen: self.listen,
             advertise: self.advertise,
             cache: self.cache,

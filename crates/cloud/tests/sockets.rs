@@ -75,6 +75,7 @@ impl Site {
         Config {
             store: self.store.clone(),
             instance_credentials: false,
+            new_cloud: false,
             listen: listen.into(),
             advertise: None,
             cache: self.dir.path().join(cache),

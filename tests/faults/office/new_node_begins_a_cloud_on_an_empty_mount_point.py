@@ -6,42 +6,60 @@ when the volume is back.
 
 Right: a confirmed write is kept whatever happens to a node's disk. Beginning a new cloud takes a
 word from the operator. A store that no node has seen before can't be told from this one in any
-other way.
+other way. The node listens on every interface, so this runs in a network namespace of its own,
+which has only loopback. Needs unshare and ip.
 """
 
 import os
-import re
 import shutil
+import subprocess
+import sys
 
-from bucket import node_on, staged, vectors
-from rig import status_of
+from bucket import staged, vectors
+from rig import Node, status_of
 
 
 def main(rig, _):
-    store, away = rig.dir / "volume/store", rig.dir / "away"
-    node = node_on(rig, store)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    store, away, cache = rig.dir / "volume/store", rig.dir / "away", rig.dir / "cache"
+    args = ["cloud", "--store", store, "--cache", cache, "--plain-http"]
+    node = Node(args, rig.env, rig.env["CELLSYNC_ADMIN_KEY"], rig.dir / "node.log")
+    rig.servers.append(node)
+    usual = [*node.args[:-1], f"0.0.0.0:{node.port}", "--advertise", node.url]
+    told = ["--new-cloud"] if "--new-cloud" in rig.cli("cloud", "--help") else []
+
+    def start_empty(*flags):
+        shutil.rmtree(cache, ignore_errors=True)
+        node.log.unlink(missing_ok=True)
+        node.args = [*usual, *flags]
+        node.start()
+
+    # The cloud is begun by that start, before any write.
+    start_empty(*told)
+    node.kill()
+    start_empty()
     node.upsert("r", ["a"], vectors(1))
     node.kill()
     store.parent.rename(away)
-    node.log.unlink()
-    if not os.environ.get("CONTROL"):
-        shutil.rmtree(rig.dir / "node0")
     try:
-        node.start()
+        start_empty()
     except RuntimeError:
-        return print("the node refuses to start")
-    write = status_of(lambda: node.upsert("r", ["b"], vectors(1, seed=1)))
-    has_warned = bool(re.search("new cloud|empty", node.log.read_text()))
-    node.kill()
-    shutil.rmtree(store.parent)
+        assert "--new-cloud" in node.log.read_text(), node.log.read_text()
+    else:
+        write = status_of(lambda: node.upsert("r", ["b"], vectors(1, seed=1)))
+        print(f"the node starts on the mount point, and a write answers {write}")
+        return True
+    shutil.rmtree(store.parent, ignore_errors=True)
     away.rename(store.parent)
-    node.start()
-    read = status_of(lambda: node.call("GET", "/v1/regions/r/records/b"))
-    print(
-        f"the write answered {write}; with the volume back, its record answers {read}; the node "
-        f"warned: {has_warned}"
-    )
-    return write == 200 and read != 200
+    start_empty(*told)
+    read = status_of(lambda: node.call("GET", "/v1/regions/r/records/a"))
+    print(f"the node refuses to start; with the volume back, the record answers {read}")
+    return read != 200
 
 
-staged(main)
+if "--inside" in sys.argv:
+    staged(main)
+if subprocess.run(["unshare", "-rn", "true"]).returncode:
+    print("set-up failed: no network namespace")
+    sys.exit(2)
+os.execvp("unshare", ["unshare", "-rn", sys.executable, __file__, "--inside"])

@@ -14,7 +14,8 @@ use crate::{Error, Result};
 const LAST_STORE: &str = "last-store";
 
 /// Refuses a cache that would be mixed up with the store, or that shows the store to be missing.
-pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result<()> {
+/// It says whether the store has a cloud.
+pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result<bool> {
     fs::create_dir_all(cache)?;
     let own = cache.canonicalize()?;
     if let Some(folder) = backend::folder_at(location)
@@ -27,13 +28,24 @@ pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result
     let note = cache.join(LAST_STORE);
     let has_served_it = if_found(fs::read(&note))?.is_some_and(|last| last == name(location));
     if !store.is_empty(&"control".into()).await? {
-        return Ok(());
+        return Ok(true);
     }
     if has_served_it {
         return Err(Error::Conflict(format!(
             "the store {location} is empty, though this node has served a cloud from it. Is its \
              volume mounted? To start a new cloud there, remove {}",
             note.display()
+        )));
+    }
+    Ok(false)
+}
+
+/// A store with no cloud looks just like one whose volume isn't mounted, so beginning one takes a word.
+pub(super) fn check_may_begin_cloud(location: &str, is_allowed: bool) -> Result<()> {
+    if !is_allowed {
+        return Err(Error::Conflict(format!(
+            "the store {location} has no cloud. Is its name right, and its volume mounted? To \
+             begin a new cloud there, start this node once with --new-cloud"
         )));
     }
     tracing::warn!(

@@ -49,6 +49,10 @@ pub struct Config {
     // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
     // the machine's role gives access to the bucket. It has no journal entry.
     pub instance_credentials: bool,
+    /// Lets a node that listens beyond loopback begin a cloud, if the store has none.
+    // Off by default, as a volume that isn't mounted looks like a new store. Turn it on for a
+    // cloud's first start. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
+    pub new_cloud: bool,
     /// `HOST:PORT`. Port 0 takes any that is free.
     pub listen: String,
     /// The URL at which the other nodes reach this one. The default comes from `listen`, or from
@@ -95,8 +99,17 @@ pub async fn serve(
     ready: impl FnOnce(&str),
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> Result<()> {
-    let Config { store, instance_credentials, listen, advertise, cache, admin_key, tls, tuning } =
-        config;
+    let Config {
+        store,
+        instance_credentials,
+        new_cloud,
+        listen,
+        advertise,
+        cache,
+        admin_key,
+        tls,
+        tuning,
+    } = config;
     cellsync_host::return_freed_memory();
     let host = Host::real();
     if host.clock.unix_ms() < EARLIEST_UNIX_MS {
@@ -115,7 +128,7 @@ pub async fn serve(
     let mut tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
     let before_start =
         Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
-    cache::check(&cache, location, &before_start).await?;
+    let has_cloud = cache::check(&cache, location, &before_start).await?;
     if let Some(bucket) = bucket
         && !tuning.allow_versioning
     {
@@ -125,6 +138,9 @@ pub async fn serve(
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
+    if !has_cloud {
+        cache::check_may_begin_cloud(location, new_cloud || address.ip().is_loopback())?;
+    }
     let tls = match tls {
         Tls::Auto if address.ip().is_loopback() => Tls::Off,
         tls => tls,

@@ -49,6 +49,7 @@ impl LocalCloud {
         let config = Config {
             store: store.to_str().context("the folder's name is not text")?.into(),
             instance_credentials: false,
+            new_cloud: false,
             listen: "127.0.0.1:0".into(),
             advertise: None,
             cache: folder.path().join("cache"),

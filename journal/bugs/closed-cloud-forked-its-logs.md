@@ -18,4 +18,4 @@ and the manual has the nodes stopped, since no node can know that a copy is comp
 
 **The simulator found a worse one.** A collection that was under way at the closure published into memory, and then erased the log's slots. Only reads may now use the overlay.
 
-**Two more followed from it.** [A node of 0.3.0 let such a key in](old-node-let-a-closed-clouds-key-in.md), and [a stuck commit outlived the revocation](stuck-commit-in-a-closed-cloud.md).
+**Two more followed from it.** [A node of 0.3.0 let such a key in](old-node-let-a-closed-clouds-key-in.md), and [a stuck commit outlived the revocation](stuck-commit-in-a-closed-cloud.md). For that one's sake, a revocation now pads the logs again.

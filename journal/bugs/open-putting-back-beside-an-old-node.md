@@ -7,6 +7,6 @@
 **What was considered.** [The bar](old-node-let-a-closed-clouds-key-in.md) stops only a node that starts. Of the objects that a running one reads for every request, each is a slot or a floor of a log, so shutting it out would take a lost name as well.
 Not logging the revocation would leave a revoked key working. For the same reason, a paused node of 0.3.0 lets the key in when it wakes, until the revocation, which answered 503, is repeated.
 
-**The way out** is `restore --lost-store`, which merges the two histories.
+**The way out** is `restore --lost-store`, which merges the two histories. That is now the rule after any revocation in a closed cloud, since [each fills the logs' next slots](stuck-commit-in-a-closed-cloud.md).
 
-**Tests.** `lost_objects_can_be_put_back_after_a_revocation_beside_a_running_old_node` is expected to fail. `a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node` passes. Both stand a heartbeat in for the old node.
+**Test.** `a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node`, which stands a heartbeat in for the old node.

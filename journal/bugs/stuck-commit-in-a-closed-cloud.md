@@ -4,11 +4,13 @@
 
 **Cause.** A revocation [stops such writes by filling each log's next slot](writes-that-landed-after-a-revocation.md). A closed cloud [filled none](closed-cloud-forked-its-logs.md), as those are the names of lost slots.
 
-**Fix.** A closed cloud asks each node which slots it has under way, and fills only those, in the control log too. The stuck write would have taken the name anyway. If a node is silent, the revocation holds but answers 503,
-since filling every log for its sake would keep the lost objects from being put back. An edit of the control log is now also judged by the revocations that wait, and a retrain is overtaken as in an open cloud.
+**Fix.** A closed cloud fills the next slots as an open one does, and that of the control log too. An edit of the control log is also judged by the revocations that wait, and a retrain is overtaken.
 
-**Tests.** `a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the_closure`, `a_closed_clouds_revocation_reports_no_success_while_a_node_is_silent`.
+**What lost.** Release 0.4.0 asked each node which slots it had under way, and filled only those, so that the lost objects could still be put back. But a killed node can't be asked, and its write landed after the revocation.
+A silent node made revocations answer 503 for ten minutes, and no such wait is enough, as nothing bounds how late a write lands.
 
-**Cost.** If a machine vanishes without refusing connections, a closed cloud's revocations answer 503 until its heartbeat is removed, which takes ten minutes.
+**A wrong guess.** Filling the slots seemed enough. But the question had also made each node read the revocations that wait, and without it an overtaken edit of the control log tried the next slot and landed. Such an edit now reads them itself, once it has chosen its slot.
 
-**What is left.** A node that was killed can't be asked, nor is one whose heartbeat was over two minutes old when the asking node started. A write that such a node had sent [may still land](open-closed-clouds-revocation-misses-absent-nodes.md) in a closed cloud.
+**Tests.** `a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the_closure`, `a_closed_clouds_revocation_stops_a_write_that_a_killed_node_had_sent`, `a_closed_clouds_revocation_fences_the_logs_though_a_node_is_silent`.
+
+**Cost.** After a revocation the cloud is opened by `restore --lost-store`, so the upserts, patches, imports and promotions since the snapshot must be repeated. Adding the lost objects then breaks a log's chain, which `adding_the_lost_objects_after_a_revocation_lets_no_revoked_caller_in` shows to be loud.

@@ -4,7 +4,7 @@
 //! region's [turn](cellsync_store::limits::RateLimiter), unless there are enough of them to be worth a
 //! commit already. The uploads of a [round](ROUND_INTERVAL) wait for each other on any node.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -47,8 +47,6 @@ pub(super) struct Queue {
     waiting: VecDeque<Waiting>,
     committing: bool,
     last_commit: Option<Instant>,
-    /// The slot of the commit under way, once its callers have passed their check.
-    chosen_slot: Option<u64>,
     /// What is logged ahead of an upload that turns out to make a deleted region again.
     /// With whether they may end the holding of captures.
     first_settings: Option<(RegionSettings, bool)>,
@@ -116,17 +114,10 @@ impl Region {
         self.log.append(&head, entry, body).await.map(drop)
     }
 
-    /// The slots in which writes of this node may land with no further check of their callers.
-    pub fn slots_under_way(&self) -> BTreeSet<u64> {
-        let chosen = self.queue.lock().chosen_slot;
-        self.log.slots_under_way().into_iter().chain(chosen).collect()
-    }
-
     async fn commit_until_idle(self: Arc<Self>) {
         while let Some(mut group) = self.next_group().await {
             let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
             let committed = catch_panic(self.commit(&mut group, recent.and(self.log.seen()))).await;
-            self.queue.lock().chosen_slot = None;
             let replies = group.into_iter().map(|(_, reply)| reply);
             match committed {
                 Ok((head, versions)) => {
@@ -194,7 +185,6 @@ impl Region {
                 None => self.head().await?,
             };
             *group = Reply::refuse_revoked(std::mem::take(group)).await;
-            self.queue.lock().chosen_slot = (!group.is_empty()).then_some(head.slot + 1);
             if let [(Write::Import { precondition, .. }, _)] = &group[..] {
                 precondition(head.clone()).await?;
             }

@@ -11,15 +11,9 @@ CELLSYNC_0_3_0_BIN.
 
 import os
 import shutil
-from pathlib import Path
 
 from bucket import node_on, staged, vectors
 from rig import status_of
-
-
-def add_missing(source, target):
-    if not Path(target).exists():
-        shutil.copy(source, target)
 
 
 def main(rig, _):
@@ -71,8 +65,8 @@ def main(rig, _):
         node.kill()
 
     try_on_old_node("a read on 0.3.0", read)
-    shutil.copytree(later, live, dirs_exist_ok=True, copy_function=add_missing)
     try_on_old_node("a delete on 0.3.0", delete)
+    rig.cli("restore", "--store", live, "--lost-store", later)
     for name, node.args[0] in (("this release", new), ("0.3.0", old)):
         node.start()
         node.upsert("r", ["c"], vectors(1))

@@ -5,8 +5,9 @@ slot that a tablet has witnessed is back. It logs the revocation under the name 
 is still to come, and removes revocations/. The copy then overwrites that slot, or brings a later
 checkpoint, which lacks it.
 
-Right: "what you have revoked meanwhile stays revoked", and a node starts. CONTROL=1 stops the node
-during the copy, which the manual doesn't ask for.
+Right: "what you have revoked meanwhile stays revoked", and a node starts. After the copy the cloud
+may stay closed, as the revocation's own slots are gone, but only until a restore. CONTROL=1 stops
+the node during the copy.
 """
 
 import os
@@ -41,24 +42,30 @@ def case(rig, name, overwrites):
     rig.cli("keys", "revoke", "leaver")
     assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
 
-    if os.environ.get("CONTROL"):
+    if os.environ.get("CONTROL") or not overwrites:
         node.kill()
-    names = sorted(path.relative_to(later) for path in later.rglob("*") if path.is_file())
-    for lost in [it for it in names if not (live / it).exists()]:
-        time.sleep(0.05)
-        if overwrites or not (live / lost).exists():
-            (live / lost).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(later / lost, rig.dir / "part")
-            (rig.dir / "part").replace(live / lost)
+    if overwrites:
+        for lost in sorted(path for path in later.rglob("*") if path.is_file()):
+            target = live / lost.relative_to(later)
+            if not target.exists() or target.read_bytes() != lost.read_bytes():
+                time.sleep(0.05)
+                target.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy(lost, rig.dir / "part")
+                (rig.dir / "part").replace(target)
+    else:
+        rig.cli("restore", "--store", live, "--lost-store", later)
     try:
         node.restart()
     except RuntimeError as failure:
         print(f"{name}: {failure}")
         return True
+    if overwrites and status_of(lambda: node.delete("r", ["none"])) == 503:
+        assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
+        rig.cli("restore", "--accept-loss")
     read = status_of(lambda: node.call("GET", "/v1/regions/r/records/a", key=key))
     write = status_of(lambda: node.upsert("r", ["b"], vectors(1)))
     print(f"{name}: the revoked key's read gets {read}, and the operator's write gets {write}")
     return (read, write) != (401, 200)
 
 
-staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "adding", False)]))
+staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "restoring", False)]))

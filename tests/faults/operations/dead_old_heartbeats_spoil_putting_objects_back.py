@@ -5,8 +5,8 @@ node takes that for a live one, and so logs a closed cloud's revocation under a 
 With the lost objects back, the control log's chain is broken and no node starts. Needs
 CELLSYNC_0_3_0_BIN. A machine too slow to revoke within those seconds exits 0.
 
-Right: with no node of an earlier release on the closed store, putting the objects back opens it
-(docs/operations.md). CONTROL=1 takes the snapshot under this release.
+Right: a restore opens the cloud, as after any revocation, and the store is sound.
+CONTROL=1 takes the snapshot under this release.
 """
 
 import os
@@ -46,10 +46,8 @@ def main(rig, _):
     assert (store / "gone-back").exists(), "the cloud is open"
     other.call("DELETE", "/v1/devices/lost")
     close(other)
-    for path in later.rglob("*"):
-        if path.is_file() and not (target := store / path.relative_to(later)).exists():
-            target.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(path, target)
+    rig.cli("restore", "--store", store, "--lost-store", later)
+    rig.cli("verify", "--store", store)
     try:
         other.start()
     except RuntimeError as failure:

@@ -1,17 +1,17 @@
 """Putting the lost objects back undoes the revocations that the closed cloud has confirmed.
 
 The store goes back, and the cloud closes. "Revocations and wipes still work", so the operator
-revokes a key and a stolen tablet. Then the operator opens the cloud as operations.md says: "put the
-lost objects back". The revocations took the names of lost slots of the control log. Copying over
+revokes a key and a stolen tablet. Then the operator opens the cloud by putting the lost objects
+back. The revocations took the names of lost slots of the control log. Copying over
 them undoes both in silence. Copying only what is missing leaves a broken chain, on which no node
 starts.
 
-Right: after either way of copying, the cloud is open, and what it confirmed as revoked is refused.
+Right: after a restore, or a copy over everything, the cloud is open, and what it confirmed as
+revoked is refused.
 """
 
 import os
 import shutil
-from pathlib import Path
 
 from bucket import attempt, node_on, staged, vectors
 from rig import Refused, status_of
@@ -45,12 +45,10 @@ def case(rig, name, overwrites):
         revoke()
         assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
     node.kill()
-
-    def copy(source, target):
-        if overwrites or not Path(target).exists():
-            shutil.copy(source, target)
-
-    shutil.copytree(later, live, dirs_exist_ok=True, copy_function=copy)
+    if overwrites:
+        shutil.copytree(later, live, dirs_exist_ok=True, copy_function=shutil.copy)
+    else:
+        rig.cli("restore", "--store", live, "--lost-store", later)
     try:
         node.start()
         if os.environ.get("CONTROL"):
@@ -69,4 +67,4 @@ def case(rig, name, overwrites):
     return written != 401 or bool(found)
 
 
-staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "adding", False)]))
+staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "restoring", False)]))

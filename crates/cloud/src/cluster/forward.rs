@@ -16,13 +16,12 @@ use bytes::Bytes;
 use cellsync_protocol::Digest;
 use cellsync_server::ErrorBody;
 use cellsync_store::{CONTENDED, usual_time};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fitness::BEATS_AWAY;
 use super::relays::{NUMBER, Waiting, Work};
 use super::{Cluster, Peer};
-use crate::Error;
 
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
@@ -158,19 +157,6 @@ impl Cluster {
         };
         let able = self.peers().into_iter().filter(|peer| peer.is_alive());
         join_all(able.map(ask)).await.into_iter().flatten().collect()
-    }
-
-    /// The answer to a `GET` of `path` from each other node that hasn't gone. It fails if any is silent.
-    pub async fn ask_every(&self, path: &'static str) -> crate::Result<Vec<Response<Bytes>>> {
-        self.read_heartbeats(0).await?;
-        let request = &Request::get(path).body(Bytes::new()).expect("the request is fixed");
-        let ask = |peer: Arc<Peer>| async move {
-            let silent = |_| Error::Unavailable(format!("the node {} doesn't answer", peer.url()));
-            let patience = self.beats(BEATS_OF_SILENCE);
-            timeout(patience, self.deliver(&peer, request, &mut 0)).await.map_err(silent)
-        };
-        let recent = self.peers().into_iter().filter(|peer| !peer.liveness.lock().was_stale);
-        Ok(try_join_all(recent.map(ask)).await?.into_iter().flatten().collect())
     }
 
     /// Whether a request's [`PEER_KEY`] is this node's.

@@ -20,7 +20,6 @@ use super::jobs::JobId;
 use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
 use crate::control::{Control, Subject};
-use crate::node::SlotsUnderWay;
 use crate::node::status::{RegionAnswer, RegionQuery};
 use crate::requests::{Attempt, Scope};
 
@@ -179,13 +178,4 @@ pub(super) async fn regions_status(
 pub(super) async fn unsaved_health(State(cloud): Shared, headers: HeaderMap) -> Answer<Bytes> {
     check_peer(&headers)?;
     Ok(cloud.health.unsaved())
-}
-
-/// Another node is completing a revocation in a closed cloud.
-pub(super) async fn slots_under_way(
-    State(cloud): Shared,
-    headers: HeaderMap,
-) -> Answer<Json<SlotsUnderWay>> {
-    check_peer(&headers)?;
-    Ok(Json(cloud.slots_under_way().await?))
 }

@@ -97,7 +97,8 @@ impl Cloud {
                 }
                 Ok(Some(entry))
             };
-            let tip = self.control.update(entry).await?;
+            let look = || Box::pin(self.look_for_callers_revocation());
+            let tip = self.control.update_after(look, entry).await?;
             match (hold, &mut ticket) {
                 (Some(Hold::Settled(fate)), _) => return Ok((tip.state.clone(), Some(fate))),
                 (Some(Hold::Unsearched), Some(ticket)) => {

@@ -49,7 +49,6 @@ pub(crate) use device_writes::RegionReport;
 use futures::FutureExt;
 pub(crate) use jobs::Command;
 use object_store::ObjectStore;
-pub(crate) use revocation::{SLOTS_UNDER_WAY_PATH, SlotsUnderWay};
 pub(crate) use served::Served;
 pub(crate) use upkeep::CLOUD_WIDE;
 pub(crate) use vectors::Vectors;

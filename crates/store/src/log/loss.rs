@@ -1,7 +1,5 @@
 //! Noticing that the store no longer has a slot that it had.
 
-use std::collections::BTreeSet;
-
 use cellsync_protocol::v2::{HistoryId, LogPosition};
 
 use super::{Log, State, Tip};
@@ -23,11 +21,6 @@ impl<S: State> Log<S> {
 
     pub fn sighting(&self, restored: Option<HistoryId>, position: LogPosition) -> Sighting {
         Sighting { restored, log: self.folder.to_string(), position }
-    }
-
-    /// The numbers of the slots that this node has sent to the store, and that may yet land.
-    pub fn slots_under_way(&self) -> BTreeSet<u64> {
-        self.slots.unsettled()
     }
 
     /// Whether the log ends before `position`, or has gone on without it. A slot that is collected

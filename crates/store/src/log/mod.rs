@@ -261,11 +261,21 @@ impl<S: State> Log<S> {
     /// that results. It asks again whenever another writer gets in first.
     pub async fn update(
         &self,
+        decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
+    ) -> Result<Arc<Tip<S>>> {
+        self.update_after(|| std::future::ready(Ok(())), decide).await
+    }
+
+    /// The same, but each time it has chosen a slot it awaits `prepare`, and only then decides.
+    pub async fn update_after<F: Future<Output = Result<()>>>(
+        &self,
+        prepare: impl Fn() -> F,
         mut decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
     ) -> Result<Arc<Tip<S>>> {
         let _alone = self.updating.lock().await;
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
+            prepare().await?;
             let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
             if let Some(tip) = Box::pin(self.append(&tip, entry, Body::default())).await? {
                 return Ok(tip);

@@ -4,7 +4,7 @@
 //! long body is therefore stored first, in stripes that travel side by side. They are named by
 //! their slot, and so are collected under the same floor, whether or not that slot was won.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::num::NonZero;
 use std::ops::Range;
@@ -161,8 +161,6 @@ pub(super) struct Slots<E> {
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
     /// The digests of slots that the store is known to have had.
     known: Mutex<BTreeMap<u64, Digest>>,
-    /// The numbers of those that this node has begun to create, and doesn't know to be taken.
-    unsettled: Mutex<BTreeSet<u64>>,
     /// When a caller last asked for a read that looks for a [gap](super::gap) among them.
     pub gap_check_asked: Mutex<Option<Instant>>,
     /// When a read last listed them for that, unless a gap has been found since.
@@ -172,7 +170,7 @@ pub(super) struct Slots<E> {
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known, unsettled, gap_check_asked, listed) = Default::default();
+        let (newest, known, gap_check_asked, listed) = Default::default();
         Slots {
             store: context.store.clone(),
             context,
@@ -180,7 +178,6 @@ impl<E: Layout> Slots<E> {
             stripes,
             newest,
             known,
-            unsettled,
             gap_check_asked,
             listed,
         }
@@ -188,22 +185,6 @@ impl<E: Layout> Slots<E> {
 
     /// Whether `slot` got its number.
     pub async fn create(
-        &self,
-        slot: &Slot<E>,
-        bytes: PutPayload,
-        stripes: Vec<PutPayload>,
-    ) -> Result<bool> {
-        self.unsettled.lock().insert(slot.number);
-        let won = self.race_for(slot, bytes, stripes).await?;
-        self.unsettled.lock().remove(&slot.number);
-        Ok(won)
-    }
-
-    pub fn unsettled(&self) -> BTreeSet<u64> {
-        self.unsettled.lock().clone()
-    }
-
-    async fn race_for(
         &self,
         slot: &Slot<E>,
         bytes: PutPayload,
@@ -336,7 +317,6 @@ impl<E: Layout> Slots<E> {
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.
     pub fn remember(&self, slot: Arc<Slot<E>>) {
         self.note_known(LogPosition { slot: slot.number, digest: slot.digest });
-        self.unsettled.lock().retain(|&number| number > slot.number);
         let mut newest = self.newest.lock();
         newest.insert(slot.number, slot);
         let mut bytes: u64 = newest.values().map(|slot| slot.sealed_bytes).sum();

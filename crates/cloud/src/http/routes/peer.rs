@@ -6,7 +6,6 @@ use axum::routing::{get, post};
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
 use crate::http::{defer, features, operate, regions, relay, release_0_2, search, upload};
-use crate::node::SLOTS_UNDER_WAY_PATH;
 use crate::node::health::UNSAVED_PATH;
 use crate::node::status::REGIONS_STATUS_PATH;
 
@@ -23,7 +22,6 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/peer/v2/search", serve.here(Need::Peer, post(search::serve_share))),
         (REGIONS_STATUS_PATH, serve.here(Need::Peer, post(operate::regions_status))),
         (UNSAVED_PATH, get(operate::unsaved_health)),
-        (SLOTS_UNDER_WAY_PATH, get(operate::slots_under_way)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),
     ]

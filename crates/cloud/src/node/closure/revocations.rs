@@ -1,8 +1,8 @@
 //! The revocations that a closed cloud confirms.
 //!
-//! In the control log they would take the names of lost slots. Putting those back would then undo
-//! them, or break the log. So each waits in an object of its own, which nodes read along with the
-//! evidence, and is logged before the cloud opens.
+//! In the control log they would take the names of lost slots. Copying those over them would then undo
+//! them. So each waits in an object of its own, which nodes read along with the evidence, and is
+//! logged before the cloud opens.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -145,6 +145,13 @@ impl Cloud {
             }
         }
         tip
+    }
+
+    /// Takes in the pending revocations, if this task works for a key.
+    pub(in crate::node) async fn look_for_callers_revocation(&self) -> Result<()> {
+        let is_key =
+            Caller::current().is_some_and(|it| matches!(it.credential(), Credential::Key(_)));
+        if is_key { self.read_stored_evidence().await } else { Ok(()) }
     }
 
     /// Fails if this task works for a key that a pending revocation ends.

@@ -1,6 +1,8 @@
-//! A closed cloud leaves the names of the lost objects free, so that they can be put back.
+//! A closed cloud leaves the names of the lost objects free, so that they can be put back, until it
+//! confirms a revocation. After that a restore opens it.
 
 use super::*;
+use crate::upgrade::start_node_of;
 
 async fn put_back(lost: &Cluster, store: &Cluster, overwrites: bool) {
     let present = store.stored("").await;
@@ -47,6 +49,10 @@ impl Incident {
         incident
     }
 
+    async fn restore(&self, node: &Member) {
+        node.node.restore_after(self.lost.objects.clone(), Default::default()).await.unwrap();
+    }
+
     async fn check_shut_out(&self, node: &Member) {
         assert_eq!(node.with_key(&self.key).ask("GET /v1/collection", Value::Null).await.0, 401);
         assert_eq!(poll(&self.stolen, node, &[]).await, Answer::Wipe);
@@ -54,16 +60,21 @@ impl Incident {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_closed_clouds_revocations_hold_once_the_lost_objects_are_back() {
-    for (overwrites, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+async fn a_closed_clouds_revocations_hold_once_the_lost_writes_are_back() {
+    for (is_copied_over, restarts) in [(false, false), (false, true), (true, true)] {
         let incident = Incident::stage().await;
         let Incident { lost, closed, nodes, .. } = &incident;
-        nodes.iter().filter(|_| restarts).for_each(|node| closed.kill(node));
-        put_back(lost, closed, overwrites).await;
         let mut node = nodes[1].clone();
         if restarts {
-            closed.objects.delete(&"gone-back".into()).await.unwrap();
+            nodes.iter().for_each(|node| closed.kill(node));
+            if is_copied_over {
+                put_back(lost, closed, true).await;
+                closed.objects.delete(&"gone-back".into()).await.unwrap();
+            }
             node = closed.start().await;
+        }
+        if !is_copied_over {
+            incident.restore(&node).await;
         }
         incident.check_shut_out(&node).await;
         node.upsert("north", &["c"]).await;
@@ -76,6 +87,16 @@ async fn a_closed_clouds_revocations_hold_once_the_lost_objects_are_back() {
         let replacement = Tablet::enroll(&node, "stolen", "north").await;
         assert!(is_served(&replacement, &closed.start().await, &[]).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adding_the_lost_objects_after_a_revocation_lets_no_revoked_caller_in() {
+    let Incident { lost, closed, nodes: [node, _], key, stolen } = Incident::stage().await;
+    put_back(&lost, &closed, false).await;
+    wait(60).await;
+    assert_ne!(node.with_key(&key).ask("GET /v1/collection", Value::Null).await.0, 200);
+    assert!(!is_served(&stolen, &node, &[]).await);
+    assert_ne!(node.ask("GET /v1/verify", Value::Null).await.1["faults"], json!([]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -137,24 +158,23 @@ async fn no_revocation_is_logged_while_slots_that_nobody_has_witnessed_are_comin
     for number in 0..30 {
         Tablet::enroll(&node, &format!("unseen-{number}"), "north").await;
     }
-    put_back(&witnessed, closed, false).await;
-    for (name, bytes) in lost
-        .stored("control/slots")
-        .await
-        .into_iter()
-        .skip(witnessed.stored("control/slots").await.len())
-    {
-        wait(1).await;
-        closed.objects.put(&name.into(), bytes.into()).await.unwrap();
-    }
+    nodes.iter().for_each(|node| closed.kill(node));
+    put_back(&witnessed, closed, true).await;
+    let known = witnessed.stored("control/slots").await.len();
+    let (node, ()) = tokio::join!(closed.start(), async {
+        for (name, bytes) in lost.stored("control/slots").await.into_iter().skip(known) {
+            wait(1).await;
+            closed.objects.put(&name.into(), bytes.into()).await.unwrap();
+        }
+    });
     wait(10).await;
-    incident.check_shut_out(&nodes[1]).await;
-    nodes[1].upsert("north", &["c"]).await;
+    incident.check_shut_out(&node).await;
+    node.upsert("north", &["c"]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_audit_lists_a_closed_clouds_wipe_at_once_and_keeps_its_time() {
-    let Incident { lost, closed, nodes: [node, _], .. } = Incident::stage().await;
+    let Incident { lost, nodes: [node, _], .. } = &Incident::stage().await;
     let wipes = async || {
         let mut entries = node.get("/v1/audit").await["entries"].as_array().unwrap().clone();
         entries.retain(|entry| entry["action"] == "wipe");
@@ -163,7 +183,7 @@ async fn the_audit_lists_a_closed_clouds_wipe_at_once_and_keeps_its_time() {
     let at_once = wipes().await;
     assert_eq!((at_once.len(), &wipes().await), (1, &at_once));
     wait(600).await;
-    put_back(&lost, &closed, false).await;
+    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
     node.upsert("north", &["c"]).await;
     assert_eq!(wipes().await, at_once);
 }
@@ -210,7 +230,7 @@ async fn earlier_releases_are_kept_off_a_store_and_its_copies_until_a_revocation
 
     let restored = copy.backup();
     restored.start_idle().await.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    put_back(&lost, &closed, false).await;
+    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
     node.upsert("north", &["c"]).await;
     node.node.back_up(copy.objects.clone()).await.unwrap();
     for store in [restored, closed, copy] {
@@ -226,14 +246,13 @@ async fn a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the
     ] {
         let (lost, node, tablet, _) = cloud().await;
         let key = node.ok("POST /v1/keys", json!({"role": "admin", "name": "leaked"})).await;
-        node.upsert("south", &["a"]).await;
         let snapshot = lost.backup();
         Tablet::enroll(&node, "later", "north").await;
         let seen = witnesses(&tablet, &node).await;
         lost.kill(&node);
 
         let (slow, other) = (snapshot.start_idle().await, snapshot.start_idle().await);
-        let state = async || (other.get(listing).await, snapshot.stored("regions/south").await);
+        let state = async || other.get(listing).await;
         let (before, leaked) = (state().await, slow.with_key(key["key"].as_str().unwrap()));
         let until = tokio::time::Instant::now() + seconds(10);
         *slow.link.mishap.lock() = Some((log, Mishap::Frozen(until)));
@@ -249,14 +268,27 @@ async fn a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_closed_clouds_revocation_reports_no_success_while_a_node_is_silent() {
+async fn a_closed_clouds_revocation_fences_the_logs_though_a_node_is_silent() {
     let Incident { closed, nodes: [node, silent], .. } = Incident::stage().await;
-    let before = closed.stored("regions").await;
+    let slots = async |log| closed.stored(log).await.len();
+    let before = (slots("control/slots").await, slots("regions/north/slots").await);
     silent.deaf.send_replace(true);
-    assert_eq!(node.ask("DELETE /v1/devices/t", Value::Null).await.0, 503);
-    closed.kill(&silent);
     node.ok("DELETE /v1/devices/t", Value::Null).await;
-    assert!(closed.stored("regions").await == before);
+    assert!(slots("control/slots").await > before.0);
+    assert!(slots("regions/north/slots").await > before.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_node_from_before_0_4_has_a_closed_cloud_log_a_revocation_at_once() {
+    for (build, is_logged) in [("0.3.0", true), ("0.4.0", false), ("0.10.0", false)] {
+        let Incident { closed, .. } = Incident::stage().await;
+        let other = start_node_of(&closed, build, 4, seconds(1)).await;
+        let (node, before) = (closed.start().await, closed.stored("control/slots").await.len());
+        node.ok("DELETE /v1/devices/t", Value::Null).await;
+        other.abort();
+        let slots = closed.stored("control/slots").await.len() - before;
+        assert_eq!(slots, 1 + usize::from(is_logged), "{build}");
+    }
 }
 
 /// An incident in which the tablet `t` was then revoked beside a running node of an earlier release.
@@ -268,21 +300,11 @@ async fn incident_beside_an_old_node() -> Incident {
     incident
 }
 
-/// A known bug: such a node heeds only the logs, so the revocation takes the names of lost slots.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the store is not whole")]
-async fn lost_objects_can_be_put_back_after_a_revocation_beside_a_running_old_node() {
-    let Incident { lost, closed, nodes: [node, _], .. } = incident_beside_an_old_node().await;
-    put_back(&lost, &closed, false).await;
-    let (_, verified) = node.ask("GET /v1/verify", Value::Null).await;
-    assert!(verified["faults"] == json!([]), "the store is not whole: {verified}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node() {
     let incident = incident_beside_an_old_node().await;
     let node = &incident.nodes[0];
-    node.node.restore_after(incident.lost.objects.clone(), Default::default()).await.unwrap();
+    incident.restore(node).await;
     incident.check_shut_out(node).await;
     assert_eq!(node.captured("north").await, ["t/1", "t/2", "t/3"]);
     assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
@@ -300,9 +322,7 @@ async fn gone_back_with_a_leaked_key() -> (Cluster, impl AsyncFn(&Member), Strin
     (snapshot, close, key["key"].as_str().unwrap().into())
 }
 
-/// A known bug: a node that is gone can't say which slots it had sent.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the delete has landed after the revocation")]
 async fn a_closed_clouds_revocation_stops_a_write_that_a_killed_node_had_sent() {
     let (store, close, key) = gone_back_with_a_leaked_key().await;
     let (killed, other) = (store.start_idle().await, store.start_idle().await);
@@ -349,14 +369,14 @@ async fn a_closed_clouds_revocation_holds_at_an_old_node_that_was_paused_for_lon
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_nodes_dead_heartbeat_does_not_keep_lost_objects_from_being_put_back() {
+async fn an_old_nodes_dead_heartbeat_does_not_keep_a_closed_cloud_from_being_restored() {
     let Incident { lost, closed, nodes, .. } = Incident::stage().await;
     nodes.iter().for_each(|node| closed.kill(node));
     let old = start_old_node(&closed, 4, seconds(1)).await;
     old.abort();
     let node = closed.start().await;
     node.ok("DELETE /v1/devices/t", Value::Null).await;
-    put_back(&lost, &closed, false).await;
+    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
     assert_eq!(node.ask("GET /v1/verify", Value::Null).await.1["faults"], json!([]));
 }
 

@@ -11,7 +11,6 @@ The right answer needs information that is gone. Each file has the argument, and
 
 - [Wrong calendars that leave no trace](bugs/open-calendars-that-leave-no-trace.md)
 - [A heading that looks like an id hides a missing last id](bugs/open-heading-like-an-id.md)
-- [A node with an empty cache begins a cloud on an empty mount point](bugs/open-new-cloud-on-an-empty-mount-point.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](bugs/open-old-codes-behind-hidden-hits.md)
 - [A region that has lost both its originals and its cells publishes no delete](bugs/open-originals-and-cells-both-lost.md)
 - [A held capture that was never confirmed takes the backup's mode](bugs/open-unanswered-held-capture.md)
@@ -54,7 +53,7 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 
 Options were weighed on paper at most.
 
-- [A closed cloud's revocation misses nodes that can't be asked](bugs/open-closed-clouds-revocation-misses-absent-nodes.md)
+- [A closed cloud's revocation misses a paused node of 0.3.0](bugs/open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A correction loses once a fast store's times have come](bugs/open-fast-stores-times-have-come.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/open-full-disk-drops-an-ended-capture.md)
 - [One damaged edition and a kill during a rollback stop a region](bugs/open-killed-rollback-to-a-damaged-edition.md)
@@ -64,7 +63,6 @@ Options were weighed on paper at most.
 - [A lost newest floor stops the feed, promotions and backups](bugs/open-lost-floor.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/open-older-checkpoint-hides-a-lost-edition.md)
-- [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](bugs/open-putting-back-beside-an-old-node.md)
 - [A receipt ends the held capture of another id with the same key](bugs/open-receipts-of-two-ids-with-one-key.md)
 - [Shared captures are held again if the backup's region had no write](bugs/open-resends-to-a-new-region-are-held.md)
 - [Resends can still undo a snapshot's own writes](bugs/open-resends-undo-a-snapshots-writes.md)

@@ -571,6 +571,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)
 - [Admin writes starved a resend](admin-writes-starved-a-resend.md)
 - [A backup kept erased records in a bucket with versioning](backup-to-a-versioned-bucket.md)
+- [The next release would have taken a node of 0.4.0 for one of 0.3.0](next-release-took-0-4-0-for-0-3-0.md)
 - [A writer that lost its races gained more rivals](contention-drew-more-writers.md)
 - [A new image believed a date from before its enrolment](date-from-before-the-enrolment.md)
 - [The dates of many opens never fitted into a short one](dates-never-fitted-a-short-open.md)
@@ -603,7 +604,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost newest edition forks a tablet of 0.2.0](open-lost-edition-forks-an-old-tablet.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
 - [Recall is low where a huge value marks missing readings](open-marks-of-missing-values.md)
-- [A node with an empty cache begins a cloud on an empty mount point](open-new-cloud-on-an-empty-mount-point.md)
+- [A node with an empty cache began a cloud on an empty mount point](open-new-cloud-on-an-empty-mount-point.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
 - [A region that has lost both its originals and its cells publishes no delete](open-originals-and-cells-both-lost.md)
 - [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](open-putting-back-beside-an-old-node.md)
@@ -694,7 +695,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A CSV column of words such as `[REDACTED]` was refused](brackets-were-taken-for-lists.md)
 - [Parquet's local times were taken for UTC](local-times-were-taken-for-utc.md)
 - [`enroll --region North`, typed for `north`, made a region that shares](region-in-another-case-shared-captures.md)
-- [A closed cloud's revocation misses nodes that can't be asked](open-closed-clouds-revocation-misses-absent-nodes.md)
+- [A closed cloud's revocation misses a paused node of 0.3.0](open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
 - [Open: after a lossy restore, a token can share in a region that was set to hold](open-false-resend-is-shared.md)
 - [A heading that looks like an id hides a missing last id](open-heading-like-an-id.md)

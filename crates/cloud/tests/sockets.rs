@@ -22,7 +22,7 @@ use cellsync::{Capture, Device, Options};
 use cellsync_cloud::api::{Changes, Enrolment, Record, Restore, Role};
 use cellsync_cloud::{Client, Config, StoreAt, Tls, Tuning};
 use cellsync_host::Host;
-use cellsync_protocol::v1::{Features, Health, Poll};
+use cellsync_protocol::v2::{self, Health, Poll};
 use cellsync_protocol::{Digest, Pick, Resource, routes, seal};
 use cellsync_server::{Payload, Vector};
 use futures::future::join_all;

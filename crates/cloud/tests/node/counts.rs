@@ -3,7 +3,7 @@
 use cellsync_cloud::Tuning;
 use cellsync_cloud::api::Restore;
 use cellsync_protocol::MAX_FRAME_WRITES;
-use cellsync_protocol::v1::Write;
+use cellsync_protocol::v2::Write;
 use serde_json::{Value, json};
 
 use crate::audit::{count, entries};

@@ -3,8 +3,8 @@
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Health, Poll};
-use cellsync_protocol::{Token, WipeOrder, routes, seal};
+use cellsync_protocol::v2::{Health, Poll, seal};
+use cellsync_protocol::{Token, WipeOrder, routes};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -55,7 +55,7 @@ async fn a_tablet_is_moved_only_to_regions_that_exist_or_are_its_own() {
         assert_eq!(node.ask("PUT /v1/devices/t", json!({"regions": regions})).await.0, 404);
         assert_eq!(node.ask("POST /v1/devices", replacement).await.0, 404);
     }
-    assert_eq!(tablet.poll(&node, &Poll::default()).await.unwrap().assigned, ["unwritten"]);
+    assert_eq!(tablet.poll(&node, &Poll::default()).await.unwrap().standing.regions, ["unwritten"]);
     node.ok("PUT /v1/devices/t", json!({"regions": ["big", "unwritten"]})).await;
 
     node.ok("DELETE /v1/devices/t", Value::Null).await;

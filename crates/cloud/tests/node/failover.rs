@@ -7,8 +7,7 @@ mod panics;
 mod unfit;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::routes::{FEATURES_HEADER, WRITER_HEADER, upload};
-use cellsync_protocol::v1::{Features, UploadReply};
+use cellsync_protocol::routes::{WRITER_HEADER, upload};
 use cellsync_protocol::{Deferred, open};
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -93,12 +92,11 @@ async fn a_slow_upload_that_is_relayed_is_deferred_only_once() {
     *writer.link.write_delay.lock() = 2 * Deferred::INTERVAL;
     let body = Tablet::body(&[1], &[Tablet::frame((1, 1), None, &[add("1")])]);
     let request = other.with_key(&tablet.token).request(&format!("POST {}", upload("north")));
-    let request = request.header(FEATURES_HEADER, Features::ALL.to_string());
     let answer = other.send(request.body(body.into()).unwrap()).await.into_body();
     let zeros = answer.iter().take_while(|&&byte| byte == 0).count();
     let deferred: Deferred = open(&answer[zeros..]).unwrap();
     assert_eq!(deferred.status, 200);
-    assert_eq!(open::<UploadReply>(&deferred.body).unwrap().marks, [1]);
+    assert_eq!(Confirmation::open(&deferred.body).marks, [1]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,7 +154,6 @@ async fn a_node_that_is_cut_off_from_the_store_closes_the_connection_of_a_deferr
     node.link.cut.send_replace(true);
     assert_eq!(node.send_bytes("GET /v1/regions/north", ()).await.status(), 503);
     let request = node.with_key(&tablet.token).request(&format!("POST {}", upload("north")));
-    let request = request.header(FEATURES_HEADER, Features::ALL.to_string());
     let answer = node.send(request.body(Tablet::body(&[1], &[]).into()).unwrap()).await;
     assert!(answer.headers().contains_key(Deferred::HEADER));
     assert_eq!(answer.headers()["connection"], "close");

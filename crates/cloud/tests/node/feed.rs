@@ -2,8 +2,6 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Action, Inquiry, UploadHead, UploadReply, Write};
-use cellsync_protocol::{StreamId, open, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -150,8 +148,7 @@ async fn readers_that_stall_hold_a_bounded_amount_and_stop_no_other() {
     node.hold("north").await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let payload = json!("x".repeat(4000)).to_string();
-    let bulky =
-        |key: u64| Write { key: key.to_string(), action: Action::Add { payload: payload.clone() } };
+    let bulky = |key: u64| add_with(&key.to_string(), &payload);
     for first in (1..2000).step_by(50) {
         let writes = Vec::from_iter((first..first + 50).map(bulky));
         tablet.upload(&node, &[], &[Tablet::frame((1, first), None, &writes)]).await;
@@ -166,33 +163,4 @@ async fn readers_that_stall_hold_a_bounded_amount_and_stop_no_other() {
     assert!((1..100).contains(&node.captured("north").await.len()));
     drop(stalled);
     assert_eq!(node.captured("north").await.len(), 2000);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_inquiry_asks_for_a_passed_capture_though_the_start_of_the_log_is_erased() {
-    for mode in ["hold", "share"] {
-        let cluster = Cluster::new(Tuning::tiny());
-        let node = cluster.start().await;
-        node.upsert("north", &["a"]).await;
-        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
-        let tablet = Tablet::enroll(&node, "t", "north").await;
-        for seq in [1, 3] {
-            tablet.capture(&node, seq).await;
-        }
-        node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/1"]})).await;
-        let end = page(&node, &Value::Null, 5).await.1["next"].take();
-        node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": end})).await;
-        wait(300).await;
-
-        let seqs = [1, 2, 4];
-        let head = UploadHead {
-            streams: vec![StreamId([1; 12]); seqs.len()],
-            generation: Some(0),
-            nonce: [0; 8],
-        };
-        let adds = seqs.map(|seq| (seq, seq.to_string(), 0)).into();
-        let inquiry = seal(&Inquiry { head, adds, questions: Vec::new() });
-        let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
-        assert_eq!(reply.marks, [Inquiry::TOUCHED, Inquiry::UNKNOWN, Inquiry::UNKNOWN], "{mode}");
-    }
 }

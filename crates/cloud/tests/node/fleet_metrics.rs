@@ -1,7 +1,7 @@
 //! The metrics of tablets and of unacknowledged captures.
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Health, Poll};
+use cellsync_protocol::v2::{Health, Poll};
 use serde_json::json;
 
 use crate::rig::*;

@@ -5,7 +5,7 @@ mod under_way;
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::Digest;
-use cellsync_protocol::v1::Poll;
+use cellsync_protocol::v2::Poll;
 use serde_json::{Value, json};
 
 use crate::rig::*;

@@ -7,8 +7,8 @@ use std::cell::Cell;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::Poll;
-use cellsync_protocol::{Digest, Pick, Resource, open, routes, seal};
+use cellsync_protocol::v2::Poll;
+use cellsync_protocol::{Digest, Pick, Resource, routes, seal};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -160,9 +160,10 @@ async fn confirmed_by(tablets: u64) -> u64 {
                 sleep(seconds(1)).await;
                 Ok::<_, std::io::Error>(frame)
             });
-            let body = Body::from_stream(stream::iter([Ok(Tablet::body(&[1], &[]))]).chain(paced));
+            let head = Tablet::body_for(&tablet.region, &[1], &[]);
+            let body = Body::from_stream(stream::iter([Ok(head)]).chain(paced));
             let answer = match timeout(seconds(18), tablet.send(node, body)).await {
-                Ok(answer) if answer.status() == 200 => open(answer.body()).unwrap(),
+                Ok(answer) if answer.status() == 200 => Confirmation::open(answer.body()),
                 _ => {
                     sleep(seconds(1 + n % 4)).await;
                     tablet.upload(node, &[1], &[]).await

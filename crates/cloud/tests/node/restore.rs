@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use cellsync_cloud::api::{Carried, Restore};
 use cellsync_cloud::{Error, Tuning};
-use cellsync_protocol::v1::{Action, Poll, Write};
+use cellsync_protocol::v2::{Poll, Write};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
@@ -267,7 +267,7 @@ async fn an_add_that_a_tablet_left_out_is_not_replayed_over_its_reused_key() {
     let node = lost.start_idle().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let backup = lost.backup();
-    let newer = Write { action: Action::Add { payload: "\"newer\"".into() }, ..add("reused") };
+    let newer = add_with("reused", "\"newer\"");
     let reuse = [delete("reused"), newer, add("gone"), add("last")];
     let first = Tablet::frame((1, 1), None, &[add("first"), add("reused")]);
     tablet.upload(&node, &[], &[first, Tablet::frame((2, 1), Some((1, 2)), &reuse)]).await;

@@ -12,7 +12,7 @@ use crate::rig::*;
 use crate::storage::acknowledge_all;
 
 /// Every upload goes into a shared object.
-fn sharing(tuning: Tuning) -> Tuning {
+pub fn sharing(tuning: Tuning) -> Tuning {
     Tuning { shared_upload_bytes: 1, upload_object_bytes: 1 << 20, ..tuning }
 }
 
@@ -74,16 +74,16 @@ async fn frames_that_overlap_what_is_logged_add_each_capture_once() {
         frame(3, &[delete("1"), add("4")]),
         frame(5, &[add("5"), delete("4")]),
     ];
-    assert_eq!(tablet.upload(&node, &[1], &frames[1..]).await.marks, [0]);
+    assert_eq!(tablet.upload(&node, &[1], &frames[2..]).await.marks, [0]);
     assert_eq!(tablet.upload(&node, &[1], &[frame(1, &[add("1")])]).await.marks, [1]);
-    assert_eq!(tablet.upload(&node, &[1], &frames[..2]).await.marks, [4]);
+    assert_eq!(tablet.upload(&node, &[1], &frames[..2]).await.marks, [6]);
     assert_eq!(tablet.upload(&node, &[1], &frames).await.marks, [6]);
-    assert_eq!(node.captured("north").await, ["t/1", "t/2", "t/4", "t/5"]);
+    assert_eq!(node.captured("north").await, ["t/5", "t/1", "t/2", "t/4"]);
     assert_eq!(node.region("north").await.1, 3);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upload_that_overtakes_the_one_before_it_waits_for_that() {
+async fn an_upload_that_overtakes_the_one_before_it_loses_neither() {
     let cluster = Cluster::new(sharing(Tuning::default()));
     let (slow, quick) = (cluster.start().await, cluster.start().await);
     quick.hold("north").await;
@@ -93,8 +93,9 @@ async fn an_upload_that_overtakes_the_one_before_it_waits_for_that() {
     let follower = [Tablet::frame((1, 2), Some((1, 1)), &[add("2")])];
     let ((), reply) =
         tokio::join!(tablet.capture(&slow, 1), tablet.upload(&quick, &[1], &follower));
-    assert_eq!(reply.marks, [2]);
-    assert_eq!(quick.captured("north").await, ["t/1", "t/2"]);
+    assert!(reply.logged[0].contains(2));
+    assert_eq!(tablet.upload(&quick, &[1], &[]).await.marks, [2]);
+    assert_eq!(quick.captured("north").await, ["t/2", "t/1"]);
 }
 
 #[tokio::test(start_paused = true)]

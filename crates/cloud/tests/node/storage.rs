@@ -9,7 +9,7 @@ mod passed_over;
 
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::Next;
-use cellsync_protocol::v1::Poll;
+use cellsync_protocol::v2::Poll;
 use object_store::ObjectStoreExt;
 use serde_json::json;
 
@@ -105,15 +105,14 @@ async fn a_restore_jumps_past_every_lost_version_even_from_the_same_backup_twice
     // The region itself is lost too.
     let backup = cluster.backup();
     tablet.capture(&node, 1).await;
-    poll.confirmed = Some(Tablet::position((1, 1)));
     step(&tablet, &node, &mut poll).await;
 
     for round in 0..2 {
         let restored = backup.backup();
         let node = restored.start_idle().await;
         node.upsert("north", &[&format!("reuses a version {round}")]).await;
-        let reply = tablet.poll(&node, &poll).await.unwrap();
-        assert_eq!((reply.next, reply.lost_writes), (Next::Forked, true));
+        assert_eq!(tablet.poll(&node, &poll).await.unwrap().next, Next::Forked);
+        assert_eq!(tablet.upload(&node, &[1], &[]).await.marks, [0]);
         assert_eq!(node.get("/v1/status").await["devices"][0]["condition"], "failing");
 
         let held = poll.holds.unwrap().version;

@@ -8,7 +8,7 @@ mod undo;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Health, Poll};
+use cellsync_protocol::v2::{Health, Poll};
 use cellsync_protocol::{
     Digest, Next, Pick, Resource, Route, Step, Table, open, records_name, routes, seal,
 };
@@ -155,7 +155,7 @@ async fn a_token_reads_only_its_own_regions() {
     node.hold("south").await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
     let reply = tablet.poll(&node, &Poll::default()).await.unwrap();
-    assert_eq!((reply.next, reply.assigned), (Next::Unassigned, vec!["south".into()]));
+    assert_eq!((reply.next, reply.standing.regions), (Next::Unassigned, vec!["south".into()]));
     assert_eq!(device.send_bytes(&fetch, table).await.status(), 403);
     assert_eq!(device.send_bytes("GET /v1/regions/south", ()).await.status(), 401);
 }

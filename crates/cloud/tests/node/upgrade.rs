@@ -84,7 +84,7 @@ async fn a_call_that_needs_format_4_is_refused_until_the_old_node_has_gone() {
     let cluster = Cluster::new(Tuning::default());
     let old = start_old_node(&cluster, 3, Duration::from_millis(500)).await;
     let node = cluster.start().await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let tablet = OldTablet::enroll(&node, "t", "north").await;
     tablet.capture(&node, 1).await;
     assert!(call_that_switches(&cluster, &node).await.unwrap_err().contains(OLD_URL));
     assert_eq!(newest_format(&cluster).await, 3);

@@ -2,8 +2,6 @@
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Action, Inquiry, OvertakenHead, Poll, UploadHead, UploadReply, Write};
-use cellsync_protocol::{StreamId, open, seal};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
@@ -24,12 +22,12 @@ async fn repeated_and_overlapping_frames_are_logged_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delete_never_overtakes_its_add() {
+async fn a_delete_that_overtakes_its_add_still_ends_it() {
     let node = Cluster::lone().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let added = Tablet::frame((1, 1), None, &[add("a")]);
     let deleted = Tablet::frame((2, 1), Some((1, 1)), &[delete("a")]);
-    assert_eq!(tablet.upload(&node, &[1, 2], std::slice::from_ref(&deleted)).await.marks, [0, 0]);
+    assert_eq!(tablet.upload(&node, &[1, 2], std::slice::from_ref(&deleted)).await.marks, [0, 1]);
     assert_eq!(tablet.upload(&node, &[1, 2], &[added, deleted]).await.marks, [1, 1]);
     assert_eq!(node.region("north").await.1, 0);
 }
@@ -84,14 +82,14 @@ async fn frames_are_logged_while_the_link_hangs_and_after_the_request_is_dropped
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_refused_write_stays_above_the_mark_until_the_device_steps_over_it() {
+async fn a_refused_write_is_never_confirmed_and_the_device_steps_over_it() {
     let node = Cluster::lone().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
-    let bad = Write { key: "bad".into(), action: Action::Add { payload: "{".into() } };
+    let bad = add_with("bad", "{");
     let frames = [Tablet::frame((1, 1), None, &[add("a"), bad, add("c")])];
     for _ in 0..2 {
         let reply = tablet.upload(&node, &[1], &frames).await;
-        assert_eq!((reply.marks[0], reply.refused.unwrap().position.seq), (1, 2));
+        assert_eq!((reply.marks[0], reply.refused.unwrap().write.seq), (1, 2));
     }
     tablet.upload(&node, &[], &[Tablet::frame((1, 3), Some((1, 1)), &[add("c")])]).await;
     assert_eq!(node.captured("north").await, ["t/a", "t/c"]);
@@ -118,10 +116,7 @@ async fn old_streams_keep_their_marks_while_the_state_stays_small() {
         (reply.marks, other.captured("north").await),
         (vec![1, 2, 0], vec!["t/more".into()])
     );
-    for (confirmed, lost) in [((1, 1), false), ((1, 2), true), ((201, 1), true)] {
-        let poll = Poll { confirmed: Some(Tablet::position(confirmed)), ..Poll::default() };
-        assert_eq!(tablet.poll(&other, &poll).await.unwrap().lost_writes, lost);
-    }
+    assert_eq!(tablet.upload(&other, &[1, 201], &[]).await.marks, [1, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -136,105 +131,4 @@ async fn a_device_writes_only_to_regions_that_are_or_were_its_first() {
         let tablet = Tablet { region: region.into(), ..tablet.clone() };
         assert_eq!(tablet.send(&node, body.clone()).await.status(), status, "{region}");
     }
-}
-
-fn head(stream: u8, generation: u64) -> UploadHead {
-    UploadHead {
-        nonce: [7; 8],
-        streams: vec![StreamId([stream; 12])],
-        generation: Some(generation),
-    }
-}
-
-/// The mark and the generation that an upload is answered with.
-async fn standing(tablet: &Tablet, node: &Member, body: &[&[u8]]) -> (u64, Option<u64>) {
-    let reply: UploadReply = open(tablet.send(node, body.concat()).await.body()).unwrap();
-    (reply.marks[0], reply.generation)
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_frames_of_a_lower_generation_are_logged_by_any_node_or_route() {
-    for shared_upload_bytes in [0, usize::MAX] {
-        let cluster = Cluster::new(Tuning { shared_upload_bytes, ..Tuning::tiny() });
-        let nodes = [cluster.start().await, cluster.start().await];
-        let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
-        for (seq, node) in (1..).zip(&nodes) {
-            let frame = Tablet::frame((1, seq), None, &[add(&seq.to_string())]);
-            let [old, new] = [seq - 1, seq].map(|generation| seal(&head(1, generation)));
-            for body in [&[&new[..]][..], &[&old], &[&old, &frame]] {
-                assert_eq!(standing(&tablet, node, body).await, (seq - 1, Some(seq)));
-            }
-            assert_eq!(standing(&tablet, node, &[&new, &frame]).await, (seq, Some(seq)));
-        }
-        // An earlier release names none. Its upload counts only after it has asked for the marks.
-        let late = Tablet::body(&[1], &[Tablet::frame((1, 3), None, &[add("3")])]);
-        assert_eq!(tablet.send(&nodes[0], late).await.status(), 409);
-        assert_eq!(tablet.upload(&nodes[0], &[1], &[]).await.marks, [2]);
-        tablet.capture(&nodes[0], 3).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_overtaken_add_joins_the_feed_once_and_changes_no_record() {
-    let node = Cluster::lone().await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    let (head, frame) =
-        (seal(&OvertakenHead(head(2, 0))), Tablet::frame((2, 1), None, &[add("a")]));
-    for _ in 0..2 {
-        assert_eq!(standing(&tablet, &node, &[&head, &frame]).await, (1, Some(0)));
-    }
-    assert_eq!(node.captured("north").await, ["t/a"]);
-    assert_eq!(node.region("north").await.1, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_inquiry_tells_the_adds_that_arrived_from_those_that_a_mark_has_passed() {
-    let node = Cluster::lone().await;
-    node.hold("north").await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    // Enough for the index of ids to have a segment.
-    for seq in [1, 3].into_iter().chain(6..70) {
-        tablet.capture(&node, seq).await;
-    }
-    node.upsert("north", &["t/4", "t/70"]).await;
-    let seqs = [1, 2, 3, 4, 5, 69, 70];
-    let head = UploadHead { streams: vec![StreamId([1; 12]); seqs.len()], ..head(1, 0) };
-    let inquiry = seal(&Inquiry {
-        head,
-        questions: Vec::new(),
-        adds: seqs
-            .map(|seq| (seq, seq.to_string(), Inquiry::hash(&vector("t/4"), r#"{"of":"t/4"}"#)))
-            .into(),
-    });
-    let reply: UploadReply = open(tablet.send(&node, inquiry).await.body()).unwrap();
-    let (known, unknown) = (Inquiry::KNOWN, Inquiry::UNKNOWN);
-    assert_eq!(reply.marks, [known, unknown, known, known, unknown, known, Inquiry::TOUCHED]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_delete_makes_no_deleted_region_exist_again_in_format_3() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = crate::upgrade::start_old_node(&cluster, 3, seconds(1)).await;
-    let node = cluster.start_idle().await;
-    old.abort();
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    tablet.capture(&node, 1).await;
-    node.upsert("south", &["a"]).await;
-    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
-    node.ok("DELETE /v1/regions/north", json!(null)).await;
-    tablet.upload(&node, &[1], &[Tablet::frame((1, 2), None, &[delete("1")])]).await;
-    assert_eq!(node.ask("GET /v1/regions/north", json!(null)).await.0, 404, "it exists again");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_gaps_of_a_stream_cover_every_write_that_was_passed_however_many_there_are() {
-    let node = Cluster::lone().await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    for seq in 1..=100 {
-        tablet.capture(&node, 2 * seq).await;
-    }
-    let reply: UploadReply = open(tablet.send(&node, seal(&head(1, 1))).await.body()).unwrap();
-    let gaps = reply.briefing.unwrap().gaps.unwrap();
-    assert_eq!(gaps.len(), 64);
-    assert!((1..200).step_by(2).all(|seq| gaps.iter().any(|gap| gap.seqs.contains(&seq))));
 }

@@ -89,9 +89,8 @@ async fn the_fleet_page_shows_forty_thousand_tablets_in_a_browser_and_text_stays
         tokens = client.enroll(names.collect()).await.unwrap();
     }
     let health = Health { last_error: Some(MARKUP.into()), ..Default::default() };
-    let poll = seal(&Poll { health, ..Default::default() });
+    let poll = v2::seal(&Poll { health, ..Default::default() });
     let request = reqwest::Client::new().post(node.url.clone() + &routes::poll("north"));
-    let request = request.header(routes::FEATURES_HEADER, Features::ALL.to_string());
     request.bearer_auth(&tokens[7]).body(poll).send().await.unwrap().error_for_status().unwrap();
 
     let browse = async |key: &str, query: &str| fleet_page(&site, &node, key, query).await;

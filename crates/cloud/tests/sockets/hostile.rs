@@ -139,8 +139,7 @@ async fn replies_that_a_replaced_token_left_unread_dont_count_against_the_new_on
     let http = http.http2_initial_stream_window_size(0).build().unwrap();
     let poll = async |token: &str| {
         let poll = http.post(node.url.clone() + &routes::poll("north")).bearer_auth(token);
-        let poll = poll.header(routes::FEATURES_HEADER, Features::ALL.to_string());
-        poll.body(seal(&Poll::default())).send().await.unwrap()
+        poll.body(v2::seal(&Poll::default())).send().await.unwrap()
     };
     let (lost, mut unread) = (enroll().await, Vec::new());
     for _ in 0..33 {

@@ -85,7 +85,7 @@ async fn a_tablets_delete_is_published_though_two_blobs_that_stand_in_for_each_o
 async fn a_tablet_of_0_2_gets_no_step_without_its_receipts_whichever_blob_is_lost() {
     let sound = Cluster::new(Tuning::tiny());
     let node = sound.start().await;
-    let tablet = crate::rig::Tablet::enroll(&node, "old", "north").await;
+    let tablet = crate::rig::OldTablet::enroll(&node, "old", "north").await;
     node.ok("PUT /v1/regions/north", json!({"captures": "share"})).await;
     tablet.capture(&node, 1).await;
     node.upsert("north", &["a", "b", "c"]).await;
@@ -95,7 +95,7 @@ async fn a_tablet_of_0_2_gets_no_step_without_its_receipts_whichever_blob_is_los
         let (node, poll) = (without(&sound, [blob]).await.start().await, Default::default());
         _ = tablet.poll(&node, &poll).await;
         wait(10).await;
-        let renamed = crate::rig::Tablet::enroll(&node, "new", "north").await;
+        let renamed = crate::rig::OldTablet::enroll(&node, "new", "north").await;
         renamed.capture(&node, 1).await;
         _ = renamed.poll(&node, &poll).await;
         wait(10).await;

@@ -11,7 +11,7 @@ use cellsync_protocol::v2::{
 use cellsync_protocol::{Dtype, Next, PackedVectors, StreamId, routes};
 use serde_json::{Value, json};
 
-use crate::rig::{Member, Tablet, vector};
+use crate::rig::{Member, OldTablet, vector};
 
 pub fn stream(number: u16) -> StreamId {
     let mut id = [0; 12];
@@ -90,17 +90,17 @@ pub async fn payload(node: &Member, region: &str, id: &str) -> Value {
 #[derive(Clone)]
 pub struct Device {
     /// The same device as it would speak in format 1.
-    pub old: Tablet,
+    pub old: OldTablet,
 }
 
 impl Device {
     pub async fn enroll(node: &Member, region: &str) -> Device {
-        Device { old: Tablet::enroll(node, "t", region).await }
+        Device { old: OldTablet::enroll(node, "t", region).await }
     }
 
     /// The same device, sending to another region.
     pub fn at(&self, region: &str) -> Device {
-        Device { old: Tablet { region: region.into(), ..self.old.clone() } }
+        Device { old: OldTablet { region: region.into(), ..self.old.clone() } }
     }
 
     /// Makes `region` exist, and moves the device there.
@@ -111,7 +111,8 @@ impl Device {
     }
 
     pub async fn send(&self, node: &Member, body: impl Into<Body>) -> Response<Bytes> {
-        self.old.send(node, body).await
+        let line = format!("POST {}", routes::upload(&self.old.region));
+        node.with_key(&self.old.token).send_bytes(&line, body).await
     }
 
     /// Makes an upload, which must succeed.

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::device::*;
 use super::{NORTH, numbered};
-use crate::rig::{Cluster, Tablet};
+use crate::rig::{Cluster, OldTablet};
 
 #[tokio::test(start_paused = true)]
 async fn a_time_beyond_any_calendar_is_taken_only_a_step_above_the_devices_highest() {
@@ -106,8 +106,8 @@ async fn an_upload_that_makes_no_sense_is_refused_and_changes_nothing() {
         body(&plain(), &[home((1, 1), &[])]),
         body(&plain(), &[numbered(1, 1..=65)]),
         body(&plain(), &[everywhere((1, 1), &[add("a", 1)])]),
-        body(&plain(), &[Tablet::frame((1, 1), None, &[crate::rig::add("a")])]),
-        Tablet::body(&[], &[sound]),
+        body(&plain(), &[OldTablet::frame((1, 1), None, &[crate::rig::add("a")])]),
+        OldTablet::body(&[], &[sound]),
     ];
     for (at, body) in bodies.into_iter().enumerate() {
         assert_eq!(device.send(&node, body).await.status(), 400, "body {at}");

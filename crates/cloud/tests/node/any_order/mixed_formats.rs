@@ -7,10 +7,10 @@ use serde_json::{Value, json};
 
 use super::device::*;
 use super::inline_and_by_reference;
-use crate::rig::{self, Cluster, Member, Tablet, seconds, wait};
+use crate::rig::{self, Cluster, Member, OldTablet, seconds, wait};
 use crate::upgrade::start_old_node;
 
-/// The stream that [`Tablet`] calls 0, and [`Device`] too.
+/// The stream that [`OldTablet`] calls 0, and [`Device`] too.
 const OLD_STREAM: StreamId = StreamId([0; 12]);
 
 /// Sends frames of format 1 in a `generation`, and returns the old stream's mark and the device's generation.
@@ -23,13 +23,13 @@ async fn send_old(
     let head =
         v1::UploadHead { nonce: [0; 8], streams: vec![OLD_STREAM], generation: Some(generation) };
     let answer =
-        device.send(node, [cellsync_protocol::seal(&head), frames.concat()].concat()).await;
+        device.old.send(node, [cellsync_protocol::seal(&head), frames.concat()].concat()).await;
     let reply: v1::UploadReply = cellsync_protocol::open(answer.body()).unwrap();
     (reply.marks[0], reply.generation.unwrap())
 }
 
 fn old_add(seq: u64, key: &str) -> Vec<u8> {
-    Tablet::frame((0, seq), None, &[rig::add(key)])
+    OldTablet::frame((0, seq), None, &[rig::add(key)])
 }
 
 #[tokio::test(start_paused = true)]
@@ -41,7 +41,7 @@ async fn format_2_waits_for_the_last_old_node_and_then_goes_on_from_the_old_mark
     let device = Device::enroll(&node, "north").await;
     device.old.upload(&node, &[], &[old_add(1, "a"), old_add(2, "b")]).await;
     for stream in 1..=5 {
-        let frame = Tablet::frame((stream, 1), None, &[rig::delete("x")]);
+        let frame = OldTablet::frame((stream, 1), None, &[rig::delete("x")]);
         device.old.upload(&node, &[], &[frame]).await;
     }
     let question = Question { stream: OLD_STREAM, home: Some("north".into()) };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Action, Poll, Write};
+use cellsync_protocol::v2::{Poll, Write};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -63,9 +63,7 @@ async fn make(call: &str, node: &Member, tablet: &Tablet) -> u16 {
         "rollback" => ask("regions/north/rollback", json!({"version": 1})).await,
         "retrain" => ask("retrain", json!({})).await,
         "upload" => upload(vec![delete("1")]).await,
-        "long upload" => {
-            upload(vec![Write { key: "2".into(), action: Action::Add { payload } }; 60]).await
-        }
+        "long upload" => upload(vec![add_with("2", &payload); 60]).await,
         _ => tablet.poll(node, &Poll::default()).await.map_or_else(|status| status, |_| 200),
     }
 }

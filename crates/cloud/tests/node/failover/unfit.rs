@@ -8,7 +8,6 @@ use std::time::Duration;
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::WRITER_HEADER;
-use cellsync_protocol::v1::{Action, Write};
 use futures::future::join_all;
 use futures::stream;
 use rand::{RngExt, SeedableRng};
@@ -108,8 +107,7 @@ async fn a_writer_whose_long_writes_hang_loses_its_regions_and_its_devices() {
     wait(120).await;
     assert_eq!(health(writer).await, 503);
     let payload = json!("p".repeat(400)).to_string();
-    let long_add =
-        |n: u32| Write { key: n.to_string(), action: Action::Add { payload: payload.clone() } };
+    let long_add = |n: u32| add_with(&n.to_string(), &payload);
     let writes = Vec::from_iter((0..60).map(long_add));
     let frames = [Tablet::frame((1, 1), None, &writes)];
     assert_eq!(within(2, tablet.upload(writer, &[1], &frames)).await.marks, [60]);

@@ -2,7 +2,7 @@
 
 use axum::body::{Body, HttpBody};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Action, Features, Frame, Poll, Write};
+use cellsync_protocol::v2::{self, Frame, Poll};
 use cellsync_protocol::{Dtype, PackedVectors, Pick, Resource, routes, seal};
 use futures::future::join_all;
 use futures::stream;
@@ -66,7 +66,6 @@ async fn a_reply_that_is_not_read_holds_up_no_shared_read_of_the_store() {
     let (tablet, mut poll) = (Tablet::enroll(&node, "t", "north").await, Poll::default());
     step(&tablet, &node, &mut poll).await;
     let begin = async |request: axum::http::request::Builder, body: Vec<u8>| {
-        let request = request.header(routes::FEATURES_HEADER, Features::ALL.to_string());
         let reply =
             node.node.router().oneshot(request.body(Body::from(body)).unwrap()).await.unwrap();
         assert!(reply.body().size_hint().exact().is_none(), "it is answered already");
@@ -75,7 +74,7 @@ async fn a_reply_that_is_not_read_holds_up_no_shared_read_of_the_store() {
     let device = node.with_key(&tablet.token);
     let held = device.request(&format!("POST {}", routes::poll("north")));
     let held = held.header(routes::HOLD_HEADER, 900);
-    let mut unread = begin(held, seal(&poll)).await.into_body().into_data_stream();
+    let mut unread = begin(held, v2::seal(&poll)).await.into_body().into_data_stream();
 
     // It is read until the hold is over and the poll is reading the control log, and no further.
     *node.link.read_delay.lock() = seconds(1) / 4;
@@ -100,8 +99,8 @@ async fn an_upload_counts_at_the_size_that_it_unpacks_to() {
     // Each unpacks to a megabyte.
     let vectors = PackedVectors::pack(&vec![1.0; 64 * DIM], Dtype::F32);
     let frame = |at: u64| {
-        let (first, writes) = (Tablet::position((1, 64 * at + 1)), vec![add("k"); 64]);
-        seal(&Frame { first, after: None, writes, vectors: vectors.clone() })
+        let frame = Tablet::unsealed_frame((1, 64 * at + 1), &vec![add("k"); 64]);
+        v2::seal(&Frame { vectors: vectors.clone(), ..frame })
     };
     let frames = Vec::from_iter((0..100).map(frame));
     let reply = tablet.upload(&node, &[1], &frames).await;
@@ -115,7 +114,7 @@ async fn a_payload_with_any_key_can_be_read_back_and_promoted() {
     let payload = r#"{"form":{"$serde_json::private::RawValue":"1"},"kind":"photo"}"#;
     let node = Cluster::lone().await;
     node.hold("north").await;
-    let odd = Write { key: "odd".into(), action: Action::Add { payload: payload.into() } };
+    let odd = add_with("odd", payload);
     let tablet = Tablet::enroll(&node, "t", "north").await;
     tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[odd])]).await;
     let has_it = async |path: &str| {
@@ -203,11 +202,10 @@ async fn a_token_that_invents_streams_is_slowed_down_and_loses_no_mark() {
     let (faulty, healthy) =
         (Tablet::enroll(&node, "a", "north").await, Tablet::enroll(&node, "b", "north").await);
     node.hold("north").await;
-    let vectors = PackedVectors::pack(&vector("k"), Dtype::F32);
     let frame = |number: u32| {
-        let mut first = Tablet::position((0, 1));
-        first.stream.0[..4].copy_from_slice(&number.to_le_bytes());
-        seal(&Frame { first, after: None, writes: vec![add("k")], vectors: vectors.clone() })
+        let mut frame = Tablet::unsealed_frame((0, 1), &[add("k")]);
+        frame.first.stream.0[..4].copy_from_slice(&number.to_le_bytes());
+        v2::seal(&frame)
     };
     let invent = async |batch: u32| {
         sleep(seconds(1) / 4).await;

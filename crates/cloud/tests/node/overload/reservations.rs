@@ -1,8 +1,7 @@
 //! What requests hold beyond their bodies and replies, and what one token leaves to the next.
 
 use cellsync_cloud::{ImportPart, Tuning};
-use cellsync_protocol::v1::Frame;
-use cellsync_protocol::{Dtype, MemberSet, PackedVectors, Resource, routes, seal};
+use cellsync_protocol::{MemberSet, Resource, routes, seal, v2};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
@@ -150,11 +149,10 @@ async fn a_new_token_waits_for_none_of_the_streams_that_the_last_has_invented() 
     let node = Cluster::new(Tuning::default()).start_idle().await;
     let stolen = Tablet::enroll(&node, "t", "north").await;
     node.hold("north").await;
-    let vectors = PackedVectors::pack(&vector("k"), Dtype::F32);
     let frame = |number: u32| {
-        let mut first = Tablet::position((0, 1));
-        first.stream.0[..4].copy_from_slice(&number.to_le_bytes());
-        seal(&Frame { first, after: None, writes: vec![add("k")], vectors: vectors.clone() })
+        let mut frame = Tablet::unsealed_frame((0, 1), &[add("k")]);
+        frame.first.stream.0[..4].copy_from_slice(&number.to_le_bytes());
+        v2::seal(&frame)
     };
     let start = async |tablet: &Tablet, streams: std::ops::Range<u32>| {
         sleep(seconds(1) / 4).await;

@@ -13,7 +13,7 @@ const KEPT: u64 = 5;
 /// Adds the `seq`th record and capture, and deletes an older record.
 pub async fn write(node: &Member, tablet: &Tablet, seq: u64) {
     let payload = json!("long enough for an object of uploads ".repeat(20) + &seq.to_string());
-    let long = Write { action: Action::Add { payload: payload.to_string() }, ..add("capture") };
+    let long = add_with("capture", &payload.to_string());
     let stream = 1 + (seq / 4) as u8;
     tablet.upload(node, &[], &[Tablet::frame((stream, seq), None, &[long])]).await;
     if seq.is_multiple_of(7) {

@@ -79,11 +79,11 @@ impl History {
                 if self.is_early {
                     self.upload(delete(&key), Op::TabletDelete(id.clone())).await;
                 }
-                let action = Action::Add { payload: self.now.to_string() };
+                let capture = add_with(&key, &self.now.to_string());
                 match (kind, state.mode) {
                     (0..4, _) => self.upload(delete(&key), Op::TabletDelete(id)).await,
-                    (_, "share") => self.upload(Write { key, action }, Op::Capture(id)).await,
-                    _ => self.upload(Write { key, action }, Op::Hold(id)).await,
+                    (_, "share") => self.upload(capture, Op::Capture(id)).await,
+                    _ => self.upload(capture, Op::Hold(id)).await,
                 }
             }
             16..24 => {
@@ -140,8 +140,8 @@ impl History {
 
     async fn upload(&mut self, write: Write, op: Op) {
         let seq = self.frames.len() as u64 + 1;
-        let after = (seq > 1 && !self.is_early).then(|| (1, seq - 1));
-        let frame = Tablet::frame((1 + u8::from(self.is_early), seq), after, &[write]);
+        let first = (1 + u8::from(self.is_early), seq);
+        let frame = self.tablet.new_frame(&self.node, first, &[write]).await;
         self.tablet.upload(&self.node, &[], std::slice::from_ref(&frame)).await;
         self.frames.insert(self.now, frame);
         self.note(op);

@@ -95,7 +95,7 @@ async fn a_lost_shared_capture_ends_no_newer_held_one_with_its_key() {
     // The tablet has been imaged again, so it doesn't know that it has used the key.
     let restored = backup.start_idle().await;
     restored.hold("north").await;
-    let newer = Write { action: Action::Add { payload: "\"newer\"".into() }, ..add("1") };
+    let newer = add_with("1", "\"newer\"");
     tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[newer])]).await;
     restore(&restored, &lost, false).await.unwrap();
     let restored_again = spare.start_idle().await;
@@ -338,6 +338,7 @@ async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn without_the_lost_store_a_delete_holds_when_an_old_tablet_sends_its_capture_again() {
     let (lost, node, tablet) = cloud().await;
+    let tablet = OldTablet::from(tablet);
     let backup = lost.backup();
     tablet.capture(&node, 1).await;
     let restored = backup.start_idle().await;

@@ -176,10 +176,9 @@ async fn a_record_that_either_store_had_deleted_is_not_back_from_under_a_wrongly
     }
 }
 
-async fn all_receipts(tablet: &Tablet, node: &Member) -> Vec<Receipt> {
+async fn all_receipts(tablet: &OldTablet, node: &Member) -> Vec<Receipt> {
     let all = seal(&Resource::Receipts { after: 0, through: node.region("north").await.0 });
-    let fetch = format!("POST {}", routes::fetch("north", 0));
-    let answer = node.with_key(&tablet.token).send_bytes(&fetch, all).await;
+    let answer = tablet.post(node, &routes::fetch("north", 0), all).await;
     open::<Receipts>(answer.body()).unwrap().0
 }
 
@@ -188,6 +187,7 @@ async fn all_receipts(tablet: &Tablet, node: &Member) -> Vec<Receipt> {
 async fn an_old_tablet_hears_of_a_lost_deletion_of_its_region_before_its_later_captures() {
     for has_later_capture in [false, true] {
         let (lost, node, tablet) = cloud("hold").await;
+        let tablet = OldTablet::from(tablet);
         node.upsert("south", &["a"]).await;
         tablet.capture(&node, 1).await;
         let cursor = node.get("/v1/regions/north/captures").await["next"].take();
@@ -251,12 +251,13 @@ async fn a_snapshot_that_was_written_to_refuses_a_cursor_past_an_undone_promotio
 #[tokio::test(start_paused = true)]
 async fn an_old_tablets_receipts_call_a_capture_held_once_a_restore_has_held_it_again() {
     let (lost, node, tablet) = cloud("share").await;
+    let tablet = OldTablet::from(tablet);
     let snapshot = lost.backup().start_idle().await;
     for (seq, mode) in (1..).zip(["share", "hold", "hold", "share", "hold"]) {
         node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
         tablet.capture(&node, seq).await;
     }
-    let frame = Tablet::frame((1, 1), None, &["1", "2", "3", "4"].map(add));
+    let frame = OldTablet::frame((1, 1), None, &["1", "2", "3", "4"].map(add));
     tablet.upload(&snapshot, &[], &[frame]).await;
     snapshot.region("north").await;
     tablet.capture(&snapshot, 5).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use cellsync_host::Clock;
 use tokio::time::Instant;
 
-const START_OF_2030_MS: u64 = 1_893_456_000_000;
+pub(super) const START_OF_2030_MS: u64 = 1_893_456_000_000;
 pub(super) const DAY_MS: i64 = 24 * 3_600_000;
 
 /// One machine's. It agrees with the others' until it is set wrongly.

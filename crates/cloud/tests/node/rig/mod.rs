@@ -1,6 +1,7 @@
 //! A cluster in memory, and ways to talk to it.
 
 mod calendar;
+mod old_tablet;
 mod store;
 mod tablet;
 
@@ -15,16 +16,15 @@ use bytes::Bytes;
 pub use calendar::Calendar;
 use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
 use cellsync_host::{Disk, Host, MemoryDisk};
-use cellsync_protocol::routes::FEATURES_HEADER;
-use cellsync_protocol::v1::Features;
 use cellsync_protocol::{Deferred, open};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+pub use old_tablet::OldTablet;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 pub use store::{Dates, Link, Mishap, Tail};
-pub use tablet::{Tablet, add, delete, vector};
+pub use tablet::{Confirmation, Tablet, add, add_with, delete, vector};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tower::ServiceExt;
@@ -284,11 +284,7 @@ impl Member {
     pub fn request(&self, line: &str) -> request::Builder {
         let (method, path) = line.split_once(' ').unwrap();
         let key = format!("Bearer {}", self.key);
-        let request = Request::builder().method(method).uri(path).header("authorization", key);
-        match path.starts_with("/sync/v1/") {
-            true => request.header(FEATURES_HEADER, Features::ALL.to_string()),
-            false => request,
-        }
+        Request::builder().method(method).uri(path).header("authorization", key)
     }
 
     pub async fn send(&self, request: Request<Body>) -> Response<Bytes> {
@@ -298,15 +294,7 @@ impl Member {
 
     /// The answer as a client sees it, which has unwrapped a deferred one.
     pub async fn send_bytes(&self, line: &str, body: impl Into<Body>) -> Response<Bytes> {
-        let answer = self.send(self.request(line).body(body.into()).unwrap()).await;
-        if !answer.headers().contains_key(Deferred::HEADER) {
-            return answer;
-        }
-        let zeros = answer.body().iter().take_while(|&&byte| byte == 0).count();
-        let Deferred { status, headers, body } = open(&answer.body()[zeros..]).unwrap();
-        let answer = Response::builder().status(status);
-        let answer = headers.into_iter().fold(answer, |all, (name, value)| all.header(name, value));
-        answer.body(body.into()).unwrap()
+        undeferred(self.send(self.request(line).body(body.into()).unwrap()).await)
     }
 
     /// The status and body of the answer.
@@ -366,6 +354,17 @@ impl Member {
         let mut lines = str::from_utf8(&page).unwrap().lines();
         lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0)
     }
+}
+
+fn undeferred(answer: Response<Bytes>) -> Response<Bytes> {
+    if !answer.headers().contains_key(Deferred::HEADER) {
+        return answer;
+    }
+    let zeros = answer.body().iter().take_while(|&&byte| byte == 0).count();
+    let Deferred { status, headers, body } = open(&answer.body()[zeros..]).unwrap();
+    let answer = Response::builder().status(status);
+    let answer = headers.into_iter().fold(answer, |all, (name, value)| all.header(name, value));
+    answer.body(body.into()).unwrap()
 }
 
 pub fn upserts(ids: &[&str]) -> Value {

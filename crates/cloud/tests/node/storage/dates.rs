@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_protocol::v1::{Health, Poll};
-use cellsync_protocol::{Digest, Token};
+use cellsync_protocol::v2::{Health, Poll};
+use cellsync_protocol::{Digest, Token, v1};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
@@ -52,8 +52,16 @@ async fn a_report_that_an_earlier_release_dated_in_the_future_hides_no_later_one
     node.upsert("north", &["a"]).await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let in_a_year = START_OF_2030_MS + (365 * DAY).as_millis() as u64;
-    let reports =
-        BTreeMap::from([(("t", "north"), (in_a_year, Some(1u64), true, false, health(1)))]);
+    let reports = BTreeMap::from([(
+        ("t", "north"),
+        (
+            in_a_year,
+            Some(1u64),
+            true,
+            false,
+            v1::Health { pending: 1, free_bytes: 1 << 30, ..Default::default() },
+        ),
+    )]);
     let name = format!("health/{}", Digest::default());
     let object = sealed(1, &postcard::to_stdvec(&reports).unwrap());
     cluster.objects.put(&name.clone().into(), object.into()).await.unwrap();
@@ -91,7 +99,7 @@ async fn the_date_on_an_old_nodes_heartbeat_ages_nothing() {
     start_old_node(&cluster, 3, seconds(3600)).await.abort();
     dates.note_written("nodes/old-3");
     let node = cluster.start_idle().await;
-    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    OldTablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     cluster.kill(&node);
     cluster.objects.delete(&"clock".into()).await.unwrap();
     tokio::time::sleep(40 * DAY).await;
@@ -120,7 +128,7 @@ async fn a_restart_after_an_upgrade_under_a_calendar_that_was_behind_ages_nothin
     }
 
     let slow = cluster.start_misdated(-40).await;
-    Tablet::enroll(&slow, "t", "south").await.capture(&slow, 1).await;
+    OldTablet::enroll(&slow, "t", "south").await.capture(&slow, 1).await;
     cluster.kill(&slow);
     let node = cluster.start().await;
     tokio::time::sleep(DAY).await;
@@ -157,7 +165,7 @@ async fn an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_n
     let cluster = cluster();
     start_old_node(&cluster, 3, seconds(3600)).await.abort();
     let node = cluster.start_idle().await;
-    Tablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
+    OldTablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
     node.calendar.set_error_days(40);
     node.upsert("north", &["by the old node"]).await;
     cluster.kill(&node);

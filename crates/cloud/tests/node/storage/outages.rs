@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cellsync_protocol::v1::{Action, Write};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -132,8 +131,7 @@ async fn a_deleted_capture_is_erased_in_time_at_whichever_step_an_outage_begins(
         let cluster = on_a_bucket().0;
         let node = cluster.start().await;
         let tablet = Tablet::enroll(&node, "t", "north").await;
-        let capture =
-            Write { action: Action::Add { payload: "\"secret one\"".into() }, ..add("1") };
+        let capture = add_with("1", "\"secret one\"");
         tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[capture])]).await;
         tablet.capture(&node, 2).await;
         node.region("north").await;

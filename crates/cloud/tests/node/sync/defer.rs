@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Features, Poll, UploadReply};
-use cellsync_protocol::{Deferred, open, routes, seal};
+use cellsync_protocol::v2::{Poll, seal};
+use cellsync_protocol::{Deferred, open, routes};
 
 use crate::rig::*;
 
@@ -28,19 +28,14 @@ async fn only_a_slow_reply_is_deferred() {
         let answer = post(&node, &tablet, &routes::upload("north"), body).await;
         assert_eq!(answer.headers().contains_key(Deferred::HEADER), zeros > 0);
         assert_eq!(answer.body()[..zeros], vec![0; zeros]);
-        let named = Features::ALL.to_string();
         let message = if zeros > 0 {
-            let Deferred { status, headers, body } = open(&answer.body()[zeros..]).unwrap();
-            assert!(
-                status == 200 && headers.contains(&(routes::FEATURES_HEADER.into(), named.into()))
-            );
+            let Deferred { status, body, .. } = open(&answer.body()[zeros..]).unwrap();
+            assert_eq!(status, 200);
             body
         } else {
-            // Without them, a tablet of 0.2.0 would stop holding its polls.
-            assert_eq!(answer.headers()[routes::FEATURES_HEADER], named);
             answer.body().to_vec()
         };
-        assert_eq!(open::<UploadReply>(&message).unwrap().marks, [seq]);
+        assert_eq!(Confirmation::open(&message).marks, [seq]);
     }
 }
 

@@ -4,8 +4,8 @@ use axum::body::Body;
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Features, Poll, PollReply};
-use cellsync_protocol::{Next, open, routes, seal};
+use cellsync_protocol::v2::{Poll, PollReply, open, seal};
+use cellsync_protocol::{Next, routes};
 use serde_json::json;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -33,7 +33,6 @@ impl Idle {
         let device = node.with_key(&self.tablet.token);
         let request = device
             .request(&format!("POST {}", routes::poll("north")))
-            .header(routes::FEATURES_HEADER, Features::ALL.to_string())
             .header(routes::HOLD_HEADER, seconds)
             .header(routes::SETTINGS_HEADER, &self.settings);
         let request = request.body(Body::from(seal(&self.poll))).unwrap();

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cellsync_cloud::{ImportPart, Tuning};
-use cellsync_protocol::v1::{Poll, PollReply};
-use cellsync_protocol::{Next, open, routes, seal};
+use cellsync_protocol::v2::{Poll, PollReply, open, seal};
+use cellsync_protocol::{Next, routes};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::timeout;

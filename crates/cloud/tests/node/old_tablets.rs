@@ -174,3 +174,22 @@ async fn a_poll_in_format_1_gets_the_order_to_wipe() {
     let answer = tablet.post(&node, &routes::poll("north"), poll).await;
     assert_eq!(open::<WipeOrder>(answer.body()).unwrap().nonce, [3; 8]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reassigned_tablet_of_0_2_reads_its_old_region_no_longer() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = OldTablet::enroll(&node, "t", "north").await;
+    sync(&tablet, &node, &mut Poll::default(), &mut Vec::new()).await;
+    let (device, fetch) =
+        (node.with_key(&tablet.token), format!("POST {}", routes::fetch("north", 0)));
+    let table = seal(&Resource::Table { version: 1 });
+    assert_eq!(device.send_bytes(&fetch, table.clone()).await.status(), 200);
+
+    node.hold("south").await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    let reply = tablet.poll(&node, &Poll::default()).await.unwrap();
+    assert_eq!((reply.next, reply.assigned), (Next::Unassigned, vec!["south".into()]));
+    assert_eq!(device.send_bytes(&fetch, table).await.status(), 403);
+    assert_eq!(device.send_bytes("GET /v1/regions/south", ()).await.status(), 401);
+}

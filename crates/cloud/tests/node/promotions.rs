@@ -38,7 +38,7 @@ async fn gets(node: &Member) -> f64 {
 #[tokio::test(start_paused = true)]
 async fn a_promotion_takes_just_the_captures_whose_add_is_their_last_write() {
     // Frames of one write go into a slot's body, and those of several into a shared object.
-    let cluster = Cluster::new(Tuning { shared_upload_bytes: 200, ..Tuning::default() });
+    let cluster = Cluster::new(Tuning { shared_upload_bytes: 120, ..Tuning::default() });
     let (node, mut random) = (cluster.start_idle().await, ChaCha8Rng::seed_from_u64(1));
     node.hold("north").await;
     let tablet = Tablet::enroll(&node, "t", "north").await;

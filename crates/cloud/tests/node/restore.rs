@@ -15,6 +15,7 @@ mod late_writes;
 mod lost_time;
 mod model;
 mod notes;
+mod old_tablets;
 mod parting;
 mod random;
 mod revivals;

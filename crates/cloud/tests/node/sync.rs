@@ -154,6 +154,10 @@ async fn a_token_reads_only_its_own_regions() {
 
     node.hold("south").await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+    // It has the old region until it holds the new one.
+    let (moved, mut poll) = (Tablet { region: "south".into(), ..tablet.clone() }, Poll::default());
+    step(&moved, &node, &mut poll).await;
+    moved.poll(&node, &poll).await.unwrap();
     let reply = tablet.poll(&node, &Poll::default()).await.unwrap();
     assert_eq!((reply.next, reply.standing.regions), (Next::Unassigned, vec!["south".into()]));
     assert_eq!(device.send_bytes(&fetch, table).await.status(), 403);

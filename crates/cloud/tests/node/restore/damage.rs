@@ -3,7 +3,7 @@
 use super::*;
 
 /// Spoils or removes the slot of `log` that has `later` others after it.
-async fn damage(cluster: &Cluster, log: &str, later: usize, removes: bool) {
+pub async fn damage(cluster: &Cluster, log: &str, later: usize, removes: bool) {
     let slots = cluster.stored(&format!("{log}/slots")).await;
     let (name, bytes) = slots.into_iter().nth_back(later).unwrap();
     let mut bytes = bytes.to_vec();
@@ -195,9 +195,10 @@ async fn a_tablet_sends_again_the_capture_of_a_damaged_slot_though_later_ones_ca
 
     restore_accepting(&restored, &lost, "the writes to north").await;
     assert_eq!(present(&restored, "t%2F1").await, "");
-    assert_eq!(tablet.upload(&restored, &[1], &[]).await.marks, [1]);
+    let logged = tablet.upload(&restored, &[1], &[]).await.logged;
+    assert_eq!(Vec::from_iter(logged[0].ranges()), [1..2, 3..5]);
     tablet.upload(&restored, &[], &frames).await;
-    assert_eq!(restored.captured("north").await, ["t/1", "t/2", "t/4"]);
+    assert_eq!(restored.captured("north").await, ["t/1", "t/4", "t/2"]);
 }
 
 #[tokio::test(start_paused = true)]

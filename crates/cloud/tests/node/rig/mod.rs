@@ -343,6 +343,22 @@ impl Member {
         self.ok("POST /v1/regions/north/promote", json!({"ids": ids, "cursor": end})).await
     }
 
+    /// Promotes `ids` after each capture in the feed of `north`, and returns those that this has shared.
+    /// That also reaches a live capture which an older one of its id follows.
+    pub async fn promote_at_every_cursor(&self, ids: impl serde::Serialize) -> Vec<Value> {
+        let (mut after, mut promoted) = (String::new(), Vec::new());
+        loop {
+            let page = self.get(&format!("/v1/regions/north/captures?limit=1&after={after}")).await;
+            if page["captures"] == json!([]) {
+                return promoted;
+            }
+            after = page["next"].as_str().unwrap().into();
+            let promotion = json!({"ids": ids, "cursor": after});
+            let mut answer = self.ok("POST /v1/regions/north/promote", promotion).await;
+            promoted.append(answer["promoted"].as_array_mut().unwrap());
+        }
+    }
+
     /// The folders of the node's search replicas.
     pub fn search_replicas(&self) -> Vec<String> {
         self.disk.list("/cache/regions/search".as_ref()).unwrap()

@@ -136,9 +136,12 @@ async fn new_settings_end_a_hold_and_keep_the_next_from_beginning() {
         let (began, held) = (Instant::now(), idle.hold(&node, 19));
         wait(1).await;
         node.ok(line, body).await;
-        let replies =
+        let mut replies =
             [held.await, idle.hold(&node, 19).await].map(|a| message(&a.unwrap()).unwrap());
-        assert!(began.elapsed() < seconds(3) && replies[0] == replies[1]);
+        assert!(began.elapsed() < seconds(3));
+        // The first logs the tablet's arrival, so the second witnesses a later end of the control log.
+        replies.iter_mut().for_each(|reply| reply.standing.witnesses.clear());
+        assert_eq!(replies[0], replies[1]);
         assert_ne!(std::mem::replace(&mut idle.settings, replies[0].settings_tag()), idle.settings);
     }
 }

@@ -40,5 +40,5 @@ Tests of forerunners and of `lost_writes` were rewritten beforehand, since forma
 ## Where the rig still differs from a tablet
 
 - It sends deletes in the stream of its adds, for one region. A tablet has a stream of deletes for every write region, which `any_order` covers.
-- It sends no `time_floor`, `resent`, dates or witnesses. `any_order/restores.rs`, `gone_back.rs` and the simulator cover those between them.
+- It sends no `time_floor`, `resent`, dates or witnesses. `gone_back.rs` and `any_order` send witnesses, but only tests with real tablets send `time_floor` and `resent`.
 - `Tablet::frame` keeps its argument `after`, which now only checks the order of the times.

@@ -10,4 +10,3 @@
 No other change was tried. A cure needs a cursor for each capture from the command. Over HTTP, `limit=1` gives one.
 
 **Test.** `tests/faults/clients/commands_cannot_promote_a_capture_that_a_late_one_follows.py` is expected to fail.
-So is `the_feeds_last_cursor_promotes_a_held_capture_that_a_restore_has_put_an_older_one_behind`, where `restore --lost-store` brings the older capture.

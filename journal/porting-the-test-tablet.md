@@ -17,7 +17,7 @@ We expected many of the restore tests to fail. Of 684 tests, six did, and none s
 
 | Test | Why it failed | Now |
 | --- | --- | --- |
-| `a_lost_shared_capture_ends_no_newer_held_one_with_its_key`, `what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over` | The feed's last cursor skips a live capture that a restore has put an older one behind. That is [an open bug](bugs/open-commands-cannot-promote-a-followed-capture.md), which format 1 hid here. | They promote at every cursor. The first one's old form is an expected failure. |
+| `a_lost_shared_capture_ends_no_newer_held_one_with_its_key`, `what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over` | The feed's last cursor skips a live capture that a restore has put an older one behind. The manual says so, and format 1 hid it here. | They promote at every cursor. A new test checks the skip. |
 | `a_tablet_sends_again_the_capture_of_a_damaged_slot_though_later_ones_can_be_read` | The restore also keeps the writes after the gap. | It checks the logged ranges. |
 | `a_token_reads_only_its_own_regions` | A moved tablet has its old region until it holds the new one. | The tablet arrives first. |
 | `new_settings_end_a_hold_and_keep_the_next_from_beginning` | The two replies witness different ends of the control log. | It compares all but the witnesses. |

@@ -4,8 +4,8 @@ use axum::body::Body;
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::v1::{Features, Poll, PollReply};
-use cellsync_protocol::{Next, open, routes, seal};
+use cellsync_protocol::v2::{Poll, PollReply, open, seal};
+use cellsync_protocol::{Next, routes};
 use serde_json::json;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -33,7 +33,6 @@ impl Idle {
         let device = node.with_key(&self.tablet.token);
         let request = device
             .request(&format!("POST {}", routes::poll("north")))
-            .header(routes::FEATURES_HEADER, Features::ALL.to_string())
             .header(routes::HOLD_HEADER, seconds)
             .header(routes::SETTINGS_HEADER, &self.settings);
         let request = request.body(Body::from(seal(&self.poll))).unwrap();
@@ -137,9 +136,12 @@ async fn new_settings_end_a_hold_and_keep_the_next_from_beginning() {
         let (began, held) = (Instant::now(), idle.hold(&node, 19));
         wait(1).await;
         node.ok(line, body).await;
-        let replies =
+        let mut replies =
             [held.await, idle.hold(&node, 19).await].map(|a| message(&a.unwrap()).unwrap());
-        assert!(began.elapsed() < seconds(3) && replies[0] == replies[1]);
+        assert!(began.elapsed() < seconds(3));
+        // The first logs the tablet's arrival, so the second witnesses a later end of the control log.
+        replies.iter_mut().for_each(|reply| reply.standing.witnesses.clear());
+        assert_eq!(replies[0], replies[1]);
         assert_ne!(std::mem::replace(&mut idle.settings, replies[0].settings_tag()), idle.settings);
     }
 }

@@ -4,7 +4,7 @@
 
 **Cause.** [An attempt to carry repeats over](open-whole-restore-drops-a-repeat.md) looked for them in every slot.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt was undone. Replay now finds the repeats in the slots that it has just read.
 
 **Test.** `tests/faults/restore/restore_reads_lost_slots_one_by_one.py`, which is run by hand.
 

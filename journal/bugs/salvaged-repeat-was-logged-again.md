@@ -4,8 +4,8 @@
 
 **Cause.** [An attempt to carry repeats over](open-whole-restore-drops-a-repeat.md) gave them no origin, so they passed for the snapshot's own writes.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt was undone. A salvaged repeat now has its origin.
 
 **Test.** `tests/faults/office/salvaged_repeat_revives_a_deleted_record.py` and `salvaged_repeat_undoes_a_later_correction.py`.
 
-**Cost.** The bug that it had mended is open again.
+**Cost.** None.

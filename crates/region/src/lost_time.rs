@@ -2,13 +2,14 @@
 //!
 //! The slots stay byte for byte, so every backup of either store remains a prefix of the log. They
 //! are read without the back office's upserts, patches, imports and promotions, and without epochs.
+//! Only a [repeat](super::resends) stays, with its resend.
 //! A restore keeps the backup's publication, so nothing that is published has to be undone.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_store::Result;
-use cellsync_store::log::{ATTEMPTS, Body};
+use cellsync_store::log::{ATTEMPTS, Body, Slot};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub struct Rewind {
     /// As in [`LostTime`].
     #[serde(default)]
     first_unpromoted: Option<u64>,
+    /// As in [`LostTime`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keeps_repeats: bool,
 }
 
 /// Each stretch of a log between a backup and its restore, oldest first.
@@ -50,17 +54,30 @@ struct LostTime {
     /// The place in the feed of the first of the backup's captures that these slots promoted.
     #[serde(default)]
     first_unpromoted: Option<u64>,
+    /// Whether the repeats behind its resends count. Release 0.4.0 has published without them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keeps_repeats: bool,
 }
 
 impl LostTime {
     fn has_slots(&self) -> bool {
         *self.slots.end() > 0
     }
+
+    fn has_slot(&self, slot: u64) -> bool {
+        self.has_slots() && self.slots.contains(&slot)
+    }
 }
 
 impl LostTimes {
     pub fn has_slot(&self, slot: u64) -> bool {
-        self.0.iter().any(|lost| lost.has_slots() && lost.slots.contains(&slot))
+        self.0.iter().any(|lost| lost.has_slot(slot))
+    }
+
+    /// The versions in a `slot` that count whole. There is no list unless it is of a lost time.
+    pub(super) fn spared_versions(&self, slot: &Slot<Entry>) -> Option<Vec<u64>> {
+        let lost = self.0.iter().find(|lost| lost.has_slot(slot.number))?;
+        Some(if lost.keeps_repeats { slot.entry.repeats() } else { Vec::new() })
     }
 
     pub fn has_version(&self, version: u64) -> bool {
@@ -69,7 +86,12 @@ impl LostTimes {
 
     /// Adds versions that mean one thing here, and another in a lost history. Their slots still count.
     pub(super) fn add_reused(&mut self, versions: RangeInclusive<u64>) {
-        self.0.push(LostTime { slots: 0..=0, versions, first_unpromoted: None });
+        self.0.push(LostTime {
+            slots: 0..=0,
+            versions,
+            first_unpromoted: None,
+            keeps_repeats: false,
+        });
     }
 
     /// What tells a cursor into `slot`, which has `passed` some captures, from one that was given before
@@ -112,6 +134,7 @@ impl RegionState {
             slots: rewind.backup_slot + 1..=slot,
             versions: rewind.backup_version + 1..=self.version,
             first_unpromoted: rewind.first_unpromoted,
+            keeps_repeats: rewind.keeps_repeats,
         });
         (self.epoch, self.acknowledged) = (rewind.epoch, rewind.acknowledged);
         for (period, slots) in &rewind.upload_periods {
@@ -159,6 +182,7 @@ impl Region {
                 upload_periods: OrdMap::new(),
                 lost_times: None,
                 first_unpromoted: Some(place),
+                keeps_repeats: false,
             };
             let entry = Entry { ops: vec![Op::Rewind(rewind)], ..self.plan(&head, &[]).await.0 };
             if self.log.append(&head, entry, Body::default()).await?.is_some() {
@@ -187,6 +211,7 @@ impl Region {
             upload_periods: backup.state.upload_periods.clone(),
             lost_times: Some(backup.state.lost_times.clone()),
             first_unpromoted,
+            keeps_repeats: true,
         };
         let closing = Entry {
             ops: vec![Op::Rewind(rewind), jump_past(end.state.version)],

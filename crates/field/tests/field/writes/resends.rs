@@ -506,7 +506,6 @@ async fn patch_over_a_correction_of_0_3(was_sent: bool) -> BTreeSet<u64> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the patch is undone")]
 async fn a_whole_restore_carries_a_resend_over_with_the_backups_patch_that_followed_it() {
     for is_written in [false, true] {
         let mut site = Site::new("share").await;

@@ -3,16 +3,21 @@
 **Found by** an independent test of the fixes for [resends](../resends.md). Release 0.3.0 fails both cases too.
 
 A snapshot serves before `restore --accept-loss`, and takes deletes or upserts. The resends then undo them, and a tablet that had applied a delete returns the record again.
-The operator avoids both cases by repeating those writes after the restore, or by restoring a snapshot before it serves.
+The first case is fixed. The operator avoids the second by repeating those writes after the restore, or by restoring a snapshot before it serves.
 
 ## After a reboot, or on another machine
 
-**Cause.** The store's time counts no outage across a reboot, so it goes on from the snapshot's, and lags by the snapshot's whole age. `first_slot_after` takes a slot for the snapshot's own only if it is later than the lost store's last reply.
-From reading, a bucket would lag likewise if putting its objects back gives them new dates. That was not tried.
+**Cause.** The store's time counts no outage across a reboot, so it goes on from the snapshot's, and lags by the snapshot's whole age. `first_slot_after` took a slot for the snapshot's own only if it was later than the lost store's last reply.
 
-**What was weighed.** Nothing was built. Comparing the slot's calendar with that reply would, in any store whose time lags, put a delete from before the parting over a later correction. The tablet would have to keep the node's calendar too, and trust it.
+**Fix.** A starting node records each outage that its calendar shows and the store's time didn't count. If a tablet's last reply falls within one, the histories parted there.
 
-**Test,** expected to fail: `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py`.
+**What failed.** Dating the outage from the clock's mark broke three tests, as slots may be younger than the mark. It is dated from the newest slot.
+The outages were first kept in `unknown-time`, which a backup copies. A true outage shortly before an ordinary backup then put the backup's deletes over later captures.
+Comparing a slot's calendar with the reply would do the same in any store whose time lags.
+
+**Tests.** `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py` and `tests/faults/office/outage_before_a_backup_undoes_a_resent_capture.py`.
+
+**Cost.** Such a start reads each log's last slot, and each resend reads one more object. A snapshot [can still take a true outage for the parting](../resends.md#what-is-left).
 
 ## An unanswered add of an earlier open
 

@@ -261,7 +261,6 @@ impl Layout for RegionState {
             acknowledged: old.acknowledged,
             fences: Fences { generations: old.generations, gaps: old.gaps, ..Fences::default() },
             lost_times: Default::default(),
-            shared_until: 0,
             verdicts: Verdicts::default(),
         }
     }

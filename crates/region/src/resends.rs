@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_admin::{Action, CaptureMode};
+use cellsync_admin::Action;
 use cellsync_protocol::v2::{TIME_UNITS_PER_MS, Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId, capture_id, split_capture_id};
 use cellsync_store::log::{ATTEMPTS, Body, Slot};
@@ -28,7 +28,7 @@ use super::{
     Streams, Timestamps, Undone, Upload, Write,
 };
 
-/// For how long after a restore the cloud believes what it can't check about resends.
+/// For how long after a restore an upload in format 1 may count as resent.
 const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
 
 /// What is known of a restore that may have lost a device's writes.
@@ -36,8 +36,6 @@ const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
 pub struct Loss {
     /// None of them has a higher time.
     pub time: u64,
-    /// The least version since the last such restore. No device has a say in it.
-    pub restored_version: u64,
     /// Every version above this came after them.
     pub version: u64,
     /// So did every slot from after this time of the store, if the device has named one.
@@ -49,7 +47,7 @@ pub struct Loss {
 impl Loss {
     /// Whether its restore was under 30 days before this time of the store.
     pub fn is_recent(&self, now_ms: u64) -> bool {
-        Duration::from_millis(now_ms.saturating_sub(self.restored_version / TIME_UNITS_PER_MS))
+        Duration::from_millis(now_ms.saturating_sub(self.version / TIME_UNITS_PER_MS))
             < LONGEST_WAIT
     }
 }
@@ -132,14 +130,6 @@ impl DeviceWrite for Resend {
     }
 
     fn decide(&self, state: &RegionState, streams: Streams, body: &mut Body) -> Result<Option<Op>> {
-        // A device's word alone would let any token share in a region that holds.
-        let is_shared_again = self.upload().resent.as_ref().is_some_and(|told| told.were_shared)
-            && state.shared_until >= self.loss.restored_version
-            && self.loss.is_recent(self.replay.region.context.steady_unix_ms());
-        if is_shared_again {
-            let as_at_first = RegionState { mode: CaptureMode::Share, ..state.clone() };
-            return self.write.decide(&as_at_first, streams, body);
-        }
         self.write.decide(state, streams, body)
     }
 

@@ -62,9 +62,6 @@ pub struct RegionState {
     pub fences: Fences,
     #[serde(default)]
     pub lost_times: LostTimes,
-    /// The version at which it last went from sharing to holding, or 0. Release 0.3.0 drops it.
-    #[serde(default)]
-    pub(super) shared_until: u64,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -127,7 +124,6 @@ impl Default for RegionState {
             acknowledged: Cursor::default(),
             fences: Fences::default(),
             lost_times: LostTimes::default(),
-            shared_until: 0,
             verdicts: Verdicts::default(),
         }
     }
@@ -172,10 +168,6 @@ impl RegionState {
         let is_upkeep = matches!(op, Op::Generation { .. } | Op::Pad | Op::Fence { .. });
         let is_of_restore =
             matches!(op, Op::Restore { .. } | Op::Rewind(_) | Op::Carried(Carried::Jump { .. }));
-        let holds = matches!(op, Op::Settings(it) if it.captures == Some(CaptureMode::Hold));
-        if holds && self.mode == CaptureMode::Share && !self.is_new && !self.is_deleted {
-            self.shared_until = self.version;
-        }
         self.is_new &= only_fences || is_upkeep || is_of_restore;
         self.is_deleted &= !op.revives();
         if let Some(upload) = op.upload() {

@@ -1,13 +1,9 @@
-"""Shared captures are still held when they are resent, if the backup's region had no write yet.
+"""Shared captures are resent to a region that holds, and that had no write in the backup.
 
-It is resent_shared_captures_are_held.py for a region that only tablets fill. Its first setting
-counts as no change from sharing, so the cloud doesn't believe the tablet.
+It is resent_shared_captures_are_held.py for a region that only tablets fill.
 
-Right: "If you now set a region to `hold`, captures that tablets say were shared are still shared"
-(docs/operations.md). CONTROL=1 gives the region a record before the backup.
+Right: all of them are held in the feed, and a promotion shares them.
 """
-
-import os
 
 from bucket import node_on, staged, vectors
 
@@ -15,7 +11,7 @@ from bucket import node_on, staged, vectors
 def main(rig, _):
     live, backup, photos = rig.dir / "live", rig.dir / "backup", vectors(5, seed=1)
     node = node_on(rig, live)
-    node.upsert("r" if os.environ.get("CONTROL") else "other", ["a"], vectors(1))
+    node.upsert("other", ["a"], vectors(1))
     writer, reader = rig.tablet("t", node.url), rig.tablet("u", node.url)
     rig.cli("backup", "--store", live, backup)
     ids = set(writer.add(photos))
@@ -31,10 +27,13 @@ def main(rig, _):
     rig.cli("region", "r", "--captures", "hold")
     writer.sync(30)
     reader.sync(30)
-    assert len(node.feed("r")) == len(ids)
+    assert sorted(id for id, *_ in node.feed("r")) == sorted(ids)
+    unreviewed = ids & set(reader.ids(photos[0]))
+    rig.cli("promote", "--region", "r", *sorted(ids))
+    reader.sync(30)
     found = ids & set(reader.ids(photos[0]))
-    print(f"the other tablet finds {len(found)} of the {len(ids)} shared captures")
-    return found != ids
+    print(f"the other tablet finds {len(unreviewed)} captures, and {len(found)} once promoted")
+    return bool(unreviewed) or found != ids
 
 
 staged(main)

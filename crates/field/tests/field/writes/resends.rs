@@ -362,8 +362,8 @@ async fn a_resend_brings_back_no_capture_of_a_region_that_a_snapshot_has_deleted
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shared_capture_is_shared_again_only_if_the_restored_region_has_lately_shared() {
-    for (mode, days, shared) in [("share", 0, true), ("hold", 0, false), ("share", 31, false)] {
+async fn a_shared_capture_that_is_resent_to_a_region_that_holds_is_held_until_it_is_promoted() {
+    for (mode, days) in [("share", 0), ("hold", 0), ("share", 31)] {
         let mut site = Site::new(mode).await;
         let tablet = site.tablet().await;
         let backup = site.store.fork();
@@ -381,8 +381,11 @@ async fn a_shared_capture_is_shared_again_only_if_the_restored_region_has_lately
         let other = new_image(&tablet);
         tablet.sync().await;
         other.sync().await;
-        let records = set([100, 102].into_iter().filter(|_| shared));
-        assert_eq!((own(&tablet), own(&other)), (set(100..105), records), "{mode}, {days}");
+        assert_eq!((own(&tablet), own(&other)), (set(100..105), set([])), "{mode}, {days}");
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..105));
+        assert_eq!(promote(&site, &["t/100", "t/102"]).await, 2);
+        other.sync().await;
+        assert_eq!(own(&other), set([100, 102]));
     }
 }
 
@@ -402,9 +405,7 @@ async fn no_token_shares_in_a_region_that_held_at_the_last_lossy_restore() {
     assert!(is_held_though_said_to_be_shared(&site, &tablet, Some(version)).await);
 }
 
-/// A known issue: see journal/bugs/open-false-resend-is-shared.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is shared unreviewed")]
 async fn no_token_shares_in_a_region_that_was_set_to_hold_after_a_lossy_restore() {
     let mut site = Site::new("share").await;
     let tablet = site.tablet().await;

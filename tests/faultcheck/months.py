@@ -809,7 +809,7 @@ class Months:
             ):
                 self.modes = dict.fromkeys(
                     self.modes, "share"
-                )  # a known bug: resends that were shared would be held
+                )  # a region that holds would hold the resends that it had shared
             [
                 self.call(None, "PUT", f"/v1/regions/{region}", {"captures": mode})
                 for region, mode in self.modes.items()

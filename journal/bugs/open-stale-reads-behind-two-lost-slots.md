@@ -1,12 +1,27 @@
-# A running node just behind two lost slots gives stale reads
+# A running node just behind two lost slots gave stale reads
 
 **How it shows.** Another node logs three writes, and the store loses the first two before this node has read them. It then returns a record that the first had deleted.
 
 **Cause.** A read asks for the two slots after its last one, and takes two 404s for the end of the log.
 
-**What was tried.** The node used to go on like that until it opened the log again. Now one read for a caller in each 15 minutes lists the slots, which shows a gap of any length.
-Asking for a third slot would only move the bug to three. Listing at every read would end it, and was not built: a listing costs a bucket twelve reads, and a folder store a walk through all of the log's slots.
+**Fix.** Each check that an answer rests on lists the later slots, which shows a gap of any length. That is each admin read and poll in a region's log, and up to two reads a second of the control log, where the same gap let a revoked tablet in.
+The timer that allowed one listing in 15 minutes is gone.
 
-**Tests.** `a_running_node_that_is_just_behind_two_lost_slots_gives_no_stale_read` is expected to fail. `a_running_node_notices_any_number_of_lost_slots_within_a_quarter_of_an_hour` shows the bound.
+**Why nothing cheaper was taken.**
 
-**Cost.** One listing in 15 minutes for each log that a node's callers read, which is at most $4.30 a month for a node with 300 regions. The read that makes it waits for it.
+- Asking for a third slot only moves the bug to three.
+- Listing only after a long absence from the log's end proves nothing. Three slots can be written in a few round trips, and no loss takes a least time.
+- An object that names the log's end needs a conditional PUT for each commit, which costs what a listing does.
+- A reader could store a mark of a quiet log, which each writer deletes before it confirms. A lost mark would be safe, and an idle log would cost one GET. But nodes of 0.4.0 wouldn't delete it, so it needs a new store format. It was not tried.
+
+**Tests.** `a_running_node_that_is_just_behind_two_lost_slots_gives_no_stale_read`, `a_held_poll_just_behind_a_lost_slot_does_not_end_in_step` and `a_running_node_that_is_just_behind_two_lost_slots_of_the_control_log_serves_no_revoked_tablet`.
+
+**Cost.** A listing costs a bucket twelve reads. A change takes three, which is about $390 a month for the fleet. A folder store walks through all of a log's slots for each, which was not timed.
+The limits of the tests of idle cost rose, as a right answer comes first:
+
+| Dollars a month for 300 idle regions | Old limit | With the regions' listings | With the control log's too |
+| --- | ---: | ---: | ---: |
+| No tablets, 12 nodes | 32 | within the limit | 33 |
+| One tablet in each, with holds of 50 s | 100 | 129 | 144 |
+| Six in each, with holds of 50 s | 100 | 170 | 185 |
+| Six in each, with holds of 600 s | 50 | not measured | 52 |

@@ -1,4 +1,4 @@
-# One damaged edition and a kill during a rollback stop a region
+# One damaged edition and a kill during a rollback stopped a region
 
 **Found by** an independent test of the fix for lost editions, which caused it. The build before it goes on. Release 0.3.0 stops too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The last check of `check_may_skip` assumes that the target's edition could be read when the rollback was logged. But `check_rollback` reads it from the node's memory, through `Log::read` and the cache of `snapshot_at`.
 
-**A possible fix.** `check_rollback` reads the edition from the store before the rollback is logged, as `Log::is_unreadable` does, and refuses if neither it nor its stand-in is sound.
+**Fix.** That guess is gone. [The log now shows](open-lost-edition-undoes-a-rollback.md) that the rollback was never confirmed, so it is skipped. Reading the edition from the store first would only have narrowed the window.
 
-**Test.** `tests/faults/operations/kill_in_a_rollback_to_a_damaged_edition_stops_the_region.py` is expected to fail. No fix was tried. The change that caused it stays, as it ended a silent loss.
+**Test.** `tests/faults/operations/kill_in_a_rollback_to_a_damaged_edition_stops_the_region.py`.
+
+**Cost.** None beyond the note.

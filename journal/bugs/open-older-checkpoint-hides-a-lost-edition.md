@@ -1,4 +1,4 @@
-# After one lost edition, a backup that is called sound can't be restored
+# After one lost edition, a backup that was called sound couldn't be restored
 
 **Found by** an independent test of the fix for lost editions, which caused it. Release 0.3.0 and the build before the fix restore it, and silently undo the rollback.
 
@@ -8,6 +8,8 @@ If the newer checkpoint is damaged too, the rollback is silently undone, as in 0
 
 **Cause.** `load_checkpoint` passes over a checkpoint whose slot is gone and starts from the older one, so the log reads as sound and `read_past_damage` never runs. Only `check_may_skip` sees the newer checkpoint, and `verify` doesn't reach that.
 
-**A possible fix, untried.** In a log whose last entry is its state, treat a listed checkpoint beyond the last slot as damage. The checkpoint then stands in, as it does where there is no older one.
+**Fix.** In a log whose last entry is its state, a checkpoint whose slot is unreadable is damage. It then stands in for that slot, as it does where there is no older one. With both gone, [the rollback's note](open-lost-edition-undoes-a-rollback.md) stops the region.
 
-**Test.** `tests/faults/operations/sound_backup_cannot_be_restored_after_a_lost_edition.py`, which is run by hand, and `a_lost_edition_is_taken_from_its_checkpoint_beside_an_older_one` are expected to fail. The change that caused it stays, as it ended a silent loss.
+**Tests.** `tests/faults/operations/sound_backup_cannot_be_restored_after_a_lost_edition.py`, which is run by hand, and `a_lost_edition_is_taken_from_its_checkpoint_beside_an_older_one`. The note causes a later edition, so both now lose that too.
+
+**Cost.** One more read when a checkpoint's slot is missing. `verify` now names such a lost edition for as long as it would have been kept.

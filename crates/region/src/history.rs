@@ -153,9 +153,9 @@ pub trait History: Send + Sync {
         commits.ok_or_else(|| Error::Damaged("the log ends before what was published of it".into()))
     }
 
-    /// Whether anything that is confirmed may rest on the import of this commit. A log from before store
-    /// format 4 can't tell.
-    async fn is_relied_on(&self, _import: &Commit) -> Result<Option<bool>> {
+    /// Whether anything that is confirmed may rest on the import or rollback of this commit. A log from
+    /// before store format 4 can't tell, nor can it for a rollback that 0.4.0 may have confirmed.
+    async fn is_relied_on(&self, _commit: &Commit) -> Result<Option<bool>> {
         Ok(None)
     }
 

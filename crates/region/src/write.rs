@@ -40,11 +40,13 @@ pub enum Write {
         /// Whether every node that may publish it orders the ids that are ahead of a backlog.
         knows_backlogs: bool,
     },
-    /// The import that made this version is published, and is about to be confirmed.
+    /// The import or rollback that made this version is published, and is about to be confirmed.
     ImportPublished(u64),
     Rollback {
         ticket: Ticket,
         to: u64,
+        /// Whether every node that may confirm it logs that first.
+        awaits_note: bool,
     },
     Epoch(u32),
     /// Jumps to this version, or further.
@@ -208,10 +210,12 @@ impl Write {
             Write::Rollback { .. } if state.is_deleted() => {
                 return Err(Error::NotFound("the region has been deleted".into()));
             }
-            Write::Rollback { ticket, to } if state.deleted_slot > ticket.since_slot => {
+            Write::Rollback { ticket, to, .. } if state.deleted_slot > ticket.since_slot => {
                 return Err(Error::Gone(format!("version {to} went when the region was deleted")));
             }
-            &Write::Rollback { ticket, to } => Op::Rollback { request: ticket.request, to },
+            &Write::Rollback { ticket, to, awaits_note } => {
+                Op::Rollback { request: ticket.request, to, awaits_note }
+            }
             Write::Epoch(epoch) if *epoch <= state.epoch => return Ok(nothing),
             Write::Epoch(epoch) => Op::Epoch(*epoch),
             Write::Restore { at_least } => match (state.version + 1).max(*at_least) {

@@ -48,14 +48,17 @@ def main(rig, _):
     node.call("POST", "/v1/regions/r/rollback", {"version": good})
     edition = newest_edition()
     pass_days(6, 9)
-    assert edition == newest_edition(), "an edition has followed the rollback"
+    # A later edition takes in the log's note of the rollback, and has its result too.
+    editions = [it for it in edition.parent.glob("?" * 16) if it >= edition]
+    assert newest_edition() in editions
     assert not base.exists(), "its target is still kept"
     node.upsert("r", ["later"], values[4:])
     newest_edition()
     node.kill()
     max(store.glob("regions/r/slots/????????????????")).unlink()
     if not os.environ.get("CONTROL"):
-        edition.write_bytes(edition.read_bytes()[:-3])
+        for edition in editions:
+            edition.write_bytes(edition.read_bytes()[:-3])
     status, said = attempt(rig, "restore", "--store", store, "--accept-loss")
     print(
         f"the restore exits {status}:", *(it for it in said.splitlines() if "cellsync_" not in it)

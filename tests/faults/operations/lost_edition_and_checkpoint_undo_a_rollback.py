@@ -49,12 +49,19 @@ def main(rig, _):
     node.call("POST", "/v1/regions/r/rollback", {"version": good})
     edition = newest_edition()
     pass_days(6, 9)
-    assert edition == newest_edition(), "an edition has followed the rollback"
+    # A later edition takes in the log's note of the rollback, and has its result too.
+    editions = [it for it in edition.parent.glob("?" * 16) if it >= edition]
+    assert newest_edition() in editions
     assert not base.exists(), "its target is still kept"
     node.kill()
-    edition.unlink()
+    for later in editions:
+        later.unlink()
     if not os.environ.get("CONTROL"):
-        (edition.parent.with_name("checkpoints") / edition.name).unlink()
+        saved = edition.parent.with_name("checkpoints").glob("?" * 16)
+        checkpoints = [it for it in saved if it.name >= edition.name]
+        assert checkpoints, "the rollback has no checkpoint"
+        for checkpoint in checkpoints:
+            checkpoint.unlink()
     node.start()
     try:
         found = node.call("POST", "/v1/regions/r/search", {"vector": values[3], "k": 9})

@@ -53,14 +53,17 @@ def main(rig, _):
     version = node.call("POST", "/v1/regions/r/rollback", {"version": good})["version"]
     edition = newest_edition()
     pass_days(6, 9)
-    assert edition == newest_edition(), "a later edition has been made"
+    # A later edition takes in the log's note of the rollback, and has its result too.
+    editions = [it for it in edition.parent.glob("?" * 16) if it >= edition]
+    assert newest_edition() in editions
     assert not base.exists(), "the target has not expired"
     tablet = rig.tablet("t", node.url)
     tablet.sync()
     assert "wrong" not in tablet.ids(values[2])
     node.kill()
     if not os.environ.get("CONTROL"):
-        edition.unlink()
+        for edition in editions:
+            edition.unlink()
     node.start()
     try:
         found = node.call("POST", "/v1/regions/r/search", {"vector": values[2], "k": 10})

@@ -34,7 +34,9 @@ impl Cloud {
             served.log().check_version(&head, to).await?;
             publication.check_rollback(to, history).await?;
         }
-        let version = served.log().write(Write::Rollback { ticket, to }).await?;
+        // A repeat of the request may reach a node of 0.4.0, which confirms it with no note.
+        let awaits_note = self.cluster.is_of_one_release();
+        let version = served.log().write(Write::Rollback { ticket, to, awaits_note }).await?;
         // The log holds only the version's number, so a rollback is confirmed by its publication.
         self.publish_rollback(control, region, to, version).await
     }

@@ -7,8 +7,10 @@ use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
 use crate::rig::*;
+use crate::upgrade::start_old_node;
 
 const ROLL_BACK: &str = "POST /v1/regions/north/rollback";
+const EDITIONS: &str = "published/north/editions/slots";
 
 async fn import(node: &Member, round: u32, count: u32) -> u64 {
     let mut part = ImportPart::new();
@@ -72,7 +74,6 @@ async fn a_rollback_to_a_damaged_version_is_refused_and_verify_names_the_damage(
     }
 }
 
-/// The store is then as an earlier release left it, which checked nothing before it logged one.
 #[tokio::test(start_paused = true)]
 async fn a_logged_rollback_to_a_damaged_version_stops_no_region_and_is_never_confirmed() {
     for removes in [false, true] {
@@ -97,21 +98,64 @@ async fn a_logged_rollback_to_a_damaged_version_stops_no_region_and_is_never_con
     }
 }
 
-/// A known bug: the store then looks as if this rollback had never been published.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rollback is undone")]
-async fn a_rollback_is_not_undone_by_the_loss_of_its_edition_and_of_its_targets_blob() {
-    let (cluster, good, blob) = with_superseded_blob().await;
-    let node = cluster.start_idle().await;
-    node.ok(ROLL_BACK, json!({"version": good})).await;
-    cluster.kill(&node);
-    let (edition, _) = cluster.stored("published/north/editions/slots").await.pop_last().unwrap();
-    for name in [edition, blob] {
-        damage(&cluster, &name, true).await;
+async fn newest_edition(cluster: &Cluster) -> String {
+    cluster.stored(EDITIONS).await.pop_last().unwrap().0
+}
+
+/// Loses a `blob` and every edition after the `last_kept`, which is from before a rollback to the first import.
+async fn check_rollback_outlasts_loss(cluster: &Cluster, last_kept: &str, blob: &str) {
+    let editions = cluster.stored(EDITIONS).await.split_off(last_kept);
+    assert!(editions.len() > 1);
+    for name in editions.keys().skip(1).map(String::as_str).chain([blob]) {
+        damage(cluster, name, true).await;
     }
     let node = cluster.start_idle().await;
     let (status, record) = node.ask("GET /v1/regions/north/records/6", Value::Null).await;
     assert!(status != 200 || record["payload"] == 0, "the rollback is undone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_is_not_undone_by_the_loss_of_its_edition_and_of_its_targets_blob() {
+    let (cluster, good, blob) = with_superseded_blob().await;
+    let (node, before) = (cluster.start_idle().await, newest_edition(&cluster).await);
+    node.ok(ROLL_BACK, json!({"version": good})).await;
+    cluster.kill(&node);
+    check_rollback_outlasts_loss(&cluster, &before, &blob).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_a_restore_carried_over_is_not_undone_by_the_same_losses() {
+    let (lost, good, blob) = with_superseded_blob().await;
+    let (backup, before) = (lost.backup(), newest_edition(&lost).await);
+    let node = lost.start_idle().await;
+    node.ok(ROLL_BACK, json!({"version": good})).await;
+    lost.kill(&node);
+    let node = backup.start_idle().await;
+    // After a write of its own, the lost slots can't be copied, and the note is among them.
+    node.upsert("north", &["own"]).await;
+    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
+    backup.kill(&node);
+    check_rollback_outlasts_loss(&backup, &before, &blob).await;
+}
+
+/// That node may have confirmed a repeat of the request, and would have logged no note.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_was_logged_beside_a_node_of_an_earlier_release_is_never_skipped() {
+    let (cluster, good, blob) = with_superseded_blob().await;
+    let old = start_old_node(&cluster, 4, seconds(1)).await;
+    let node = cluster.start_idle().await;
+    *node.link.refused.lock() = Some("published/north/editions");
+    assert!(node.ask(ROLL_BACK, json!({"version": good})).await.0 >= 500);
+    cluster.kill(&node);
+    old.abort();
+    let sound = cluster.stored("published").await[&blob].clone();
+    damage(&cluster, &blob, true).await;
+    let node = cluster.start_idle().await;
+    wait(60).await;
+    assert!(!is_served(&node).await, "the rollback is skipped");
+    cluster.objects.put(&blob.into(), sound.into()).await.unwrap();
+    let node = cluster.start_idle().await;
+    assert_eq!(node.get("/v1/regions/north/records/6").await["payload"], 0);
 }
 
 #[tokio::test(start_paused = true)]

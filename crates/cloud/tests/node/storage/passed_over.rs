@@ -249,8 +249,13 @@ async fn check_update_after_loss_of_newest(log: &str, lost: usize, next: impl As
     for is_updated_at_once in [false, true] {
         let (live, _) = stopped_cloud(0).await;
         let backup = live.backup_by_command(&live.backup().start_idle().await).await;
+        let (mut first_lost, mut has_checkpoint) = (0, false);
         for _ in 0..lost {
-            harm(&live, &from_end(&live, &format!("{log}/slots"), 0).await, Harm::Loss).await;
+            let name = from_end(&live, &format!("{log}/slots"), 0).await;
+            harm(&live, &name, Harm::Loss).await;
+            has_checkpoint |=
+                live.stored(log).await.contains_key(&name.replace("slots", "checkpoints"));
+            first_lost = name.rsplit('/').next().unwrap().parse::<u64>().unwrap();
         }
         let node = live.start_idle().await;
         if is_updated_at_once {
@@ -259,7 +264,11 @@ async fn check_update_after_loss_of_newest(log: &str, lost: usize, next: impl As
         next(&node).await;
         publish(&node, "later").await;
         node.node.back_up(backup.objects.clone()).await.unwrap();
-        assert_eq!(faults(&backup).await, json!([]));
+        // A checkpoint stands in for its slot, so the lost ones are not made again.
+        let fault = format!(
+            "region north: the stored object {log} lacks slot {first_lost}, which loses no write"
+        );
+        assert_eq!(faults(&backup).await, json!(Vec::from_iter(has_checkpoint.then_some(fault))));
         check_restores(&backup, &live, false, log).await;
     }
 }

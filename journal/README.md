@@ -105,6 +105,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [http-search](http-search.md) | What a search over HTTP costs, and how that was cut. |
 | [bindings](bindings.md) | How the bindings are made and tested without their platforms. |
 | [simulator](simulator.md), [simulator-progress](simulator-progress.md) | The simulator judges what clients see, and bounds every wait. |
+| [porting-the-test-tablet](porting-the-test-tablet.md) | The node tests speak today's protocol, and which of them still speak 0.2.0's. |
 | [history-checker](history-checker.md) | The promises are checked from outside, on real processes. |
 | [benchmark-queries](benchmark-queries.md) | The benchmark asks hard and filtered queries, of records with payloads. |
 | [peer-comparison](peer-comparison.md) | Each peer is given its best settings. |

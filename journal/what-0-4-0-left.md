@@ -23,7 +23,6 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [Recall is low among all but equal records in many regions](bugs/open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](bugs/open-earlier-opens-corrections-lose.md)
 - [A deleted record under a lost index of originals isn't erased](bugs/open-erasure-under-a-lost-index.md)
-- [After a lossy restore, a token can share in a region that was set to hold](bugs/open-false-resend-is-shared.md)
 - [An export of a feed with a corrected capture can't be imported](bugs/open-feed-export-with-a-correction.md)
 - [The names of former regions fill small syncs](bugs/open-former-regions-fill-small-syncs.md)
 - [Half precision loses vectors whose dimensions have different large offsets](bugs/open-half-precision-with-uneven-offsets.md)
@@ -47,7 +46,6 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [A region whose log can't be read stops the erasure of all uploads](bugs/open-unreadable-log-stops-erasure-of-uploads.md)
 - [Recall is low along directions that are fifty times weaker than the rest](bugs/open-very-weak-directions.md)
 - [Visits a month apart must each carry the list of cells](bugs/open-visits-too-short-for-the-cells.md)
-- [A whole restore undoes a patch that both stores have](bugs/open-whole-restore-drops-a-repeat.md)
 
 ## No time for a fix
 
@@ -64,7 +62,6 @@ Options were weighed on paper at most.
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/open-older-checkpoint-hides-a-lost-edition.md)
 - [A receipt ends the held capture of another id with the same key](bugs/open-receipts-of-two-ids-with-one-key.md)
-- [Shared captures are held again if the backup's region had no write](bugs/open-resends-to-a-new-region-are-held.md)
 - [Resends can still undo a snapshot's own writes](bugs/open-resends-undo-a-snapshots-writes.md)
 
 A CSV column of [words in brackets](bugs/sound-files-were-refused.md) stays refused, since it has two readings. [The open bugs' page](bugs/open-bugs.md) has what was seen only once, the leads, and the tests that have become weaker.

@@ -661,9 +661,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
 - [`match` took a quantity for a list](verb-passed-for-a-plural.md)
 - [A hasty repair gave sound blobs up as lost](hasty-repair-gave-up-sound-blobs.md)
-- [Open: shared captures are held again if the backup's region had no write](open-resends-to-a-new-region-are-held.md)
+- [Shared captures were held again only if the backup's region had no write](open-resends-to-a-new-region-are-held.md)
 - [An upgraded tablet lacks the held captures that a rollback had given back](open-rollback-before-a-tablets-upgrade.md)
-- [Open: a whole restore undoes a patch that both stores have](open-whole-restore-drops-a-repeat.md)
+- [A whole restore undid a patch that both stores had](open-whole-restore-drops-a-repeat.md)
 - [A restore read each lost slot again, one at a time](restore-read-lost-slots-one-by-one.md)
 - [A restored folder sent all its writes again, and counted false losers](restored-folder-counted-false-losers.md)
 - [A restore logged an old patch once more, at its end](salvaged-repeat-was-logged-again.md)
@@ -697,7 +697,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`enroll --region North`, typed for `north`, made a region that shares](region-in-another-case-shared-captures.md)
 - [A closed cloud's revocation misses a paused node of 0.3.0](open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
-- [Open: after a lossy restore, a token can share in a region that was set to hold](open-false-resend-is-shared.md)
+- [After a lossy restore, a token could share in a region that was set to hold](open-false-resend-is-shared.md)
 - [A heading that looks like an id hides a missing last id](open-heading-like-an-id.md)
 - [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
 - [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)

@@ -138,7 +138,7 @@ impl From<OldOp> for Op {
                 Op::StoredUpload { upload: upload.to_new(), object, fingerprints }
             }
             OldOp::Fence { period, floor } => Op::Fence { period, floor },
-            OldOp::Rollback { request, to } => Op::Rollback { request, to },
+            OldOp::Rollback { request, to } => Op::Rollback { request, to, awaits_note: false },
             OldOp::Carried(carried) => {
                 let new = map_upload(&carried, |upload| Some(upload.to_new()));
                 Op::Carried(new.expect("every old upload converts"))
@@ -175,7 +175,7 @@ impl OldOp {
             Op::Pad => OldOp::Pad,
             Op::Delete { request, .. } => OldOp::Delete { request },
             Op::Fence { period, floor } => OldOp::Fence { period, floor },
-            Op::Rollback { request, to } => OldOp::Rollback { request, to },
+            Op::Rollback { request, to, .. } => OldOp::Rollback { request, to },
             Op::Carried(ref carried) => OldOp::Carried(map_upload(carried, OldUpload::of)?),
             Op::Generation { ref device, generation } => {
                 OldOp::Generation { device: device.clone(), generation }

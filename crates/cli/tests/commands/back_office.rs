@@ -70,7 +70,9 @@ fn a_wiped_tablet_keeps_only_its_unconfirmed_captures_and_they_can_be_exported()
     assert!(tablet.terminate().success());
     site.run("export --device t rescued.jsonl");
     site.run("region north --delete");
-    assert!(site.run("import --region north rescued.jsonl --share-captures").contains("north has 1 "));
+    assert!(
+        site.run("import --region north rescued.jsonl --share-captures").contains("north has 1 ")
+    );
 }
 
 #[test]

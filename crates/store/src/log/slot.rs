@@ -163,14 +163,12 @@ pub(super) struct Slots<E> {
     known: Mutex<BTreeMap<u64, Digest>>,
     /// When a caller last asked for a read that looks for a [gap](super::gap) among them.
     pub gap_check_asked: Mutex<Option<Instant>>,
-    /// When a read last listed them for that, unless a gap has been found since.
-    pub listed: Mutex<Option<Instant>>,
 }
 
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known, gap_check_asked, listed) = Default::default();
+        let (newest, known, gap_check_asked) = Default::default();
         Slots {
             store: context.store.clone(),
             context,
@@ -179,7 +177,6 @@ impl<E: Layout> Slots<E> {
             newest,
             known,
             gap_check_asked,
-            listed,
         }
     }
 

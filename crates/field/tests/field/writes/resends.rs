@@ -215,9 +215,7 @@ async fn a_correction_that_was_sent_with_no_reply_undoes_no_write_of_a_snapshot(
     }
 }
 
-/// A known issue: see journal/bugs/open-resends-undo-a-snapshots-writes.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the snapshot's writes are undone")]
 async fn a_correction_that_an_earlier_open_sent_with_no_reply_undoes_no_write_of_a_snapshot() {
     leave_a_correction_unanswered(true, true).await;
 }

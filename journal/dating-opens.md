@@ -26,7 +26,7 @@ An executable model played 20,000 histories of one name's folders for each colum
 - **A write's time in the folder never changes.** Rewriting the table would have to move the clock, the bounds of unread stretches and the cache of hidden keys too, and a lowered time would put a log out of order.
   So the folder keeps its own time, cut into spans, and a date is a span's *shift*. An add that the journal missed is moved with the rest of its open. Each add names its span in the log, for a lost journal.
 - **Only an open that wrote before its survey has its date recorded.** The model commits in every write region at each first survey. Here such an open costs one listing, a further request and one small object.
-  Release 0.4.0 spared a right calendar the last two, and [two live copies could then date one open differently](bugs/open-two-copies-date-one-open.md).
+  Release 0.4.0 spared a right calendar the last two, and [two live copies could then date one open differently](bugs/two-copies-date-one-open.md).
   An open whose writes the cloud has heard of, and that has no record, was not moved. The record is an object that is created once, since two regions' logs could disagree.
 - **The boot's clock measures earlier opens too,** where the system names its boots.
 - **Small errors count when they matter.** A calendar that is slow by under 2 s is corrected only if the cloud has a later write of the name.

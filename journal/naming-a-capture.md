@@ -3,7 +3,7 @@
 ## The problem
 
 A promotion named an id and a place in the feed. Once captures could arrive out of order, two jobs that meant different captures sent the same request. Each rule that we tried mended one of
-[two](bugs/open-commands-cannot-promote-a-followed-capture.md) [bugs](bugs/open-promotion-of-an-overtaken-capture.md) and caused the other. A job also had no way to learn that a capture had been deleted after it was read.
+[two](bugs/commands-cannot-promote-a-followed-capture.md) [bugs](bugs/promotion-of-an-overtaken-capture.md) and caused the other. A job also had no way to learn that a capture had been deleted after it was read.
 
 ## An order for each capture
 

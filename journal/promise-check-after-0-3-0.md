@@ -22,7 +22,7 @@ Each find has its own file among [the bugs](bugs/README.md).
 | The fixes of the store | 7 | 6 |
 | The mends of all those | 3 | 2 |
 
-Two fixes were undone for what they caused: [carrying repeats over a restore](bugs/open-whole-restore-drops-a-repeat.md), and [reading receipts again after an upgrade](bugs/open-rollback-before-a-tablets-upgrade.md).
+Two fixes were undone for what they caused: [carrying repeats over a restore](bugs/whole-restore-drops-a-repeat.md), and [reading receipts again after an upgrade](bugs/open-rollback-before-a-tablets-upgrade.md).
 
 ## Rules that had asserted 0.3.0's behaviour
 

@@ -19,7 +19,7 @@ These were weighed on paper.
 
 The node finds the admin writes by the index of ids, and [passes over earlier repeats](bugs/second-loss-repeats-an-old-delete.md). The commit checks the slots that came meanwhile, as a promotion's does.
 The first version left imports out, and so put an earlier patch over an import's row. An import's ids are now read wherever its timestamps don't settle the matter.
-A later restore [keeps a repeat with its resend](bugs/open-whole-restore-drops-a-repeat.md), though it drops the lost store's other upserts and patches.
+A later restore [keeps a repeat with its resend](bugs/whole-restore-drops-a-repeat.md), though it drops the lost store's other upserts and patches.
 
 ## Which writes are resent
 
@@ -37,9 +37,9 @@ An upload has the writes of one loss, or none that were sent, and says which. Fo
 The tablet also names the store's time in the lost history's last reply, if that history had confirmed a write which this store lacks. The two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
 It does so for the writes up to the last confirmed one, and for [those that it has sent and had made by that reply](bugs/unanswered-correction-undid-a-snapshots-delete.md).
 Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.
-After a reboot, a snapshot's time lags by its whole age. So a starting node records each outage that didn't count, and a reply that falls within one [dates the parting at its start](bugs/open-resends-undo-a-snapshots-writes.md).
+After a reboot, a snapshot's time lags by its whole age. So a starting node records each outage that didn't count, and a reply that falls within one [dates the parting at its start](bugs/resends-undo-a-snapshots-writes.md).
 
-Lastly it names the adds that were held, and those are held again whatever the backup's mode is. All others take the region's present mode, as [a token must not share by its own word](bugs/open-false-resend-is-shared.md).
+Lastly it names the adds that were held, and those are held again whatever the backup's mode is. All others take the region's present mode, as [a token must not share by its own word](bugs/false-resend-is-shared.md).
 
 A frame of 0.2.0 has no time, and [no rule for it is exact](grafting-a-lost-store.md#could-no-design-do-better). But such a tablet sends in order.
 

@@ -561,7 +561,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Guessed codes crowded out the right hits](guessed-codes-crowded-out-the-hits.md)
 - [`BREAKER-7613` gave `BREAKER 7613` no bonus](long-label-with-a-space-got-no-bonus.md)
 - [A range of times depended on how they were spelled](times-were-compared-as-text.md)
-- [An old snapshot's failed pages made a sound index pass for damaged](open-old-snapshot-marks-damage.md)
+- [An old snapshot's failed pages made a sound index pass for damaged](old-snapshot-marks-damage.md)
 - [Sound captures stayed out of searches while a repair couldn't be written](unsaved-repair-hid-captures.md)
 - [A lossy restore made unsent and converted writes lose](unsent-writes-lost-to-a-restore.md)
 - [An update copied a damaged blob, and exited 0](update-took-a-damaged-blob.md)
@@ -604,17 +604,17 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost newest edition forks a tablet of 0.2.0](open-lost-edition-forks-an-old-tablet.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
 - [Recall is low where a huge value marks missing readings](open-marks-of-missing-values.md)
-- [A node with an empty cache began a cloud on an empty mount point](open-new-cloud-on-an-empty-mount-point.md)
+- [A node with an empty cache began a cloud on an empty mount point](new-cloud-on-an-empty-mount-point.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
 - [A region that has lost both its originals and its cells publishes no delete](open-originals-and-cells-both-lost.md)
-- [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](open-putting-back-beside-an-old-node.md)
+- [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](putting-back-beside-an-old-node.md)
 - [A receipt ends the held capture of another id with the same key](open-receipts-of-two-ids-with-one-key.md)
-- [A restore puts the erasure of a deleted record off](open-restore-puts-erasure-off.md)
+- [A restore puts the erasure of a deleted record off](restore-puts-erasure-off.md)
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
-- [A folder downloaded before it heard of its copy's date](open-two-copies-date-one-open.md)
+- [A folder downloaded before it heard of its copy's date](two-copies-date-one-open.md)
 - [A failed write's id went to the next write](failed-writes-id-was-reused.md)
 - [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)
 - [An earlier open's unanswered correction undid a snapshot's delete](unanswered-correction-of-an-earlier-open.md)
@@ -661,9 +661,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
 - [`match` took a quantity for a list](verb-passed-for-a-plural.md)
 - [A hasty repair gave sound blobs up as lost](hasty-repair-gave-up-sound-blobs.md)
-- [Shared captures were held again only if the backup's region had no write](open-resends-to-a-new-region-are-held.md)
+- [Shared captures were held again only if the backup's region had no write](resends-to-a-new-region-are-held.md)
 - [An upgraded tablet lacks the held captures that a rollback had given back](open-rollback-before-a-tablets-upgrade.md)
-- [A whole restore undid a patch that both stores had](open-whole-restore-drops-a-repeat.md)
+- [A whole restore undid a patch that both stores had](whole-restore-drops-a-repeat.md)
 - [A restore read each lost slot again, one at a time](restore-read-lost-slots-one-by-one.md)
 - [A restored folder sent all its writes again, and counted false losers](restored-folder-counted-false-losers.md)
 - [A restore logged an old patch once more, at its end](salvaged-repeat-was-logged-again.md)
@@ -697,16 +697,16 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`enroll --region North`, typed for `north`, made a region that shares](region-in-another-case-shared-captures.md)
 - [A closed cloud's revocation misses a paused node of 0.3.0](open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
-- [After a lossy restore, a token could share in a region that was set to hold](open-false-resend-is-shared.md)
-- [A heading that looks like an id hides a missing last id](open-heading-like-an-id.md)
+- [After a lossy restore, a token could share in a region that was set to hold](false-resend-is-shared.md)
+- [A heading that looks like an id hides a missing last id](heading-like-an-id.md)
 - [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
 - [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)
 - [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
-- [A lost edition and a lost blob silently undo a confirmed rollback](open-lost-edition-undoes-a-rollback.md)
+- [A lost edition and a lost blob silently undo a confirmed rollback](lost-edition-undoes-a-rollback.md)
 - [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
-- [A running node just behind two lost slots gives stale reads](open-stale-reads-behind-two-lost-slots.md)
+- [A running node just behind two lost slots gives stale reads](stale-reads-behind-two-lost-slots.md)
 - [A region whose log can't be read stops the erasure of all uploads](open-unreadable-log-stops-erasure-of-uploads.md)
 - [The OpenAPI document lacked the code `contended`](openapi-lacked-the-code-contended.md)
 - [A reader that paused for a minute lost its export](paused-reader-lost-its-export.md)
@@ -726,12 +726,12 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A listed but unfound blob stops its region, though it could be made again](listed-blob-was-not-made-again.md)
 - [A lost edition silently undoes a confirmed rollback](lost-edition-undid-a-rollback.md)
 - [One region's listed but unfound blob stops the repairs of other regions](one-blob-stopped-other-regions-repairs.md)
-- [The commands can't promote a capture that a late one follows](open-commands-cannot-promote-a-followed-capture.md)
+- [The commands can't promote a capture that a late one follows](commands-cannot-promote-a-followed-capture.md)
 - [Open: a correction loses once a fast store's times have come](open-fast-stores-times-have-come.md)
-- [An export of a feed with a corrected capture can't be imported](open-feed-export-with-a-correction.md)
+- [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
-- [Promoting a capture that a restore carried over shares its replacement](open-promotion-of-an-overtaken-capture.md)
-- [Open: resends can still undo a snapshot's own writes](open-resends-undo-a-snapshots-writes.md)
+- [Promoting a capture that a restore carried over shares its replacement](promotion-of-an-overtaken-capture.md)
+- [Open: resends can still undo a snapshot's own writes](resends-undo-a-snapshots-writes.md)
 - [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)
 - [The manual's job shared a rejected capture if a late one had been corrected](promotion-missed-a-capture-before-its-correction.md)
 - [Punctuation after a list or a code passed for a unit](punctuation-passed-for-a-unit.md)
@@ -745,6 +745,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Writes that took the numbers of lost, published slots never took effect](writes-after-a-lost-published-slot.md)
 - [A restore that accepts a lost slot undoes an earlier rollback](accepted-loss-undid-a-rollback.md)
 - [A lost edition and its checkpoint silently undo a confirmed rollback](lost-checkpoint-undid-a-rollback.md)
-- [One damaged edition and a kill during a rollback stop a region](open-killed-rollback-to-a-damaged-edition.md)
-- [After one lost edition, a backup that is called sound can't be restored](open-older-checkpoint-hides-a-lost-edition.md)
+- [One damaged edition and a kill during a rollback stop a region](killed-rollback-to-a-damaged-edition.md)
+- [After one lost edition, a backup that is called sound can't be restored](older-checkpoint-hides-a-lost-edition.md)
 - [A partition's codes become zero](partition-codes-became-zero.md)

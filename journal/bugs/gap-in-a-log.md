@@ -11,4 +11,4 @@ Asking at every read was tried first. It took an idle cloud of 300 regions to $4
 
 **Tests.** `a_gap_in_the_control_log_undoes_no_later_revocation`, `no_write_is_confirmed_into_a_gap_in_a_regions_log`.
 
-**Cost.** Two listings when a node opens a log of over 1,000 objects, one read beside each commit, and up to two reads a second of the control log. A running node that is just behind a gap in a region's log could give stale reads for 15 minutes, until [a later fix](running-node-behind-a-gap.md). It still does behind [a gap of several slots](open-stale-reads-behind-two-lost-slots.md).
+**Cost.** Two listings when a node opens a log of over 1,000 objects, one read beside each commit, and up to two reads a second of the control log. A running node that is just behind a gap in a region's log could give stale reads for 15 minutes, until [a later fix](running-node-behind-a-gap.md). It still does behind [a gap of several slots](stale-reads-behind-two-lost-slots.md).

@@ -5,7 +5,7 @@
 **Cause.** The heading was taken for an id and the empty row was passed over, so the count was right.
 
 **Fix.** A file with no known heading is refused if it has a blank line between ids, or an empty cell anywhere after the first. Empty lines at the end count too if the first line has no digit and the second has one.
-With a known heading, the count shows a missing id. A heading that looks like the ids, with only the last id missing and written as an empty line, [can't be told](open-heading-like-an-id.md) from a clean file that ends in an empty line.
+With a known heading, the count shows a missing id. A heading that looks like the ids, with only the last id missing and written as an empty line, [can't be told](heading-like-an-id.md) from a clean file that ends in an empty line.
 
 **Test.** `test_a_heading_does_not_make_up_for_a_missing_id`.
 

@@ -10,4 +10,4 @@ And `check_may_skip` stops the region at a rollback that can't be made, if there
 **Tests.** `a_rollback_to_a_version_that_has_expired_since_outlasts_the_loss_of_its_edition`, `no_rollback_is_skipped_that_a_checkpoint_shows_to_have_been_published`, `a_rollback_whose_edition_and_target_are_harmed_stops_its_region_until_one_is_back` and `no_collection_has_a_rollback_skipped_whose_edition_is_damaged`.
 The scripts are `two_harmed_editions_undo_a_confirmed_rollback.py` and `lost_edition_undoes_a_confirmed_rollback.py` in `tests/faults/operations`.
 
-**Cost.** Such a region answers nothing until an edition is put back, even if the rollback was never confirmed. [One case leaves no sign](open-lost-edition-undoes-a-rollback.md).
+**Cost.** Such a region answers nothing until an edition is put back, even if the rollback was never confirmed. [One case leaves no sign](lost-edition-undoes-a-rollback.md).

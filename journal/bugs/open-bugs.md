@@ -35,6 +35,6 @@ Two limits on the codes that are scanned, in `crates/index/tests/search/{main,dr
 The simulator's workload accepts a `Conflict` that 0.3.0's didn't, if the tablet has had the record's receipt. [Four of its checks](simulator-excuses.md) were widened because they failed right answers, and an independent reader found two of those wider than their reasons.
 It counts a capture's retention from its first upload, as 0.3.0's did, which could excuse a loss. [The simulator's note](../simulator.md) lists its other allowances.
 
-`95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a limit of cursors](open-commands-cannot-promote-a-followed-capture.md).
+`95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a limit of cursors](commands-cannot-promote-a-followed-capture.md).
 The tests of a slow node keep the store's time right. With an outage of 70 s, a lost tablet that is seconds off still wins on real nodes. The control of `untouched_feed_export_is_refused_as_reordered.py` fails too, as any repeated id is refused.
 No one test shows that a node frees the place of [a stalled export](paused-reader-lost-its-export.md). Two show its halves, and an independent test saw it on real nodes.

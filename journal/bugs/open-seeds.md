@@ -27,7 +27,7 @@ Seven of the 20,000 failed. Only the last is fixed, and has a direct test.
 | Seed | What is seen |
 | --- | --- |
 | 6000457 | After healing, the cloud finds a shared capture that its tablet had deleted and written anew, on an emptied folder whose log was then unreadable for a while. The tablet reported a write that lost. It may be a real loss. |
-| 6002501, 6015110 | A tablet has become incomplete, as in [a known issue](open-old-snapshot-marks-damage.md). |
+| 6002501, 6015110 | A tablet has become incomplete, as in [a known issue](old-snapshot-marks-damage.md). |
 | 6009808 | A restore reports that it can't carry a rollback over, which the check no longer excuses under a fresh backup. |
 | 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. |
 | 6019389 | An open is refused, as the disk reads neither file of the journal. That may be the price of [no longer guessing that one is unwritten](harmed-journal-passed-for-unwritten.md). |
@@ -38,7 +38,7 @@ Seven of the 20,000 failed. Only the last is fixed, and has a direct test.
 Eight failed, on builds along the way. One was [a bug that is fixed](delete-forgotten-after-the-stores-time-went-back.md), and [five were faults of checks](simulator-excuses.md), two of which had just been made too strict.
 
 Seeds 410477 and 411429 still fail, with "has become incomplete". In both, mapped pages had failed once a second or so before, and the tablet had answered as complete since. It then says `complete: false` after a commit, with its count right.
-In 411429 [a download's old snapshot marks the newest as damaged](open-old-snapshot-marks-damage.md), which has a direct test. 410477 only looks the same. One seed in eight has that fault.
+In 411429 [a download's old snapshot marks the newest as damaged](old-snapshot-marks-damage.md), which has a direct test. 410477 only looks the same. One seed in eight has that fault.
 
 The seeds of the tables below all pass now, which shows only that they play differently.
 

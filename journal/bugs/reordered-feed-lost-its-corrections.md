@@ -1,6 +1,6 @@
 # An import of a sorted export of the feed dropped corrections
 
-**Found by** an independent test of [an attempt to import such exports](open-feed-export-with-a-correction.md), which caused it. No release has it.
+**Found by** an independent test of [an attempt to import such exports](feed-export-with-a-correction.md), which caused it. No release has it.
 
 **How it showed.** An export was sorted newest first, and saved with times as pandas writes them. The import kept each capture and dropped its correction. A plain sort by time dropped 37 of 40.
 

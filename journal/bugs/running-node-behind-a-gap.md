@@ -11,4 +11,4 @@ With held polls too, an idle fleet cost $106 a month against a limit of $100.
 
 **Cost.** Such a read takes four requests in place of three, and no more round trips.
 
-**What is left.** [Held polls](held-poll-behind-a-gap.md) have since been fixed. [A gap of several slots](open-stale-reads-behind-two-lost-slots.md) shows only at the next listing.
+**What is left.** [Held polls](held-poll-behind-a-gap.md) have since been fixed. [A gap of several slots](stale-reads-behind-two-lost-slots.md) shows only at the next listing.

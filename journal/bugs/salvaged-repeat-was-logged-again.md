@@ -2,7 +2,7 @@
 
 **How it showed.** An independent test of the fixes found it. The patch landed on a later correction, and with a tablet of 0.2.0 a deleted record came back.
 
-**Cause.** [An attempt to carry repeats over](open-whole-restore-drops-a-repeat.md) gave them no origin, so they passed for the snapshot's own writes.
+**Cause.** [An attempt to carry repeats over](whole-restore-drops-a-repeat.md) gave them no origin, so they passed for the snapshot's own writes.
 
 **Fix.** That attempt was undone. A salvaged repeat now has its origin.
 

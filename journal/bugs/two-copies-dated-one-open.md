@@ -21,4 +21,4 @@ The copy synced after a reboot, under a slow calendar, and dated the add later t
 
 **Test.** `a_copy_does_not_date_an_add_above_the_originals_final_delete` failed before.
 
-**Cost.** Such an upload waits for one listing of the store, and is about 12 bytes longer for each open. It left a narrower case, and [recording every date](open-two-copies-date-one-open.md) has replaced it.
+**Cost.** Such an upload waits for one listing of the store, and is about 12 bytes longer for each open. It left a narrower case, and [recording every date](two-copies-date-one-open.md) has replaced it.

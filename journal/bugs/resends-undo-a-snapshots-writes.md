@@ -1,9 +1,8 @@
-# Open: resends can still undo a snapshot's own writes
+# Resends undid a snapshot's own writes
 
 **Found by** an independent test of the fixes for [resends](../resends.md). Release 0.3.0 fails both cases too.
 
 A snapshot serves before `restore --accept-loss`, and takes deletes or upserts. The resends then undo them, and a tablet that had applied a delete returns the record again.
-The first case is fixed. The operator avoids the second by repeating those writes after the restore, or by restoring a snapshot before it serves.
 
 ## After a reboot, or on another machine
 
@@ -23,6 +22,8 @@ Comparing a slot's calendar with the reply would do the same in any store whose 
 
 **Cause.** [The fix for unanswered adds](unanswered-correction-undid-a-snapshots-delete.md) keeps in memory which of them were sent, and are older than the last reply. After a restart, such an add can't be told from one that followed the snapshot's delete, and must stay.
 
-**What was weighed.** The journal could keep both facts, which changes the device's format. That was not built.
+**Fix.** The journal keeps the time of the last reply across opens. Tablets of 0.4.0 keep the bug until they are upgraded.
 
-**Test,** expected to fail: `a_correction_that_an_earlier_open_sent_with_no_reply_undoes_no_write_of_a_snapshot`.
+**Test.** `a_correction_that_an_earlier_open_sent_with_no_reply_undoes_no_write_of_a_snapshot`.
+
+**Cost.** One more optional field in the journal.

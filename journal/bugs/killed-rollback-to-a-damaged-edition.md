@@ -6,7 +6,7 @@
 
 **Cause.** The last check of `check_may_skip` assumes that the target's edition could be read when the rollback was logged. But `check_rollback` reads it from the node's memory, through `Log::read` and the cache of `snapshot_at`.
 
-**Fix.** That guess is gone. [The log now shows](open-lost-edition-undoes-a-rollback.md) that the rollback was never confirmed, so it is skipped. Reading the edition from the store first would only have narrowed the window.
+**Fix.** That guess is gone. [The log now shows](lost-edition-undoes-a-rollback.md) that the rollback was never confirmed, so it is skipped. Reading the edition from the store first would only have narrowed the window.
 
 **Test.** `tests/faults/operations/kill_in_a_rollback_to_a_damaged_edition_stops_the_region.py`.
 

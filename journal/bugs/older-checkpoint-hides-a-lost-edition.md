@@ -8,7 +8,7 @@ If the newer checkpoint is damaged too, the rollback is silently undone, as in 0
 
 **Cause.** `load_checkpoint` passes over a checkpoint whose slot is gone and starts from the older one, so the log reads as sound and `read_past_damage` never runs. Only `check_may_skip` sees the newer checkpoint, and `verify` doesn't reach that.
 
-**Fix.** In a log whose last entry is its state, a checkpoint whose slot is unreadable is damage. It then stands in for that slot, as it does where there is no older one. With both gone, [the rollback's note](open-lost-edition-undoes-a-rollback.md) stops the region.
+**Fix.** In a log whose last entry is its state, a checkpoint whose slot is unreadable is damage. It then stands in for that slot, as it does where there is no older one. With both gone, [the rollback's note](lost-edition-undoes-a-rollback.md) stops the region.
 
 **Tests.** `tests/faults/operations/sound_backup_cannot_be_restored_after_a_lost_edition.py`, which is run by hand, and `a_lost_edition_is_taken_from_its_checkpoint_beside_an_older_one`. The note causes a later edition, so both now lose that too.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The cloud believed a tablet only if the region had itself shared. In its own log, such a region looks like one that is first made after the restore, with `hold` as its first setting.
 
-**Fix.** This is now the rule for every region that holds, since [the cloud can't check a tablet's word](open-false-resend-is-shared.md).
+**Fix.** This is now the rule for every region that holds, since [the cloud can't check a tablet's word](false-resend-is-shared.md).
 
 **Test.** `tests/faults/office/resends_to_a_new_region_are_held.py` requires that the captures are in the feed, and that a promotion shares them.
 

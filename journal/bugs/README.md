@@ -748,3 +748,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [One damaged edition and a kill during a rollback stop a region](killed-rollback-to-a-damaged-edition.md)
 - [After one lost edition, a backup that is called sound can't be restored](older-checkpoint-hides-a-lost-edition.md)
 - [A partition's codes become zero](partition-codes-became-zero.md)
+- [A cleaned cache kept a node from restarting](cleaned-cache-stopped-a-restart.md)
+- [A gateway's 503 in plain text held a command for minutes](gateways-plain-503.md)
+- [One 503 in a listing of versions stopped a node's start](one-503-in-the-listing-of-versions.md)

@@ -115,7 +115,9 @@ impl Access {
                 Need::Peer => Ok(()),
             }
         };
-        let reads = async { tokio::try_join!(biased; cloud.control.refresh(), Box::pin(evidence)) };
+        let reads = async {
+            tokio::try_join!(biased; cloud.control.refresh_sharing_gap_check(), Box::pin(evidence))
+        };
         let (tip, ()) = promptly(cloud, reads).await?;
         let tip = cloud.with_pending_revocations(tip);
         // A token that is known to be retired is told so, as it may have an order to wipe. One that

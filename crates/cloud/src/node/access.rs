@@ -48,7 +48,7 @@ impl AccessControl for Cloud {
         match self.control.read_within(LEASE).map(judge) {
             Some(in_force) if !in_force.contains(&false) => Ok(in_force),
             // A credential that a recent read doesn't know may have been given out since.
-            _ => Ok(judge(Box::pin(self.control.refresh()).await?)),
+            _ => Ok(judge(Box::pin(self.control.refresh_sharing_gap_check()).await?)),
         }
     }
 

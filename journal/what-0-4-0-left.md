@@ -62,6 +62,6 @@ Options were weighed on paper at most.
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/older-checkpoint-hides-a-lost-edition.md)
 - [A receipt ends the held capture of another id with the same key](bugs/open-receipts-of-two-ids-with-one-key.md)
-- [Resends can still undo a snapshot's own writes](bugs/resends-undo-a-snapshots-writes.md)
+- [Resends can still undo a snapshot's own writes](bugs/open-resends-undo-a-snapshots-writes.md)
 
 A CSV column of [words in brackets](bugs/sound-files-were-refused.md) stays refused, since it has two readings. [The open bugs' page](bugs/open-bugs.md) has what was seen only once, the leads, and the tests that have become weaker.

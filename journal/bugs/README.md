@@ -731,7 +731,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
 - [Promoting a capture that a restore carried over shares its replacement](promotion-of-an-overtaken-capture.md)
-- [Open: resends can still undo a snapshot's own writes](resends-undo-a-snapshots-writes.md)
+- [Open: resends can still undo a snapshot's own writes](open-resends-undo-a-snapshots-writes.md)
 - [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)
 - [The manual's job shared a rejected capture if a late one had been corrected](promotion-missed-a-capture-before-its-correction.md)
 - [Punctuation after a list or a code passed for a unit](punctuation-passed-for-a-unit.md)

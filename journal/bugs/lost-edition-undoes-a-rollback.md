@@ -16,3 +16,5 @@ A first version would have skipped the rollbacks that get no note, of which ther
 **Tests.** `a_rollback_is_not_undone_by_the_loss_of_its_edition_and_of_its_targets_blob`, `a_rollback_that_a_restore_carried_over_is_not_undone_by_the_same_losses` and `a_rollback_that_was_logged_beside_a_node_of_an_earlier_release_is_never_skipped`.
 
 **Cost.** A slot and an edition for each rollback. A rollback without the flag that meets damage stops its region until the object is put back, even if it was never confirmed.
+
+**A slip on the way.** The flag was first set by a check that another change had widened to take in 0.4.0's nodes, which log no note. Its test used a node of 0.1.0, and so passed. An independent test on mixed nodes found it.

@@ -16,8 +16,8 @@ The timer that allowed one listing in 15 minutes is gone.
 
 **Tests.** `a_running_node_that_is_just_behind_two_lost_slots_gives_no_stale_read`, `a_held_poll_just_behind_a_lost_slot_does_not_end_in_step` and `a_running_node_that_is_just_behind_two_lost_slots_of_the_control_log_serves_no_revoked_tablet`.
 
-**Cost.** A listing costs a bucket twelve reads. A change takes three, which is about $390 a month for the fleet. A folder store walks through all of a log's slots for each, which was not timed.
-The limits of the tests of idle cost rose, as a right answer comes first:
+**Cost.** A listing costs a bucket twelve reads. A change takes three, which is about $390 a month for the fleet. A folder store walks through all of a log's slots for each. On an unoptimised build and a busy machine, a record's read took 3.6 ms at 2 slots and 29 ms at 2,863, where 0.4.0's release build stayed under 1 ms. That is still to be mended.
+The limits of the two tests of an idle fleet rose to 160, 200 and 60, as a right answer comes first. Listing for upkeep's reads of the control log too broke the first row's limit, so only requests list it now. The last column is from before that change.
 
 | Dollars a month for 300 idle regions | Old limit | With the regions' listings | With the control log's too |
 | --- | ---: | ---: | ---: |

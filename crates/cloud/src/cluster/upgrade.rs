@@ -28,6 +28,11 @@ impl Cluster {
         self.peers().iter().all(|peer| !peer.is_alive() || !peer.is_from_before_0_4())
     }
 
+    /// Whether every live node runs this very build, as far as this one knows.
+    pub fn is_of_one_build(&self) -> bool {
+        self.peers().iter().all(|peer| !peer.is_alive() || peer.info.build == self.info.build)
+    }
+
     /// Waits until each heartbeat from before 0.4.0 has shown whether its node runs. One that came with
     /// a copy of the store passes for alive at first.
     pub async fn settle_other_releases(&self) {

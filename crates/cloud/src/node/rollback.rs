@@ -35,7 +35,7 @@ impl Cloud {
             publication.check_rollback(to, history).await?;
         }
         // A repeat of the request may reach a node of 0.4.0, which confirms it with no note.
-        let awaits_note = self.cluster.is_of_one_release();
+        let awaits_note = self.cluster.is_of_one_build();
         let version = served.log().write(Write::Rollback { ticket, to, awaits_note }).await?;
         // The log holds only the version's number, so a rollback is confirmed by its publication.
         self.publish_rollback(control, region, to, version).await

@@ -7,7 +7,7 @@ use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
 use crate::rig::*;
-use crate::upgrade::start_old_node;
+use crate::upgrade::start_node_of;
 
 const ROLL_BACK: &str = "POST /v1/regions/north/rollback";
 const EDITIONS: &str = "published/north/editions/slots";
@@ -142,7 +142,7 @@ async fn a_rollback_that_a_restore_carried_over_is_not_undone_by_the_same_losses
 #[tokio::test(start_paused = true)]
 async fn a_rollback_that_was_logged_beside_a_node_of_an_earlier_release_is_never_skipped() {
     let (cluster, good, blob) = with_superseded_blob().await;
-    let old = start_old_node(&cluster, 4, seconds(1)).await;
+    let old = start_node_of(&cluster, "0.4.0", 4, seconds(1)).await;
     let node = cluster.start_idle().await;
     *node.link.refused.lock() = Some("published/north/editions");
     assert!(node.ask(ROLL_BACK, json!({"version": good})).await.0 >= 500);

@@ -1,0 +1,28 @@
+# Open: resends can undo a snapshot's own writes
+
+**Found by** an independent test of the fixes for [resends](../resends.md). Release 0.3.0 fails both cases too.
+
+A snapshot serves before `restore --accept-loss`, and takes deletes or upserts. The resends then undo them, and a tablet that had applied a delete returns the record again.
+
+## After a reboot, or on another machine
+
+**Cause.** The store's time counts no outage across a reboot, so it goes on from the snapshot's, and lags by the snapshot's whole age. `first_slot_after` took a slot for the snapshot's own only if it was later than the lost store's last reply.
+
+**Tried, and undone.** In commit 3e095d7a a starting node recorded each outage that its calendar showed and the store's time didn't count. If a tablet's last reply fell within one, the histories counted as parted there.
+That passed this bug's script. But a true outage looks the same, so an ordinary reboot before the snapshot then lost a confirmed capture, even if the snapshot had never served. An independent test showed that on real nodes.
+
+Two earlier forms failed too. Dating the outage from the clock's mark broke three tests, as slots may be younger than the mark. And keeping the outages in `unknown-time`, which a backup copies, put a backup's deletes over later captures.
+
+**A lead.** Times can't tell the two cases apart, but a tablet's witness names the last slot that it saw. An outage before a slot that both histories have is not the parting.
+
+**Tests.** `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py` is expected to fail. `true_outage_loses_a_resent_capture.py` and `outage_before_a_backup_undoes_a_resent_capture.py`, beside it, guard what a fix must keep.
+
+## An unanswered add of an earlier open, which is fixed
+
+**Cause.** [The fix for unanswered adds](unanswered-correction-undid-a-snapshots-delete.md) keeps in memory which of them were sent, and are older than the last reply. After a restart, such an add can't be told from one that followed the snapshot's delete, and must stay.
+
+**Fix.** The journal keeps the time of the last reply across opens. Tablets of 0.4.0 keep the bug until they are upgraded.
+
+**Test.** `a_correction_that_an_earlier_open_sent_with_no_reply_undoes_no_write_of_a_snapshot`.
+
+**Cost.** One more optional field in the journal.

@@ -704,6 +704,9 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
 - [A lost edition and a lost blob silently undo a confirmed rollback](lost-edition-undoes-a-rollback.md)
 - [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
+- [Lost objects that were put back after a revocation left no known way out](lost-objects-added-after-a-revocation.md)
+- [After a restore, a promotion by cursor shares an old tablet's replacement](open-promotion-by-cursor.md)
+- [A new tablet's capture keeps it from downloading while the store only reads](open-unsent-capture-stops-downloads.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
 - [A running node just behind two lost slots gives stale reads](stale-reads-behind-two-lost-slots.md)

@@ -6,18 +6,19 @@ back. The revocations took the names of lost slots of the control log. Copying o
 them undoes both in silence. Copying only what is missing leaves a broken chain, on which no node
 starts.
 
-Right: after a restore, or a copy over everything, the cloud is open, and what it confirmed as
-revoked is refused.
+Right: what the cloud confirmed as revoked is refused throughout, and after a restore the cloud is
+open. A copy over everything may leave it closed until then, as it replaces slots that a node saw.
 """
 
 import os
 import shutil
+import time
 
 from bucket import attempt, node_on, staged, vectors
 from rig import Refused, status_of
 
 
-def case(rig, name, overwrites):
+def case(rig, name, overwrites, pause_s=0):
     live, snapshot, later = (rig.dir / f"{name}-{part}" for part in ("live", "snapshot", "later"))
     node = node_on(rig, live)
     node.upsert("r", ["a"], vectors(1))
@@ -44,6 +45,7 @@ def case(rig, name, overwrites):
     if not os.environ.get("CONTROL"):
         revoke()
         assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
+    time.sleep(pause_s)
     node.kill()
     if overwrites:
         shutil.copytree(later, live, dirs_exist_ok=True, copy_function=shutil.copy)
@@ -51,6 +53,15 @@ def case(rig, name, overwrites):
         rig.cli("restore", "--store", live, "--lost-store", later)
     try:
         node.start()
+        if overwrites and status_of(lambda: node.upsert("r", ["b"], vectors(1))) == 503:
+            print(f"{name}: the cloud stays closed until a restore")
+            assert (live / "gone-back").exists(), "it refuses for another reason"
+            assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
+            assert status_of(lambda: stolen.sync(3)) != 200
+            node.kill()
+            # Nothing tells the replaced slot from a confirmed write.
+            rig.cli("restore", "--store", live, "--lost-store", later, "--accept-loss")
+            node.start()
         if os.environ.get("CONTROL"):
             revoke()
         node.upsert("r", ["secret"], vectors(1, seed=2))
@@ -67,4 +78,6 @@ def case(rig, name, overwrites):
     return written != 401 or bool(found)
 
 
-staged(lambda rig, _: any([case(rig, "overwriting", True), case(rig, "restoring", False)]))
+# The pause lets the node note the revocations' slots in its cache.
+CASES = [("overwriting", True), ("overwriting-later", True, 3), ("restoring", False)]
+staged(lambda rig, _: max(case(rig, *how) for how in CASES))

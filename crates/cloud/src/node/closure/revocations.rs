@@ -169,6 +169,19 @@ impl Cloud {
         unlogged.map(|pending| (pending.request, pending.entry(control))).collect()
     }
 
+    /// Adds the way out to a restore's `fault`, if a revocation may have taken lost slots' names.
+    pub async fn with_way_past_revocations(&self, fault: String) -> String {
+        match self.context.store.list_digests(&REVOCATIONS.into()).await {
+            Ok(pending) if !pending.is_empty() => format!(
+                "{fault}. If lost objects were added after a revocation in the closed cloud, they \
+                 have broken this store's logs. Then run `cellsync backup --store OLD NEW`, copy \
+                 this store's folder {REVOCATIONS}/ into NEW, run `cellsync restore --store NEW \
+                 --lost-store OLD`, and start the nodes on NEW"
+            ),
+            _ => fault,
+        }
+    }
+
     /// The slots that were witnessed may be only the first of those that an operator is putting back.
     pub(super) async fn log_revocations_once_log_is_back(&self) -> Result<()> {
         if self.read_pending_revocations().await?.is_empty() {

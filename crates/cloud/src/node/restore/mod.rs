@@ -223,7 +223,8 @@ impl Cloud {
             .collect();
         match self.side_by_side(control, checks).await {
             Err(Error::Damaged(fault)) => {
-                Err(Error::Conflict(format!("{fault}, so this copy of the store is not whole")))
+                let fault = format!("{fault}, so this copy of the store is not whole");
+                Err(Error::Conflict(self.with_way_past_revocations(fault).await))
             }
             outcome => outcome.map(drop),
         }

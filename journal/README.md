@@ -91,6 +91,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [rollback](rollback.md) | A rollback is a new version that sends only what differs. |
 | [backups](backups.md) | How a restored store's versions get above a lost history's. |
 | [updating-a-backup](updating-a-backup.md) | A backup is brought up to date in place. |
+| [build-times](build-times.md) | What takes the compiler's time, and what has been tried. |
 | [naming-a-capture](naming-a-capture.md) | Why a capture is named by its timestamp, and what a lookup can say. |
 | [the-promotion-job](the-promotion-job.md) | How the job that reads and promotes captures became 70 times as quick. |
 | [audit](audit.md) | Where each admin write is recorded, so that none is missed. |

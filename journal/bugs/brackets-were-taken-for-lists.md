@@ -8,4 +8,6 @@
 
 **Test.** `test_a_cell_is_a_list_only_if_it_is_json_or_its_column_is_named` and `tests/faults/clients/files_with_one_reading_are_refused.py`.
 
+**Found since.** The note looked only at a column's first text, so a `-` above the lists hid it, and now any cell in brackets brings it (`lists_after_a_dash_become_text_unremarked.py`).
+
 **Cost.** The lists of strings that pandas writes are text without the flag. The command notes a column that is text because of a cell in brackets.

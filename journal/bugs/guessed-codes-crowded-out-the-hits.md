@@ -12,4 +12,7 @@ Indexing no long string without spaces would lose the codes in URLs and pasted l
 
 **Tests.** `crates/index/tests/storage/guesses.rs`, `rating_passes_for_a_mistyped_asset_code.py` and `thumbnail_passes_for_asset_codes.py`. The two models of words and the simulator's check follow the new rule.
 
+**Found since.** The `=` of `topOilTempC=85` passed for padding, and now doesn't, as a letter or digit follows it (`reading_with_an_equals_sign_passes_for_base64.py`).
+One `kV` made a long path in capitals base64, which now needs a quarter of small letters (`path_in_capitals_passes_for_base64.py`).
+
 **Cost.** A search with over four guessed hits takes two rounds. A page of up to four hits can still be all guesses, since a real typo must come first. Base64 of under 128 characters with no padding is still split, as it may be a path.

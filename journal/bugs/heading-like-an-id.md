@@ -10,4 +10,6 @@
 
 **Test.** `test_a_heading_does_not_make_up_for_a_missing_id` and `tests/faults/clients/heading_like_an_id_hides_a_missing_last_id.py`.
 
+**Found since.** Of the columns `_id,id` the first was taken, and now `id` is (`ids_file_gives_another_column_than_id.py`).
+
 **Cost.** A bare list of ids needs the flag.

@@ -9,4 +9,6 @@ A name that a tablet already has is let through, as a saved capture must never b
 
 **Test.** `a_new_regions_name_may_not_differ_from_a_regions_only_by_case` and `a_tablet_that_had_its_region_before_a_twin_of_that_name_was_made_still_uploads`.
 
+**Found since.** `import --dry-run` sends nothing for a new region and so accepted such a name, which the command now checks itself (`dry_run_accepts_a_region_in_another_case.py`).
+
 **Cost.** Each admin write compares its region's name with the others in memory. A pair can still come about if neither region existed when the tablet was enrolled, or if both are made at the same moment.

@@ -11,4 +11,6 @@ A time with no zone is compared by its clock alone, as its text was before. Matc
 
 **Tests.** `crates/index/tests/storage/times.rs`, and `one_utc_time_in_two_spellings_is_filtered_wrongly.py`.
 
+**Found since.** The end of the window `2025-03-15 08:00-12:00` was read as an offset, so after a space an offset now needs seconds before it (`time_window_equals_other_windows.py`).
+
 **Cost.** A field of times is indexed twice, which wasn't measured. Tablets index their records again, with no download. A range with a time and a longer limit that is no time, such as `2025-03-15T08`, reads the payloads of its matches.

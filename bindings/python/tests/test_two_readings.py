@@ -69,6 +69,14 @@ def test_a_column_that_is_named_as_lists_must_be_readable(tmp_path: Path, cells:
     assert column(tmp_path, ",", cells) == ([7] if cells == ["7"] else cells)
 
 
+@pytest.mark.parametrize("cells", [["['a']", "-"], ["-", "['a']"], ["-", "a"]])
+def test_any_text_in_brackets_is_noted(tmp_path: Path, cells: list[str]) -> None:
+    pd.DataFrame({"x": cells, "vector": "[1.5, 2]"}).to_csv(path := tmp_path / "a.csv", index=False)
+    command = ["cellsync", "import", str(path), "--region", "r", "--dry-run"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=100, check=True)
+    assert ('the column "x" is read as text' in done.stderr) == ("['a']" in cells)
+
+
 def test_a_cell_is_a_list_only_if_it_is_json_or_its_column_is_named(tmp_path: Path) -> None:
     assert column(tmp_path, ",", ['["a"]', "[]"]) == [["a"], []]
     cells = ["['a']", "{'b': 1}", '["c"]', ""]

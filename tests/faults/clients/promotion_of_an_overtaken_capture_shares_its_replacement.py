@@ -53,13 +53,16 @@ def main(rig, _):
 
     def promote(entry):
         said = rig.cli("promote", "--region", "r", entry["id"], "--order", entry["order"])
-        print(entry["payload"], entry["order"], said)
-        return json.loads(said)["promoted"]
+        rig.cli("export", "--region", "r", out := rig.dir / "shared.jsonl")
+        records = map(json.loads, out.read_text().splitlines())
+        shared = [record["payload"] for record in records if record["id"] == entry["id"]]
+        print(entry["payload"], entry["order"], said, shared)
+        return bool(json.loads(said)["promoted"]), shared
 
     found = json.loads(rig.cli("lookup", "--region", "r", "t/pole-17", "--writes"))
     orders = [write["order"] for write in found["writes"] if write["kind"] == "add"]
     assert orders == [chosen["order"], rejected["order"]] == sorted(orders), found
-    return bool(promote(chosen)) or not promote(rejected)
+    return promote(chosen) != (False, []) or promote(rejected) != (True, ["rejected"])
 
 
 staged(main)

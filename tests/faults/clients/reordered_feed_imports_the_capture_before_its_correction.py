@@ -3,8 +3,7 @@
 The export is sorted newest first, and saved with times as pandas writes them: whole milliseconds in
 JSON, or with no zone in CSV. The import can't read those, so it doesn't check their order.
 
-Right: the file is refused, as every such file was in 0.3.0,
-or the correction is imported. With CONTROL=1 the times keep the export's spelling.
+Right: the correction is imported. With CONTROL=1 the times keep the export's spelling.
 """
 
 import json
@@ -12,7 +11,7 @@ import os
 import time
 
 import pandas as pd
-from bucket import attempt, last_line, staged, vectors
+from bucket import last_line, staged, vectors
 
 
 def main(rig, _):
@@ -29,16 +28,15 @@ def main(rig, _):
     if not os.environ.get("CONTROL"):
         frame["time"] = pd.to_datetime(frame["time"], format="ISO8601").dt.tz_localize(None)
     frame.to_json(rig.dir / "sorted.jsonl", orient="records", lines=True)
+    frame["payload"] = frame["payload"].map(json.dumps)
     frame.to_csv(rig.dir / "sorted.csv", index=False)
     for region in ("jsonl", "csv"):
-        status, said = attempt(
-            rig, "import", "--region", region, f"sorted.{region}", "--share-captures"
+        said = rig.cli(
+            "import", "--region", region, rig.dir / f"sorted.{region}", "--share-captures"
         )
-        print(last_line(said))
-        if status == 0:
-            payload = node.call("GET", f"/v1/regions/{region}/records/t%2Fa")["payload"]
-            print(f"the record has {payload}")
-            is_wrong |= payload != {"state": "corrected"}
+        payload = node.call("GET", f"/v1/regions/{region}/records/t%2Fa")["payload"]
+        print(f"{last_line(said)}, and the record has {payload}")
+        is_wrong |= payload != {"state": "corrected"}
     return is_wrong
 
 

@@ -106,6 +106,7 @@ pub(super) struct Tally {
     /// Whether one is digits with a leading zero, which makes them all codes.
     has_codes: bool,
     first_text: Option<(Origin, String)>,
+    first_text_in_brackets: Option<String>,
     points: Points,
 }
 
@@ -136,6 +137,12 @@ impl Tally {
                 *(if is_grouped || is_wide { &mut self.numeric } else { &mut self.others }) += 1;
                 self.has_codes |= cell.bytes().all(|byte| byte.is_ascii_digit());
                 self.first_text.get_or_insert_with(|| (origin.clone(), cell.to_owned()));
+                if kind == CellType::Text
+                    && cell.starts_with(['[', '{'])
+                    && cell.ends_with([']', '}'])
+                {
+                    self.first_text_in_brackets.get_or_insert_with(|| cell.to_owned());
+                }
             }
         }
     }
@@ -144,10 +151,9 @@ impl Tally {
         self.kind
     }
 
-    /// The first cell that makes the column text, if it is in brackets as a list would be.
+    /// The first cell that is text, though it is in brackets as a list would be.
     pub fn first_text_in_brackets(&self) -> Option<&str> {
-        let (_, cell) = self.first_text.as_ref()?;
-        (cell.starts_with(['[', '{']) && cell.ends_with([']', '}'])).then_some(cell)
+        self.first_text_in_brackets.as_deref()
     }
 
     /// Whether cells that differ may be the same number.

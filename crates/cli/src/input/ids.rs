@@ -12,7 +12,8 @@ use super::{Origin, Stream, Text};
 
 /// The first lines show how the file was saved.
 const SAMPLE_LINES: usize = 1000;
-const HEADERS: [&str; 4] = ["id", "ids", "_id", "# id"];
+/// Of several in one file, the earliest here heads the ids.
+const HEADERS: [&str; 4] = ["id", "# id", "ids", "_id"];
 
 pub enum Ids {
     Array(Array),
@@ -102,8 +103,8 @@ impl Layout {
 
 /// Which of the `first` line's cells heads the ids, or is one.
 fn id_column(first: &[&str], has_header: bool) -> Result<usize> {
-    let is_header = |cell: &&str| HEADERS.iter().any(|name| name.eq_ignore_ascii_case(cell.trim()));
-    match (first.iter().position(is_header), has_header, first.len()) {
+    let column_of = |name: &str| first.iter().position(|it| name.eq_ignore_ascii_case(it.trim()));
+    match (HEADERS.into_iter().find_map(column_of), has_header, first.len()) {
         (Some(column), true, _) => Ok(column),
         (None, false, 1) => Ok(0),
         (Some(_), false, _) => bail!("its first line is a heading: leave out --no-ids-heading"),

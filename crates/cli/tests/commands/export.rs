@@ -98,13 +98,17 @@ fn read(site: &Site, name: &str) -> Records {
         id: String,
         vector: Vec<f32>,
         payload: Payload,
-        /// A tablet's export has it.
-        #[serde(default, rename = "time")]
-        _time: (),
     }
     let text = fs::read_to_string(site.path(name)).unwrap();
     let lines = text.split_terminator(['\n', '\r']).map(|line| serde_json::from_str(line).unwrap());
-    lines.map(|Line { id, vector, payload, .. }| (id, record(&vector, &payload.0))).collect()
+    lines.map(|Line { id, vector, payload }| (id, record(&vector, &payload.0))).collect()
+}
+
+/// Takes from each row of a tablet's export the `time` that tells it from a region's record.
+fn strip_times(site: &Site, name: &str) {
+    let text = fs::read_to_string(site.path(name)).unwrap();
+    let lines = text.lines().map(|line| line.strip_suffix(r#","time":null}"#).unwrap());
+    site.write(name, Vec::from_iter(lines).join("}\n") + "}\n");
 }
 
 /// A site whose tablet `t`, in the folder `t`, writes to the region `north`.
@@ -176,6 +180,9 @@ fn whatever_an_add_or_an_upsert_accepts_comes_back_from_its_export() {
             site.run(&import);
             site.run(&format!("export --region {copy} second.jsonl"));
             assert_has_given("second.jsonl");
+        }
+        if source == "--device t" {
+            strip_times(&site, "first.jsonl");
         }
         if !source.ends_with("--captures") {
             assert_has_given("first.jsonl");
@@ -361,6 +368,7 @@ fn reading_a_closed_tablet_opens_nothing_to_write() {
     }
     site.run("export --device copy rescue.jsonl");
     site.run("verify copy");
+    strip_times(&site, "rescue.jsonl");
     assert_eq!(read(&site, "rescue.jsonl").len(), 1);
     let has_events = || rustix::io::read(&watch, &mut [0; 4096]).is_ok();
     assert!(!has_events());

@@ -42,11 +42,16 @@ fn stretch_len(text: &[u8]) -> usize {
     text.iter().enumerate().position(is_past_end).unwrap_or(text.len())
 }
 
-/// Of random base64's small letters, two in five have a capital after them, and it has a sign in 32
-/// bytes. Names in camel case have fewer such turns, and lists of codes or ratings more signs.
+/// Two in five of random base64's bytes are small letters, as many of those have a capital after
+/// them, and it has a sign in 32 bytes. Paths in capitals have fewer small letters, names in camel
+/// case fewer such turns, and lists of codes or ratings more signs.
 fn is_base64(stretch: &str, rest: &str) -> bool {
-    let len = stretch.len() + rest.bytes().take_while(|&byte| byte == b'=').count();
-    let is_padded = len > stretch.len() && len >= LEAST_PADDED_BYTES && len.is_multiple_of(4);
+    let after = rest.trim_start_matches('=');
+    // An `=` that a value follows is no padding.
+    let padding =
+        if after.starts_with(char::is_alphanumeric) { 0 } else { rest.len() - after.len() };
+    let len = stretch.len() + padding;
+    let is_padded = padding > 0 && len >= LEAST_PADDED_BYTES && len.is_multiple_of(4);
     if stretch.len() < LEAST_BYTES && !is_padded {
         return false;
     }
@@ -54,5 +59,5 @@ fn is_base64(stretch: &str, rest: &str) -> bool {
     let is_turn = |(a, b): &(u8, u8)| a.is_ascii_lowercase() && b.is_ascii_uppercase();
     let turns = stretch.bytes().tuple_windows().filter(is_turn).count();
     let runs = stretch.split(SIGNS).filter(|run| !run.is_empty()).count();
-    small < 5 * turns && 8 * (runs - 1) <= len
+    stretch.len() <= 4 * small && small < 5 * turns && 8 * (runs - 1) <= len
 }

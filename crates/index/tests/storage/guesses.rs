@@ -101,6 +101,14 @@ fn base64_has_no_asset_codes_and_is_found_whole() {
 }
 
 #[test]
+fn readings_and_paths_in_capitals_do_not_pass_for_base64() {
+    let path = "NORTHERN_DISTRICT/WESTFIELD_SUBSTATION/".repeat(4) + "110kV/BRK-7613/FRONT.JPG";
+    for note in ["sensor/BRK-7613/topOilTempC=85 at noon", &path] {
+        assert_eq!(matching(&notes(&[note]), "note", "BRK-7613"), [0].into(), "{note}");
+    }
+}
+
+#[test]
 fn long_paths_and_lists_do_not_pass_for_base64() {
     let starts =
         ["InspectionPhotos/NorthRegion/", "11kV/33kV/", "ARR-1000/", "d41d8cd98f00b204e98/"];

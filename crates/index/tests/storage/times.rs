@@ -57,6 +57,15 @@ fn times_at_the_edges_keep_their_order_and_impossible_ones_are_text() {
     }
 }
 
+#[test]
+fn the_end_of_a_window_is_no_offset() {
+    let window = "2025-03-15 08:00-12:00";
+    assert_passes(json!(window), window, true);
+    assert_passes(json!(window), "2025-03-15 09:00-11:00", false);
+    assert_passes(json!("2025-03-15T20:00Z"), window, false);
+    assert_passes(json!("2025-03-15T20:00Z"), "2025-03-15 08:00:00-12:00", true);
+}
+
 /// A string, and if it is a time its clock and any offset, in milliseconds.
 struct Written(String, Option<(i64, Option<i64>)>);
 
@@ -81,6 +90,7 @@ impl Written {
         match rng.random_range(0..12) {
             0..3 => Written(text[..*[0, 7, 10, 10, 11, 13].choose(rng).unwrap()].into(), None),
             3 => Written(text + " or later", None),
+            _ if matches!(form, ["%F ", _, "", "%z" | "%:z"]) => Written(text, None),
             _ => Written(
                 text,
                 Some((millis + 1000 * offset.unwrap_or(0), offset.map(|it| 1000 * it))),

@@ -43,7 +43,7 @@ impl Clock {
     }
 }
 
-/// Such as `2025-03-15T08:00:00.250Z`, `2025-03-15 08:00+0200` or `2025-03-15T08:00`.
+/// Such as `2025-03-15T08:00:00.250Z`, `2025-03-15 08:00:00+0200` or `2025-03-15T08:00`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Time {
     pub clock: Clock,
@@ -56,8 +56,13 @@ impl Time {
         let rest = &mut text;
         let year = take_number(rest, b"", 4)?;
         let [month, day] = [take_number(rest, b"-", 2)?, take_number(rest, b"-", 2)?];
+        let is_spaced = rest.starts_with(b" ");
         let [hour, minute] = [take_number(rest, b"Tt ", 2)?, take_number(rest, b":", 2)?];
         let seconds = take_number(rest, b":", 2);
+        // `2025-03-15 08:00-12:00` is a window, and no common tool writes an offset so.
+        if is_spaced && seconds.is_none() && matches!(rest.trim_ascii_start(), [b'+' | b'-', ..]) {
+            return None;
+        }
         let nanos = seconds.and_then(|_| take_fraction(rest)).unwrap_or(0);
         let (seconds, nanos) = match seconds.unwrap_or(0) {
             60 => (59, NANOS_PER_SECOND + nanos),

@@ -8,6 +8,9 @@ Neither writer knew of the other, so no promise is broken. But [the protocol](..
 **Cause.** `apply_timestamps` in `crates/region/src/state.rs` notes a write at the floor only for a device that the region knows, so that its state doesn't grow with each id that has a slash.
 The survey then lacks `is_floor_used`, and the tablet lifts nothing.
 
+The same happens if a second lossy restore follows the admin write before the tablet syncs. The survey asks whether the highest time equals the present floor, and that has moved.
+`UNUSUAL=1 restores.py --steps 'add s/2; sync s; correct s/1; backup 0; lose 0; delete s/1; backup 1; lose 1'` shows that.
+
 **What was weighed.** Nothing was built. The region could note such writes for enrolled names.
 
 **Test,** expected to fail: `tests/faults/office/unsent_correction_loses_if_the_backup_has_no_write_of_its_tablet.py`.

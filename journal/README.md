@@ -135,6 +135,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [Stopping by proof](stopping-by-proof.md)
 - [Each open is dated once](dating-opens.md)
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
+- [A model of random restores](a-model-of-restores.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [The promise check after 0.3.0](promise-check-after-0-3-0.md)
 - [What 0.4.0 fixed, and what it left](what-0-4-0-left.md)

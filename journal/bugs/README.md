@@ -651,6 +651,13 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [One bad read stopped all updates of a backup](one-bad-read-stopped-updates.md)
 - [Open: an earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [Open: the cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](open-old-tablets-resends.md)
+- [Open: a second whole restore brings back a record that a snapshot had overwritten](open-second-restore-forgets-a-delete.md)
+- [Open: a newer snapshot's old writes undo later captures](open-newer-snapshot-undoes-later-captures.md)
+- [Open: two more ways in which resends undo a snapshot's own writes](open-resends-misjudge-the-last-reply.md)
+- [Open: an unsent correction loses if the restored region has no write of its tablet](open-unsent-correction-of-a-tablet-without-writes.md)
+- [Open: a lossy restore can land below versions that were issued](open-versions-ahead-of-a-lossy-restore.md)
+- [Open: a setting hides a lost slot, and a whole restore then revives its delete](open-setting-hides-a-lost-slot.md)
+- [Open: a fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
 - [Open: a held capture that was never confirmed takes the backup's mode](open-unanswered-held-capture.md)
 - [A folder `year=null` made text of the other years](partition-of-nulls-made-text.md)

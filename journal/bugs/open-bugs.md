@@ -7,8 +7,7 @@ The README's known issues list them. Most have a file of their own here, whose n
 - An upgraded tablet that hadn't synced hid a read-only region's copy of a record until its sync. A wiped and seeded one hid a newer copy while offline.
 - After a wipe on a read-only disk, a restart showed everything again until the next sync.
 - A tablet lost a region after a move away and back, and a kill, among nodes of two releases.
-- Two restores within a second put versions 70 minutes ahead. After a following `--accept-loss`, tablets' syncs failed with "lost history".
-- After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held, and one with a fast calendar undid a later delete.
+- After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held.
 - After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
 - Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
 - Exports got 500 in seven random histories after the loss of the second newest edition, and were wrong in two after rollbacks with damaged editions. One backup failed `verify`. None of these repeated, and all came before [the fix for lost editions](lost-edition-undid-a-rollback.md).
@@ -16,7 +15,7 @@ The README's known issues list them. Most have a file of their own here, whose n
 
 ## Leads
 
-- In 155 random histories of restores, 174 of 13,950 keys differed from a tester's model, in 0.3.0 too. Four histories with wrong calendars differed where 0.3.0 didn't.
+- Four of a tester's random histories of restores, with wrong calendars, differed from its model where 0.3.0 didn't. [Our model](../a-model-of-restores.md) has no wrong calendars.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
@@ -25,7 +24,6 @@ The README's known issues list them. Most have a file of their own here, whose n
 - Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.
 - 503s whose messages differ still back off for each region alone. A gateway's 403 with a page of 200 KB costs 117 MB a day.
 - A rollback gets 500 in place of 410 after a lost edition. A restore that 0.3.0 began and 0.4.0 finished may lose entries of the audit.
-- A slot of settings or upkeep can hide [the loss of published slots](writes-after-a-lost-published-slot.md) from `verify`.
 - Two need real Windows, so nobody has tried them. Its check of a certificate may block syncing for 10 s while it fetches revocations. And an export to a network share may report a failure though its file is whole, as a share can't flush a folder.
 
 ## Tests that have become weaker

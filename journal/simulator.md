@@ -331,3 +331,8 @@ The simulator shrinks the counts in a node's `Tuning`, so its runs cross those.
 No test crosses these: the 67 million numbers that a tablet leaves free after an end of its log that it can't read, the million versions
 that a restore leaves free, a million ids in a segment of the id index, 65,536 slots in a round of the audit, 4,096 uploads in one commit,
 and 524,288 members in one reply. Limits past which a request is refused are in operations.
+
+## The check of write ids
+
+It first demanded that an id always has the same key and time, and failed 7 of seeds 0 to 1,999. In the two that were traced, an open couldn't read a part of its log, and the tablet then lowered those adds' times, as it is meant to. The other five have the same key and a lower time too.
+So the check now allows a lower time. A write that reuses an id has a later one, or another key.

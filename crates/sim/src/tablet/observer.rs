@@ -79,7 +79,9 @@ impl LinkObserver {
         let mut writes = self.writes.lock();
         for (id, write) in kept {
             let first = *writes.entry(id).or_insert(write);
-            if first != write {
+            // An add that an open couldn't read comes back with no later time than that open's. A write
+            // that took its id would have a later one.
+            if first[0] != write[0] || first[1] < write[1] {
                 let name = &self.name;
                 self.world.sim.fail(anyhow!("{name}'s {id:?} names {first:?} and {write:?}"));
             }

@@ -15,6 +15,10 @@ The README's known issues list them. Most have a file of their own here, whose n
 
 ## Leads
 
+- From reading: upkeep's reads of the control log list nothing, yet renew the lease in `node/access.rs`. So a write that was admitted before a revocation may commit if two slots of that log are lost. Release 0.4.0 has that too.
+- Base64 of data that is mostly zeros has too few small letters to pass for base64, and is split into words as in 0.4.0.
+- An import's dry run judges a region's spelling by the status, which counts revoked tablets and lacks former regions.
+- A tablet still sends `were_shared`, which the cloud now ignores.
 - Four of a tester's random histories of restores, with wrong calendars, differed from its model where 0.3.0 didn't. [Our model](../a-model-of-restores.md) has no wrong calendars.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.

@@ -71,3 +71,12 @@ Instead, the journal can name the streams of the last open that made a survey, a
 With that change, `a_copy_does_not_lift_an_opens_first_add_over_the_originals_delete` passed, as did the other tests of the targets `device` and `field`.
 It was left out because it adds a field to a format that was already frozen, and no seed had been played on it. It has [since been made](old-writes-lifted.md).
 Seed 4109558 then played differently, so `tests/faults/seeds/snapshots_write_revives_a_deleted_regions_held_captures.py` took the place of its test.
+
+## Seeds 0 to 1,999, on 2f8f793c
+
+Two failed, apart from [a new check that was too strict](../simulator.md#the-check-of-write-ids). Neither has a direct test.
+
+| Seed | What is seen | How far it is traced |
+| --- | --- | --- |
+| 1154 | After a restore, a sync times out at 120 s. | It is still making progress. The resends go up in many small uploads, and each version is then downloaded alone, at about 2.5 s a round. |
+| 1508 | After one file of a tablet's journal is harmed, the open says that deletes may be lost. | Not to its cause, and it may be a real loss. A save had failed shortly before, and the app had been killed twice. The journal's source is 0.4.0's. |

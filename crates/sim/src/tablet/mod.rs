@@ -252,7 +252,7 @@ impl Tablet {
             process.spawn(loops.instrument(info_span!("", tablet = self.name)));
         }
         *self.observer.engine.lock() = Some(engine.clone());
-        self.observer.check_write_ids();
+        self.observer.check_write_ids(self.may_miss_log);
         Ok((engine, process))
     }
 
@@ -296,7 +296,7 @@ impl Tablet {
     fn attempt<T>(&self, room: u64, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
         let (before, spare) = (self.disk.counters(), self.spare_bytes());
         let outcome = write();
-        self.observer.check_write_ids();
+        self.observer.check_write_ids(self.may_miss_log);
         let Err(error) = outcome else { return Ok(true) };
         self.world.sim.trace(format_args!("{} fails to write: {error}", self.name));
         let is_excused = match error.kind() {

@@ -27,6 +27,8 @@ pub(crate) struct LinkObserver {
     pub uploads: Mutex<BTreeSet<Tag>>,
     /// What each write id has named, on any of its disks.
     writes: Mutex<BTreeMap<WriteId, [u64; 2]>>,
+    /// Whether a part of its capture log has ever been out of reach.
+    has_missed_log: Mutex<bool>,
     /// The 64-bit numbers in the cloud's replies, among which are the hashes in its receipts.
     heard: Mutex<BTreeSet<u64>>,
     /// The regions that it has left or lost to a wipe, and hasn't been seen to have again.
@@ -53,6 +55,7 @@ impl LinkObserver {
             engine,
             uploads,
             writes: Mutex::default(),
+            has_missed_log: Mutex::default(),
             heard: Mutex::default(),
             departed,
             may_be_wiped,
@@ -74,14 +77,16 @@ impl LinkObserver {
     }
 
     /// Checks that no write id names two writes. The cloud would confirm one for the other.
-    pub fn check_write_ids(&self) {
+    pub fn check_write_ids(&self, may_miss_log: bool) {
+        *self.has_missed_log.lock() |= may_miss_log;
         let Some(kept) = self.engine.lock().as_ref().map(Engine::kept_writes) else { return };
         let mut writes = self.writes.lock();
         for (id, write) in kept {
             let first = *writes.entry(id).or_insert(write);
-            // An add that an open couldn't read comes back with no later time than that open's. A write
-            // that took its id would have a later one.
-            if first[0] != write[0] || first[1] < write[1] {
+            // An add that an open couldn't read comes back with no later time than that open's.
+            let is_lowered =
+                *self.has_missed_log.lock() && first[0] == write[0] && write[1] < first[1];
+            if first != write && !is_lowered {
                 let name = &self.name;
                 self.world.sim.fail(anyhow!("{name}'s {id:?} names {first:?} and {write:?}"));
             }

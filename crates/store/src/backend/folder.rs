@@ -110,7 +110,23 @@ impl ObjectStore for Folder {
     /// Collection lists each folder that has records, so this is when they are swept.
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let folder = prefix.and_then(|prefix| self.files.path_to_filesystem(prefix).ok());
-        let all = entries(&self.root, prefix.unwrap_or(&Path::default()), usize::MAX);
+        let (listing, store) = (self.list_with_offset(prefix, &Path::default()), self.clone());
+        let swept = async move {
+            store.if_present(Ok(()))?;
+            // A folder may be missing, or a backup that is read-only.
+            let root = store.root.clone();
+            _ = spawn_blocking(move || folder.map(|folder| root.sweep(&folder))).await?;
+            Ok::<_, Error>(listing)
+        };
+        stream::once(swept).try_flatten().boxed()
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let all = entries(&self.root, prefix.unwrap_or(&Path::default()), usize::MAX, offset);
         let pages = stream::try_unfold(all, |mut rest| async move {
             let read = move || (Vec::from_iter(rest.by_ref().take(LISTED_AT_ONCE)), rest);
             let (page, rest) = spawn_blocking(read).await?;
@@ -119,16 +135,10 @@ impl ObjectStore for Folder {
         let listing = pages.try_flatten().try_filter_map(|entry| async move {
             Ok(if let Entry::Object(object) = entry { Some(object) } else { None })
         });
-        let store = self.clone();
-        let swept = async move {
-            store.if_present(Ok(()))?;
-            // A folder may be missing, or a backup that is read-only.
-            let root = store.root.clone();
-            _ = spawn_blocking(move || folder.map(|folder| root.sweep(&folder))).await?;
-            let end = stream::once(async move { store.if_present(Ok(stream::empty())) });
-            Ok::<_, Error>(listing.chain(end.try_flatten()))
+        let presence = |store: Folder| {
+            stream::once(async move { store.if_present(Ok(stream::empty())) }).try_flatten()
         };
-        stream::once(swept).try_flatten().boxed()
+        presence(self.clone()).chain(listing).chain(presence(self.clone())).boxed()
     }
 
     async fn put_opts(
@@ -161,7 +171,7 @@ impl ObjectStore for Folder {
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let (all, mut objects) =
-            (entries(&self.root, prefix.unwrap_or(&Path::default()), 1), vec![]);
+            (entries(&self.root, prefix.unwrap_or(&Path::default()), 1, &Path::default()), vec![]);
         let mut common_prefixes = Vec::new();
         for entry in spawn_blocking(|| Vec::from_iter(all)).await? {
             match entry.map_err(failed)? {
@@ -231,6 +241,22 @@ mod tests {
         assert!(list("log/slots").await.unwrap_err().to_string().contains("log/slots/bad"));
         assert!(folder.list_with_delimiter(Some(&"periods".into())).await.is_err());
         assert_eq!(list("nodes").await.unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_listing_from_an_offset_looks_at_no_earlier_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(dir.path()).unwrap();
+        Arc::get_mut(&mut folder.root).unwrap().stat = |file| {
+            assert!(file.ends_with("3"), "it looked at {file:?}");
+            fs::metadata(file)
+        };
+        for name in ["slots/1", "slots/2", "slots/3"] {
+            folder.put(&name.into(), "".into()).await.unwrap();
+        }
+        let listing = folder.list_with_offset(Some(&"slots".into()), &"slots/2".into());
+        let names: Vec<_> = listing.map_ok(|it| it.location).try_collect().await.unwrap();
+        assert_eq!(names, ["slots/3".into()]);
     }
 
     #[tokio::test]

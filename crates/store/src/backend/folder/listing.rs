@@ -23,12 +23,15 @@ pub(super) enum Entry {
 }
 
 /// What lies under `prefix`, down to `depth`, in no order. What goes meanwhile may be left out.
+/// Of what doesn't sort `after` that name, only the name is read.
 pub(super) fn entries(
     root: &Root,
     prefix: &Path,
     depth: usize,
+    after: &Path,
 ) -> impl Iterator<Item = io::Result<Entry>> + use<> {
     let (top, stat) = (root.path.clone(), root.stat);
+    let after = top.join(after.as_ref()).into_os_string();
     let is_dispensable = prefix.filename().is_some_and(|name| DISPENSABLE.contains(&name));
     let walk = WalkDir::new(top.join(prefix.as_ref())).min_depth(1).max_depth(depth);
     // The system's folders may be closed to this user.
@@ -36,6 +39,7 @@ pub(super) fn entries(
     walk.follow_links(true).into_iter().filter_entry(is_own).filter_map(move |found| {
         let file = match found {
             Ok(found) if is_draft(found.file_name()) => return None,
+            Ok(found) if found.path().as_os_str() <= after.as_os_str() => return None,
             Ok(found) => found.into_path(),
             Err(error) if error.io_error().is_some_and(has_gone) => return None,
             Err(error) => return Some(Err(error.into())),

@@ -53,6 +53,9 @@ pub struct Journal {
     files: Option<[Arc<dyn File>; 2]>,
     /// Where the last batch ends.
     end: u64,
+    /// That batch, if an open has only read it. After a failed sync, a file shows bytes that will
+    /// never reach the disk, so the next batch is written together with it.
+    last_read: Vec<u8>,
     /// The most writes that the table has had at a save of this generation.
     most_writes: usize,
 }
@@ -122,7 +125,9 @@ impl Journal {
         if end > self.generation.capacity {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        files.iter().try_for_each(|file| self.write_copies(&**file, self.end, &bytes))?;
+        let bytes = [std::mem::take(&mut self.last_read), bytes].concat();
+        let start = end - bytes.len() as u64;
+        files.iter().try_for_each(|file| self.write_copies(&**file, start, &bytes))?;
         self.end = end;
         Ok(())
     }
@@ -135,6 +140,7 @@ impl Journal {
 
     /// Replaces both files by a snapshot.
     fn rewrite(&mut self, table: &Mutex<Table>, further: &[Entry]) -> Result<()> {
+        self.last_read = Vec::new();
         let mut batch = Batch::default();
         table.lock().take_snapshot(&mut |entry| batch.push(&entry));
         further.iter().for_each(|entry| batch.push(entry));

@@ -264,6 +264,8 @@ impl Journal {
             paths.reverse();
         }
         let files = halves[0].file.clone().zip(halves[1].file.clone()).filter(|_| agree);
+        let last = merged.records.last().filter(|_| agree);
+        let last_read = last.map(|it| copies[0][0][it.header.batch_start as usize..end].to_vec());
         let journal = Journal {
             host: host.clone(),
             dir: dir.to_owned(),
@@ -271,6 +273,7 @@ impl Journal {
             generation: distinct.into_iter().fold(generation, Generation::max),
             files: files.map(Into::into),
             end: end as u64,
+            last_read: last_read.unwrap_or_default(),
             most_writes: table.write_count(),
         };
         let is_found = !merged.records.is_empty();

@@ -70,6 +70,25 @@ fn damage_to_both_files_in_different_records_loses_no_delete() {
 }
 
 #[test]
+fn a_batch_whose_sync_failed_before_a_kill_leaves_no_hole_in_either_file() {
+    let original = with_deletes();
+    for (seed, lost) in (0..40).flat_map(|seed| halves().map(|half| (seed, half))) {
+        let disk = original.copy(seed);
+        let engine = reopen(&disk);
+        delete(&engine, [3]).unwrap();
+        disk.inject(seed % 8, Fault::SyncError);
+        _ = delete(&engine, [4]);
+        disk.restart();
+        let engine = reopen(&disk);
+        delete(&engine, 4..6).and_then(|_| delete(&engine, [6])).unwrap();
+        disk.lose_power();
+        disk.remove_file(&lost).unwrap();
+        let engine = reopen(&disk);
+        assert_eq!((found(&engine), engine.status().damage), (set(7..10), Vec::new()), "{seed}");
+    }
+}
+
+#[test]
 fn a_record_that_each_copy_has_lost_in_another_place_is_put_together() {
     let (original, [a, b]) = (with_deletes(), halves());
     // A copy with no shift is gone with its file.

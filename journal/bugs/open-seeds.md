@@ -79,7 +79,7 @@ Two failed, apart from [a new check that was too strict](../simulator.md#the-che
 | Seed | What is seen | How far it is traced |
 | --- | --- | --- |
 | 1154 | After a restore, a sync times out at 120 s. | It is still making progress. The resends go up in many small uploads, and each version is then downloaded alone, at about 2.5 s a round. |
-| 1508 | After one file of a tablet's journal is harmed, the open says that deletes may be lost. | Not to its cause, and it may be a real loss. A save had failed shortly before, and the app had been killed twice. The journal's source is 0.4.0's. |
+| 1508 | After one file of a tablet's journal is harmed, the open says that deletes may be lost. | [Fixed](failed-sync-left-a-hole-in-the-journal.md). |
 
-Later commits play those two differently. Seed 286 then fails, and `open_seeds.rs` names it. Its tablet's disk was full from the start, so it had no saved write. A sector of its journal went bad, and the open refused and named the files.
-Seed 6019389 showed the same. The refusal is by choice, and the model lacks that allowance.
+Later commits play those two differently. Seed 286 then failed. Its tablet's disk was full from the start, so it had no saved write. A sector of its journal went bad, and the open refused and named the files.
+Seed 6019389 showed the same. The refusal is by choice. The simulator already spared a journal that has one file, and it now counts a blank file as none.

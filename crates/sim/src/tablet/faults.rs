@@ -173,9 +173,11 @@ impl Tablet {
     /// Flips a bit in the capture log's folder, or makes a sector there unreadable.
     fn damage_log(&mut self, fault: Fault) -> Result<()> {
         let world = self.world.clone();
-        // A crash in the first open may have left the journal with one file, which must then be kept.
+        // A crash in the first save may have left a file missing or blank. The other must then be kept.
         let is_half = |(path, size): &(PathBuf, u64)| {
-            *size > 0 && JOURNAL_FILES.iter().any(|it| path == Path::new(it))
+            let bytes = || self.disk.open(path).and_then(|file| file.map(0..*size));
+            JOURNAL_FILES.iter().any(|it| path == Path::new(it))
+                && bytes().is_ok_and(|bytes| bytes.iter().any(|&byte| byte != 0))
         };
         let has_both = self.disk.files().into_iter().filter(is_half).count() == JOURNAL_FILES.len();
         let is_target =
